@@ -76,5 +76,16 @@ With that peer's stop made unclean, `aDiskWithNewMetadataAndOldRecordsDoesNotLea
   of any. A broker that is behind waits for one that is not, and then hands its partitions over as before. The test passes
   3 of 3.
 
+## When all three are behind
+
 A sound disk can be behind by a record that was never acknowledged. If that is so for all three at once, nobody could
-start, so only then does the newest metadata decide. A bad disk would have to coincide with that, and be the newest too.
+start, so at first the node with the newest metadata went ahead unchecked. I wrote that off as needing too many coincidences.
+It was still a loss under defaults: `whenEveryNodeIsBehindTheFirstToServeCopiesWhatItLacks` lost acknowledged records on that code.
+
+- **Waiting for an operator** is safe, but turns a plain power cut into an outage.
+- **Always copying instead of handing the lead over** would replace two mechanisms with one. Not built: after an ordinary
+  power cut a node would copy whole partitions for the sake of one unacknowledged record each.
+- **Chosen:** only in that deadlock, the node that goes first copies the partitions that it is behind on.
+
+Writing the copy showed that folders were compared by name alone. A disk restored from before a topic was deleted and made
+again looked ahead, took the lead, and Kafka then discarded its folder. The topic's id is now checked too.

@@ -1,6 +1,7 @@
 package dev.pmesh.kafka;
 
 import static dev.pmesh.kafka.admin.Calls.await;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -18,12 +19,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.QuorumInfo;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -142,24 +145,60 @@ class BrokerRecoveryTest {
   @Test
   void aDiskWithNewMetadataAndOldRecordsDoesNotLead() throws Exception {
     write("tail");
-    kafka.broker(2).pause();
-    for (int p = 0; p < PARTITIONS; p++) {
-      copy(kafka.folder(2).resolve("logs/tail-" + p), dir.resolve("backup/tail-" + p));
-    }
-    kafka.broker(2).resume();
+    backUpTail();
     awaitInSync();
     write("tail");
 
-    // Node 2 is left as every partition's last leader, with the newest metadata.
-    kafka.broker(0).stop();
-    kafka.broker(1).stop();
-    kafka.broker(2).kill();
-    Files.delete(kafka.folder(1).resolve("logs/.kafka_cleanshutdown")); // As if it had crashed.
-    for (int p = 0; p < PARTITIONS; p++) {
-      Path partition = kafka.folder(2).resolve("logs/tail-" + p);
-      MoreFiles.deleteDirectoryContents(partition, RecursiveDeleteOption.ALLOW_INSECURE);
-      copy(dir.resolve("backup/tail-" + p), partition);
+    crashAndRestoreTail();
+    assertNothingLost();
+  }
+
+  @Test
+  void aDiskWithMoreOfAnEarlierTopicOfTheSameNameDoesNotLead() throws Exception {
+    write("tail");
+    write("tail");
+    backUpTail();
+    try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
+      await(brokers.admin().deleteTopics(topics).all());
     }
+    topics.clear();
+    acknowledged.clear();
+    awaitBrokers(3);
+    write("tail");
+    awaitInSync();
+
+    crashAndRestoreTail();
+    assertNothingLost();
+  }
+
+  @Test
+  void whenEveryNodeIsBehindTheFirstToServeCopiesWhatItLacks() throws Exception {
+    // One replica each makes every node a last leader. The fuller copies are planted by hand.
+    Map<Integer, List<Integer>> homes =
+        IntStream.range(0, PARTITIONS).boxed().collect(toMap(p -> p, p -> List.of(p % 3)));
+    try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
+      await(brokers.admin().createTopics(List.of(new NewTopic("ring", homes))).all());
+    }
+    topics.add("ring");
+    write("ring");
+    for (int p = 0; p < PARTITIONS; p++) {
+      copy(kafka.folder(p % 3).resolve("logs/ring-" + p), dir.resolve("backup/ring-" + p));
+    }
+    int early = acknowledged.size();
+    write("ring");
+    // What nodes 0 and 1 will lack counts as never acknowledged. Node 2 has the bad disk.
+    List<String> late = acknowledged.subList(early, acknowledged.size());
+    late.retainAll(
+        IntStream.range(0, late.size()).filter(i -> i % 3 == 2).mapToObj(late::get).toList());
+
+    IntStream.range(0, 3).forEach(i -> kafka.broker(i).kill());
+    for (int p = 0; p < PARTITIONS; p++) {
+      Path partition = kafka.folder(p % 3).resolve("logs/ring-" + p);
+      Files.move(partition, kafka.folder((p + 1) % 3).resolve("logs/ring-" + p));
+      copy(dir.resolve("backup/ring-" + p), partition);
+    }
+    byte[] newestAge = HexFormat.of().parseHex("7fffffff0000000000000000");
+    Files.write(kafka.folder(2).resolve("logs/unchecked.v1"), newestAge);
     IntStream.range(0, 3).forEach(i -> kafka.broker(i).start());
     awaitBrokers(3);
     assertNothingLost();
@@ -184,6 +223,29 @@ class BrokerRecoveryTest {
     }
     kafka.broker(0).kill();
     assertNothingLost();
+  }
+
+  private void backUpTail() throws IOException {
+    kafka.broker(2).pause();
+    for (int p = 0; p < PARTITIONS; p++) {
+      copy(kafka.folder(2).resolve("logs/tail-" + p), dir.resolve("backup/tail-" + p));
+    }
+    kafka.broker(2).resume();
+  }
+
+  private void crashAndRestoreTail() throws IOException {
+    // Node 2 is left as every partition's last leader, with the newest metadata.
+    kafka.broker(0).stop();
+    kafka.broker(1).stop();
+    kafka.broker(2).kill();
+    Files.delete(kafka.folder(1).resolve("logs/.kafka_cleanshutdown")); // As if it had crashed.
+    for (int p = 0; p < PARTITIONS; p++) {
+      Path partition = kafka.folder(2).resolve("logs/tail-" + p);
+      MoreFiles.deleteDirectoryContents(partition, RecursiveDeleteOption.ALLOW_INSECURE);
+      copy(dir.resolve("backup/tail-" + p), partition);
+    }
+    IntStream.range(0, 3).forEach(i -> kafka.broker(i).start());
+    awaitBrokers(3);
   }
 
   private void awaitBrokers(int count) {

@@ -5,12 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.pmesh.local.kafka.StatusPort.Stage;
 import dev.pmesh.local.kafka.StatusPort.Status;
 import dev.pmesh.protocol.tls.Credentials;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.Supplier;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.metadata.storage.Formatter;
@@ -40,15 +38,14 @@ public final class BrokerMain {
   private static void run(KafkaCluster cluster, int index, Path logs, Credentials credentials)
       throws Exception {
     format(cluster, index, logs);
-    StatusPort status = new StatusPort(credentials, logs, DiskAge.hold(logs));
-    status.listen(cluster.brokers().get(index));
+    StatusPort status = new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs));
+    status.listen();
     KafkaConfig config =
         KafkaConfig.fromProps(BrokerConfig.of(cluster, index, logs, credentials), false);
     QuorumGate gate =
         new QuorumGate(cluster.brokers().size(), index, status.own(StatusPort.METADATA));
-    Supplier<Map<Integer, Status>> look = () -> status.askPeers(cluster, index);
 
-    gate.election(await("its peers", look, gate::mayVote))
+    gate.election(await("its peers", status, gate::mayVote))
         .write(logs.resolve(StatusPort.METADATA), cluster.ids());
     status.reached(Stage.VOTING);
     KafkaNode node = KafkaNode.of(config);
@@ -59,7 +56,7 @@ public final class BrokerMain {
     try (LeaderRepair repair = new LeaderRepair(cluster, index, status, credentials)) {
       await(
           "other copies to lead its partitions",
-          look,
+          status,
           peers ->
               QuorumGate.anyServing(peers)
                   ? repair.round()
@@ -72,15 +69,14 @@ public final class BrokerMain {
   }
 
   private interface Condition {
-    boolean holds(Map<Integer, Status> peers) throws IOException, InterruptedException;
+    boolean holds(Map<Integer, Status> peers) throws InterruptedException;
   }
 
   /** Returns the answers that met the condition. */
-  private static Map<Integer, Status> await(
-      String what, Supplier<Map<Integer, Status>> look, Condition condition)
-      throws IOException, InterruptedException {
+  private static Map<Integer, Status> await(String what, StatusPort status, Condition condition)
+      throws InterruptedException {
     for (int round = 1; ; round++) {
-      Map<Integer, Status> peers = look.get();
+      Map<Integer, Status> peers = status.askPeers();
       if (condition.holds(peers)) {
         return peers;
       }

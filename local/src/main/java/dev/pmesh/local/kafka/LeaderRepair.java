@@ -1,10 +1,11 @@
 package dev.pmesh.local.kafka;
 
-import dev.pmesh.local.kafka.StatusPort.Status;
 import dev.pmesh.protocol.tls.Credentials;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,6 @@ import org.slf4j.LoggerFactory;
 final class LeaderRepair implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderRepair.class);
 
-  private final KafkaCluster cluster;
   private final int self;
   private final StatusPort status;
   private final Properties config;
@@ -41,7 +42,6 @@ final class LeaderRepair implements AutoCloseable {
 
   LeaderRepair(KafkaCluster cluster, int self, StatusPort status, Credentials credentials)
       throws IOException {
-    this.cluster = cluster;
     this.self = self;
     this.status = status;
     this.config = BrokerConfig.tls(credentials);
@@ -52,7 +52,7 @@ final class LeaderRepair implements AutoCloseable {
   }
 
   /** Whether a look at every partition found nothing to wait for or to change. */
-  boolean round() throws IOException, InterruptedException {
+  boolean round() throws InterruptedException {
     try {
       Set<Integer> live =
           admin().describeCluster().nodes().get().stream()
@@ -66,7 +66,11 @@ final class LeaderRepair implements AutoCloseable {
       boolean safe = true;
       for (TopicDescription topic : admin().describeTopics(names).allTopicNames().get().values()) {
         for (TopicPartitionInfo info : topic.partitions()) {
-          safe &= isSafe(new TopicPartition(topic.name(), info.partition()), info, live);
+          safe &=
+              isSafe(
+                  new TopicIdPartition(topic.topicId(), info.partition(), topic.name()),
+                  info,
+                  live);
         }
       }
       return safe;
@@ -77,35 +81,31 @@ final class LeaderRepair implements AutoCloseable {
     }
   }
 
-  private boolean isSafe(TopicPartition partition, TopicPartitionInfo info, Set<Integer> live)
-      throws IOException, InterruptedException, ExecutionException {
+  private boolean isSafe(TopicIdPartition partition, TopicPartitionInfo info, Set<Integer> live)
+      throws InterruptedException, ExecutionException {
     boolean led = info.leader() != null && live.contains(info.leader().id());
     if (led || info.lastKnownElr().stream().noneMatch(lastLeader -> lastLeader.id() == self)) {
       return true;
     }
     List<Integer> replicas = new ArrayList<>(info.replicas().stream().map(Node::id).toList());
-    Integer newest = self;
-    LogEnd furthest = status.own(partition.toString()).end();
-    for (int replica : replicas) {
-      Optional<Status> copy = status.ask(cluster.brokers().get(replica), partition.toString());
-      if (copy.isEmpty()) {
-        return false;
-      }
-      // Of equal copies take a live one, or two returning nodes could wait for each other.
-      boolean equalAndLive =
-          newest != self && live.contains(replica) && copy.get().end().equals(furthest);
-      if (copy.get().end().isAfter(furthest) || equalAndLive) {
-        newest = replica;
-        furthest = copy.get().end();
-      }
+    Optional<Map<Integer, LogEnd>> ends = status.ends(replicas, partition);
+    if (ends.isEmpty()) {
+      return false;
     }
+    // Of equal copies take a live one, or two returning nodes could wait for each other.
+    Integer newest =
+        Collections.max(
+            replicas,
+            Comparator.comparing((Integer id) -> ends.get().getOrDefault(id, LogEnd.EMPTY))
+                .thenComparing(id -> id == self)
+                .thenComparing(live::contains));
     if (newest == self || !live.contains(newest)) {
       return newest == self;
     }
     LOG.warn("Node {} has more of {} than this one, and takes the lead", newest, partition);
     replicas.remove(newest);
     replicas.add(0, newest);
-    elect(partition, replicas);
+    elect(partition.topicPartition(), replicas);
     return false;
   }
 

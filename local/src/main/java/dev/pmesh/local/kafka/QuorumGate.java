@@ -47,7 +47,7 @@ final class QuorumGate {
 
   /**
    * Sound disks can each lack some record that was never acknowledged. If that keeps every broker
-   * waiting for another, the one with the newest disk goes first.
+   * waiting for another, the one with the newest disk copies what it lacks and goes first.
    */
   boolean mustServeFirst(Map<Integer, Status> peers) {
     return allAnswered(peers)

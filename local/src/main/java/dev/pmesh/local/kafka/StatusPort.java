@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,21 +21,26 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLServerSocket;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.Uuid;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Lets the nodes of a cluster compare their logs before Kafka runs. A question is a partition's
- * folder name, and the answer is a {@link Status}. Only stores may ask.
+ * folder name, and the answer is a {@link Status} or a {@link PartitionCopy}. Only stores may ask.
  */
 final class StatusPort {
   /** Kafka's name for the KRaft log. */
   static final String METADATA = "__cluster_metadata-0";
 
   private static final Logger LOG = LoggerFactory.getLogger(StatusPort.class);
-  private static final int VERSION = 1;
+  private static final int ASK_STATUS = 1;
+  private static final int ASK_FILES = 2;
   private static final int TIMEOUT_MILLIS = 10_000;
 
+  private final KafkaCluster cluster;
+  private final int self;
   private final SSLContext tls;
   private final Path logs;
   private final LogEnd age;
@@ -53,9 +59,29 @@ final class StatusPort {
    * @param end where the node's copy of the partition ends now
    * @param age see {@link DiskAge}
    */
-  record Status(Stage stage, LogEnd end, LogEnd age, Election election) {}
+  record Status(Stage stage, LogEnd end, LogEnd age, Election election) {
+    private static Status read(DataInputStream in) throws IOException {
+      return new Status(
+          Stage.valueOf(in.readUTF()),
+          new LogEnd(in.readInt(), in.readLong()),
+          new LogEnd(in.readInt(), in.readLong()),
+          new Election(in.readInt(), in.readInt()));
+    }
 
-  StatusPort(Credentials credentials, Path logs, LogEnd age) {
+    private void write(DataOutputStream out) throws IOException {
+      out.writeUTF(stage.name());
+      for (LogEnd position : List.of(end, age)) {
+        out.writeInt(position.epoch());
+        out.writeLong(position.offset());
+      }
+      out.writeInt(election.epoch());
+      out.writeInt(election.leader());
+    }
+  }
+
+  StatusPort(KafkaCluster cluster, int self, Credentials credentials, Path logs, LogEnd age) {
+    this.cluster = cluster;
+    this.self = self;
     this.tls = credentials.sslContext(peer -> peer.role() == Role.STORE);
     this.logs = logs;
     this.age = age;
@@ -63,10 +89,7 @@ final class StatusPort {
 
   /** This node's own answer. */
   Status own(String partition) throws IOException {
-    if (!partition.matches("[\\w.-]+-\\d+")) {
-      throw new IOException("not a partition's name");
-    }
-    LogEnd end = LogEnd.of(logs.resolve(partition));
+    LogEnd end = LogEnd.of(folder(partition));
     return new Status(stage, end, age, Election.read(logs.resolve(METADATA)));
   }
 
@@ -75,7 +98,8 @@ final class StatusPort {
   }
 
   /** Answers peers for as long as the process lives. */
-  void listen(BrokerAddress address) throws IOException {
+  void listen() throws IOException {
+    BrokerAddress address = cluster.brokers().get(self);
     SSLServerSocket server = (SSLServerSocket) tls.getServerSocketFactory().createServerSocket();
     server.setNeedClientAuth(true);
     server.setReuseAddress(true);
@@ -106,55 +130,89 @@ final class StatusPort {
     try (socket) {
       socket.setSoTimeout(TIMEOUT_MILLIS);
       DataInputStream in = new DataInputStream(socket.getInputStream());
-      if (in.readByte() == VERSION) {
-        Status status = own(in.readUTF());
-        DataOutputStream out = buffered(socket);
-        out.writeUTF(status.stage().name());
-        for (LogEnd end : List.of(status.end(), status.age())) {
-          out.writeInt(end.epoch());
-          out.writeLong(end.offset());
-        }
-        out.writeInt(status.election().epoch());
-        out.writeInt(status.election().leader());
-        out.flush();
+      DataOutputStream out = buffered(socket);
+      int question = in.readByte();
+      if (question == ASK_STATUS) {
+        own(in.readUTF()).write(out);
+      } else if (question == ASK_FILES) {
+        PartitionCopy.send(folder(in.readUTF()), Uuid.fromString(in.readUTF()), out);
       }
+      out.flush();
     } catch (IOException e) {
       LOG.debug("could not answer a peer", e);
     }
   }
 
   /** What the other nodes that answer say of the KRaft log, by node id. */
-  Map<Integer, Status> askPeers(KafkaCluster cluster, int self) {
+  Map<Integer, Status> askPeers() {
     Map<Integer, Status> peers = new HashMap<>();
     for (int id : cluster.ids()) {
       if (id != self) {
-        ask(cluster.brokers().get(id), METADATA).ifPresent(status -> peers.put(id, status));
+        statusOf(id, METADATA).ifPresent(status -> peers.put(id, status));
       }
     }
     return peers;
   }
 
-  /** Where a peer's copy ends, or nothing if the peer does not answer. */
-  Optional<Status> ask(BrokerAddress peer, String partition) {
+  /**
+   * Where each of these nodes' copies ends, or nothing unless all answer. This node's folder counts
+   * as empty if it is left from an earlier topic of the same name, since Kafka will discard it.
+   */
+  Optional<Map<Integer, LogEnd>> ends(Collection<Integer> nodes, TopicIdPartition partition) {
+    String name = partition.topicPartition().toString();
+    Map<Integer, LogEnd> ends = new HashMap<>();
+    for (int id : nodes) {
+      Optional<Status> status = statusOf(id, name);
+      if (status.isEmpty()) {
+        return Optional.empty();
+      }
+      ends.put(id, status.get().end());
+    }
+    if (!PartitionCopy.isOf(partition.topicId(), logs.resolve(name))) {
+      ends.put(self, LogEnd.EMPTY);
+    }
+    return Optional.of(ends);
+  }
+
+  /** Replaces this node's copy with a peer's, unless that one belongs to an earlier topic. */
+  boolean copy(int peer, TopicIdPartition partition) throws IOException {
+    String name = partition.topicPartition().toString();
     try (Socket socket = tls.getSocketFactory().createSocket()) {
-      socket.setTcpNoDelay(true);
-      socket.connect(new InetSocketAddress(peer.host(), peer.statusPort()), TIMEOUT_MILLIS);
-      socket.setSoTimeout(TIMEOUT_MILLIS);
-      DataOutputStream out = buffered(socket);
-      out.writeByte(VERSION);
-      out.writeUTF(partition);
-      out.flush();
-      DataInputStream in = new DataInputStream(socket.getInputStream());
+      return PartitionCopy.receive(
+          ask(socket, peer, ASK_FILES, name, partition.topicId().toString()), folder(name));
+    }
+  }
+
+  private Optional<Status> statusOf(int id, String partition) {
+    try (Socket socket = tls.getSocketFactory().createSocket()) {
       return Optional.of(
-          new Status(
-              Stage.valueOf(in.readUTF()),
-              new LogEnd(in.readInt(), in.readLong()),
-              new LogEnd(in.readInt(), in.readLong()),
-              new Election(in.readInt(), in.readInt())));
+          id == self ? own(partition) : Status.read(ask(socket, id, ASK_STATUS, partition)));
     } catch (IOException e) {
-      LOG.debug("no answer from {}", peer, e);
+      LOG.debug("no answer from node {}", id, e);
       return Optional.empty();
     }
+  }
+
+  private DataInputStream ask(Socket socket, int id, int question, String... words)
+      throws IOException {
+    BrokerAddress peer = cluster.brokers().get(id);
+    socket.setTcpNoDelay(true);
+    socket.connect(new InetSocketAddress(peer.host(), peer.statusPort()), TIMEOUT_MILLIS);
+    socket.setSoTimeout(TIMEOUT_MILLIS);
+    DataOutputStream out = buffered(socket);
+    out.writeByte(question);
+    for (String word : words) {
+      out.writeUTF(word);
+    }
+    out.flush();
+    return new DataInputStream(socket.getInputStream());
+  }
+
+  private Path folder(String partition) throws IOException {
+    if (!partition.matches("[\\w.-]+-\\d+")) {
+      throw new IOException("not a partition's name");
+    }
+    return logs.resolve(partition);
   }
 
   private static DataOutputStream buffered(Socket socket) throws IOException {
