@@ -8,6 +8,7 @@ import dev.pmesh.cli.bench.CapacityCommand;
 import dev.pmesh.cli.bench.DemoCommand;
 import dev.pmesh.cli.bench.MergeCommand;
 import dev.pmesh.cli.bench.TaxCommand;
+import dev.pmesh.cli.bench.TurnsCommand;
 import dev.pmesh.cli.cluster.BrokerCommand;
 import dev.pmesh.cli.cluster.CertCommand;
 import dev.pmesh.cli.cluster.ControlNodeCommand;
@@ -77,7 +78,8 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       CapacityCommand.class,
       MergeCommand.class,
-      TaxCommand.class
+      TaxCommand.class,
+      TurnsCommand.class
     },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {

@@ -4,7 +4,6 @@ import dev.pmesh.cli.Subcommand;
 import dev.pmesh.tidewell.plan.RunOptions;
 import dev.pmesh.tidewell.study.Capacity;
 import dev.pmesh.tidewell.study.Staircase;
-import dev.pmesh.tidewell.workload.Flow;
 import dev.pmesh.tidewell.workload.Shaping;
 import dev.pmesh.tidewell.workload.WorkloadFile;
 import java.io.IOException;
@@ -42,11 +41,7 @@ public final class CapacityCommand implements Subcommand {
   public Integer call() throws IOException {
     RunOptions options = workload.options(baseline, false);
     Staircase stairs = new Staircase(workload.rate, to == 0 ? 2 * workload.rate : to, steps);
-    int batching =
-        WorkloadFile.read(workload.file, Shaping.NONE).flows(Flow.Consumer.class).stream()
-            .mapToInt(Flow.Consumer::maxWaitMillis)
-            .max()
-            .orElse(0);
+    int batching = Capacity.batchingMillis(WorkloadFile.read(workload.file, Shaping.NONE));
     Path stepped = Files.createTempFile("pmesh-steps-", ".json");
     stepped.toFile().deleteOnExit();
     stairs.write(workload.file, stepped);

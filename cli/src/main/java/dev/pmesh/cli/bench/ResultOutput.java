@@ -38,6 +38,14 @@ final class ResultOutput {
     command.commandLine().getErr().println(line);
   }
 
+  /** Tells of what went wrong in a run. */
+  void findings(Result result) {
+    result.problems().forEach(this::progress);
+    if (!result.run().options().baseline()) {
+      result.examples().forEach(this::progress);
+    }
+  }
+
   void line(String text) {
     command.commandLine().getOut().println(text);
   }
@@ -53,8 +61,6 @@ final class ResultOutput {
   /** Gives the exit code. A baseline is expected to break the promises. */
   int print(Result result) throws IOException {
     print(result, Summary.of(result));
-    boolean good =
-        result.run().options().baseline() ? result.problems().isEmpty() : result.passed();
-    return good ? Subcommand.OK : Subcommand.FAILED;
+    return result.sound() ? Subcommand.OK : Subcommand.FAILED;
   }
 }

@@ -68,10 +68,7 @@ final class WorkloadOptions {
   /** One run on this machine, telling only of what goes wrong. */
   static Result run(Path workload, RunOptions options, ResultOutput output) throws IOException {
     Result result = Result.of(List.of(Bench.run(workload, options, Site.HERE, null, line -> {})));
-    result.problems().forEach(output::progress);
-    if (!options.baseline()) {
-      result.examples().forEach(output::progress);
-    }
+    output.findings(result);
     return result;
   }
 

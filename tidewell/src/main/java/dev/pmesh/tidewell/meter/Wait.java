@@ -14,5 +14,9 @@ public enum Wait {
   /** A sample of the steps that wait for a store, each from its start to its outcome. */
   EMIT,
   READ,
-  WRITE
+  WRITE,
+  /** From asking for a declassification until its record is durable. */
+  AUDIT,
+  /** A sample of calls, each from its sending to its handler. Across hosts it has their skew. */
+  HOP
 }

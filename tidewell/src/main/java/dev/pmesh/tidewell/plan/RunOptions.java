@@ -22,6 +22,12 @@ public record RunOptions(
     }
   }
 
+  /** The same options, for a file whose times are as they should be. */
+  public RunOptions unsqueezed() {
+    Shaping kept = new Shaping(shaping.scale(), 0, shaping.faults(), shaping.allowAll());
+    return new RunOptions(rate, kept, baseline, warmup, drain);
+  }
+
   public RunOptions with(double otherRate, boolean asBaseline) {
     return new RunOptions(otherRate, shaping, asBaseline, warmup, drain);
   }

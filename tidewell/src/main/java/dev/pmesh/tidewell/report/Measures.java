@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import dev.pmesh.tidewell.meter.Count;
 import dev.pmesh.tidewell.meter.Figures;
 import dev.pmesh.tidewell.meter.Wait;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
@@ -17,7 +19,9 @@ public record Measures(
     long declassifications,
     Work work,
     Stores stores,
-    Cpu cpu) {
+    Spread hop,
+    Cpu cpu,
+    Load load) {
 
   /**
    * Member requests. One that was refused or late counts in the percentiles as infinitely slow.
@@ -39,6 +43,7 @@ public record Measures(
       @JsonSerialize(using = Unbounded.class) double p50Ms,
       @JsonSerialize(using = Unbounded.class) double p99Ms,
       @JsonSerialize(using = Unbounded.class) double p999Ms,
+      double completedP99Ms,
       double auditedP99Ms,
       double cpuUs,
       double generatorLagP99Ms) {}
@@ -53,7 +58,7 @@ public record Measures(
   public record Work(long calls, long rowsRead, long rowsWritten, long deliveries) {}
 
   /** The waits for each kind of store, from a sample. It shows where slow requests waited. */
-  public record Stores(Spread emit, Spread read, Spread write) {}
+  public record Stores(Spread emit, Spread read, Spread write, Spread audit) {}
 
   /** The median and the p99 of some waits. */
   public record Spread(double p50Ms, double p99Ms) {}
@@ -70,7 +75,50 @@ public record Measures(
     }
   }
 
-  static Measures of(Figures f, Map<String, Long> cpuMicros) {
+  /** The shares of the machines' cores that were idle, and that their hosts kept from them. */
+  public record Load(double idle, double withheld) {
+    public static final String ALL = "all";
+    public static final String IDLE = "idle";
+    public static final String WITHHELD = "withheld";
+
+    static Load of(Map<String, Long> ticks) {
+      long all = ticks.getOrDefault(ALL, 0L);
+      return new Load(
+          ratio(ticks.getOrDefault(IDLE, 0L), all), ratio(ticks.getOrDefault(WITHHELD, 0L), all));
+    }
+  }
+
+  /** Some windows of some machines, taken together. */
+  public static Measures of(List<Share> shares, List<String> windows) {
+    Figures figures = Figures.NONE;
+    Map<String, Long> cpu = new HashMap<>();
+    Map<String, Long> ticks = new HashMap<>();
+    for (Share share : shares) {
+      for (String name : windows) {
+        figures = figures.plus(share.readings().windows().getOrDefault(name, Figures.NONE));
+        add(cpu, share.cpuByWindow().getOrDefault(name, Map.of()));
+        add(ticks, share.cpuByWindow().getOrDefault(name + Share.MACHINE, Map.of()));
+      }
+    }
+    return of(figures, cpu, ticks);
+  }
+
+  /** The whole run. */
+  static Measures of(List<Share> shares, Figures whole) {
+    Map<String, Long> cpu = new HashMap<>();
+    Map<String, Long> ticks = new HashMap<>();
+    for (Share share : shares) {
+      add(cpu, share.cpu());
+      add(ticks, share.cpuByWindow().getOrDefault(Share.MACHINE, Map.of()));
+    }
+    return of(whole, cpu, ticks);
+  }
+
+  private static void add(Map<String, Long> sums, Map<String, Long> more) {
+    more.forEach((key, amount) -> sums.merge(key, amount, Long::sum));
+  }
+
+  static Measures of(Figures f, Map<String, Long> cpuMicros, Map<String, Long> ticks) {
     long cpu = cpuMicros.values().stream().mapToLong(Long::longValue).sum();
     Map<String, Double> cpuSeconds = new TreeMap<>();
     cpuMicros.forEach((kind, micros) -> cpuSeconds.put(kind, micros / 1e6));
@@ -89,6 +137,7 @@ public record Measures(
             percentile(waits, allowed, 50),
             percentile(waits, allowed, 99),
             percentile(waits, allowed, 99.9),
+            percentile(f, Wait.REQUEST, 99),
             percentile(f, Wait.AUDITED_REQUEST, 99),
             ratio(cpu, f.count(Count.OFFERED)),
             percentile(f, Wait.GENERATOR_LAG, 99)),
@@ -110,11 +159,17 @@ public record Measures(
             f.count(Count.ROWS_READ),
             f.count(Count.ROWS_WRITTEN),
             f.count(Count.DELIVERIES)),
-        new Stores(spread(f, Wait.EMIT), spread(f, Wait.READ), spread(f, Wait.WRITE)),
+        new Stores(
+            spread(f, Wait.EMIT),
+            spread(f, Wait.READ),
+            spread(f, Wait.WRITE),
+            spread(f, Wait.AUDIT)),
+        spread(f, Wait.HOP),
         new Cpu(
             cpuSeconds,
             ratio(f.count(Count.RECORDER_NANOS), cpu * 1000),
-            ratio(f.count(Count.RECORDER_NANOS), f.count(Count.RECORDED))));
+            ratio(f.count(Count.RECORDER_NANOS), f.count(Count.RECORDED))),
+        Load.of(ticks));
   }
 
   static long allowed(Figures figures) {

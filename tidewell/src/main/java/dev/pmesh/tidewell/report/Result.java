@@ -12,13 +12,11 @@ import dev.pmesh.tidewell.meter.Readings;
 import dev.pmesh.tidewell.meter.Wait;
 import dev.pmesh.tidewell.report.Share.Injection;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,9 +71,7 @@ public record Result(
             shares.stream().allMatch(Share::drained) && missing(shares).isEmpty());
     Map<String, Measures> windows = new LinkedHashMap<>();
     for (String name : run.windows().keySet()) {
-      Map<String, Long> cpu =
-          cpu(shares, share -> share.cpuByWindow().getOrDefault(name, Map.of()));
-      windows.put(name, Measures.of(readings.windows().getOrDefault(name, Figures.NONE), cpu));
+      windows.put(name, Measures.of(shares, List.of(name)));
     }
     Map<String, Measures.Spread> routes = new TreeMap<>();
     readings.windows().forEach((name, f) -> routes.put(name, Measures.spread(f, Wait.REQUEST)));
@@ -88,7 +84,7 @@ public record Result(
         Share.FORMAT,
         run,
         shares.stream().mapToLong(Share::rowsLoaded).sum(),
-        Measures.of(readings.whole(), cpu(shares, Share::cpu)),
+        Measures.of(shares, readings.whole()),
         first.changes().stream()
             .filter(a -> a.result() == Answer.Result.ACKNOWLEDGED && !run.options().baseline())
             .map(Answer::millis)
@@ -118,6 +114,11 @@ public record Result(
     return problems.isEmpty() && promisesKept();
   }
 
+  /** As {@link #passed}, except that a baseline is expected to break the promises. */
+  public boolean sound() {
+    return run.options().baseline() ? problems.isEmpty() : passed();
+  }
+
   public boolean promisesKept() {
     return promises.stream().allMatch(Report.Promise::kept);
   }
@@ -126,14 +127,6 @@ public record Result(
     long allowed = Measures.allowed(figures);
     double p99 = Measures.percentile(figures.histogram(Wait.REQUEST), allowed, 99);
     return new Second(second, allowed, figures.count(Count.COMPLETED), p99);
-  }
-
-  private static Map<String, Long> cpu(
-      List<Share> shares, Function<Share, Map<String, Long>> part) {
-    Map<String, Long> sum = new HashMap<>();
-    shares.forEach(
-        share -> part.apply(share).forEach((k, micros) -> sum.merge(k, micros, Long::sum)));
-    return sum;
   }
 
   /** Every machine lists every fault, in the timeline's order. */

@@ -37,6 +37,9 @@ public record Share(
     List<String> problems) {
   public static final int FORMAT = 1;
 
+  /** After a window's name in {@code cpuByWindow}: the ticks of the whole machine. */
+  public static final String MACHINE = "/machine";
+
   /** What was run. It is the same on every machine. */
   public record Outline(
       String workload,

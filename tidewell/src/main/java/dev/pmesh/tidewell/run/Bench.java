@@ -52,7 +52,13 @@ public final class Bench {
   public static Share run(
       Path file, RunOptions options, Site site, @Nullable Path keep, Consumer<String> progress)
       throws IOException {
-    Workload workload = WorkloadFile.read(file, options.shaping());
+    return run(file, new Job(options, site, null), keep, progress);
+  }
+
+  static Share run(Path file, Job job, @Nullable Path keep, Consumer<String> progress)
+      throws IOException {
+    Site site = job.site();
+    Workload workload = WorkloadFile.read(file, job.options().shaping());
     if (keep != null && !MoreFiles.listFiles(Files.createDirectories(keep)).isEmpty()) {
       throw new WorkloadException(keep + " is not empty");
     }
@@ -62,7 +68,7 @@ public final class Bench {
     Runtime.getRuntime().addShutdownHook(onExit);
     try {
       Files.copy(file, new RunFolder(dir).workloadFile());
-      Json.write(dir.resolve(Job.FILE), new Job(options, site));
+      Json.write(dir.resolve(Job.FILE), job);
       boolean loopback = site.shape() == null || site.shape().hosts().equals(Shape.LOOPBACK);
       return bench.supervise(Namespaces.wrapper(workload, loopback));
     } finally {

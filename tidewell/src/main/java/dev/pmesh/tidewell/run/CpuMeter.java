@@ -26,6 +26,7 @@ final class CpuMeter {
   private final Map<ProcessHandle, CompilerThreads> compilers = new HashMap<>();
   private final Map<String, Long> totals = new HashMap<>();
   private final NavigableMap<Double, Map<String, Long>> readings = new TreeMap<>();
+  private final NavigableMap<Double, Map<String, Long>> machine = new TreeMap<>();
 
   CpuMeter(Map<String, List<Child>> childrenByKind) {
     this.children = childrenByKind;
@@ -40,6 +41,7 @@ final class CpuMeter {
     }
     for (double second : times.headSet(Math.nextUp(workload.duration()))) {
       clock.sleepUntil(start + RunClock.micros(second));
+      machine.put(second, MachineLoad.read());
       children.forEach((kind, some) -> some.forEach(child -> read(kind, child)));
       readings.put(second, Map.copyOf(totals));
       tick.accept(second);
@@ -48,13 +50,23 @@ final class CpuMeter {
 
   /** Microseconds by kind. */
   Map<String, Long> during(Workload.Span span) {
-    Map<String, Long> used = new HashMap<>(at(span.to()));
-    at(span.from()).forEach((kind, before) -> used.merge(kind, -before, Long::sum));
+    return growth(readings, span);
+  }
+
+  /** See {@link MachineLoad#read}. */
+  Map<String, Long> machineDuring(Workload.Span span) {
+    return growth(machine, span);
+  }
+
+  private static Map<String, Long> growth(
+      NavigableMap<Double, Map<String, Long>> sums, Workload.Span span) {
+    Map<String, Long> used = new HashMap<>(at(sums, span.to()));
+    at(sums, span.from()).forEach((kind, before) -> used.merge(kind, -before, Long::sum));
     return used;
   }
 
-  private Map<String, Long> at(double second) {
-    return Objects.requireNonNull(readings.floorEntry(second)).getValue();
+  private static Map<String, Long> at(NavigableMap<Double, Map<String, Long>> sums, double second) {
+    return Objects.requireNonNull(sums.floorEntry(second)).getValue();
   }
 
   private void read(String kind, Child child) {

@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One machine's part in a run, from starting its nodes to judging its history. Machines send each
@@ -47,6 +48,7 @@ final class Machine {
 
   private final RunFolder folder;
   private final Site site;
+  private final @Nullable Meeting meeting;
   private final Consumer<String> out;
   private final Workload workload;
   private final Layout layout;
@@ -64,6 +66,7 @@ final class Machine {
     Namespaces.switchOnLoopback();
     this.folder = folder;
     this.site = job.site();
+    this.meeting = job.meeting();
     this.out = out;
     this.workload = folder.workload(job.options());
     this.layout = new Layout(workload, job.options(), site);
@@ -107,7 +110,14 @@ final class Machine {
     boolean drained = drain(drainedBy);
     Findings findings = judge(answers, drainedBy);
     Map<String, Map<String, Long>> cpuByWindow = new LinkedHashMap<>();
-    workload.windows().forEach((name, span) -> cpuByWindow.put(name, cpu.during(span)));
+    workload
+        .windows()
+        .forEach(
+            (name, span) -> {
+              cpuByWindow.put(name, cpu.during(span));
+              cpuByWindow.put(name + Share.MACHINE, cpu.machineDuring(span));
+            });
+    cpuByWindow.put(Share.MACHINE, cpu.machineDuring(new Workload.Span(0, workload.duration())));
     return new Share(
         Share.FORMAT,
         site.host(),
@@ -170,6 +180,9 @@ final class Machine {
   private long start() {
     long earliest = clock.micros() + RunClock.micros(plan.options().warmup() + 0.3);
     long start = site.startAt() > 0 ? RunClock.micros((double) site.startAt()) : earliest;
+    if (meeting != null) {
+      start = meeting.agree(earliest, clock);
+    }
     if (start < earliest) {
       problems.add(
           "machine %s was ready %s ms late for the warm-up"

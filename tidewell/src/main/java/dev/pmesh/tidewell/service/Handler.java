@@ -3,6 +3,7 @@ package dev.pmesh.tidewell.service;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.pmesh.checker.Provenance;
+import dev.pmesh.tidewell.meter.Wait;
 import dev.pmesh.tidewell.traffic.Draws;
 import dev.pmesh.tidewell.wire.Message;
 import dev.pmesh.tidewell.wire.Outcome;
@@ -73,6 +74,9 @@ final class Handler implements ServerCalls.UnaryMethod<byte[], byte[]> {
   }
 
   private CompletableFuture<Outcome> receive(Message call, Work work) {
+    if (call.seed() % Interpreter.TIME_ONE_IN == 0) {
+      setting.meter().time(work.second, Wait.HOP, setting.now() - call.sentAt());
+    }
     setting.recorder().received(work, "a caller", call.truth(), call.sentAt());
     return completedFuture(Outcome.OK);
   }

@@ -22,7 +22,7 @@ import java.util.function.Function;
  */
 final class Interpreter {
   private static final CompletableFuture<Outcome> DONE = completedFuture(Outcome.OK);
-  private static final int TIME_ONE_IN = 16;
+  static final int TIME_ONE_IN = 16;
 
   /** Runs one copy of a step that leaves the process. It may complete on any thread. */
   interface Hop {

@@ -6,6 +6,7 @@ import dev.pmesh.checker.Provenance;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.tidewell.meter.Count;
 import dev.pmesh.tidewell.meter.Meter;
+import dev.pmesh.tidewell.meter.Wait;
 import dev.pmesh.tidewell.plan.RunClock;
 import dev.pmesh.tidewell.wire.Outcome;
 import dev.pmesh.tidewell.wire.Reference;
@@ -89,6 +90,7 @@ final class Recorder {
   void declassified(Work work, String declassifier, long from) {
     work.markAudited();
     meter.count(work.second, Count.DECLASSIFICATIONS);
+    meter.time(work.second, Wait.AUDIT, clock.micros() - from);
     record(
         work.second,
         h -> h.declassified(declassifier, service, from, clock.micros(), work.unit.id()));

@@ -2,6 +2,8 @@ package dev.pmesh.tidewell.study;
 
 import dev.pmesh.tidewell.report.Measures;
 import dev.pmesh.tidewell.report.Result;
+import dev.pmesh.tidewell.workload.Flow;
+import dev.pmesh.tidewell.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -34,14 +36,16 @@ public record Capacity(
     String describe() {
       return String.format(
           Locale.ROOT,
-          "%8.0f %-4s %8.3f %7.1f %7.1f %8.0f %7.0f\n",
+          "%8.0f %-4s %8.3f %7.1f %7.1f %8.0f %7.0f %6.1f %6.1f\n",
           rate,
           held ? "yes" : "no",
           100 * promptShare,
           measures.requests().p50Ms(),
           measures.requests().p99Ms(),
           measures.events().p99Ms(),
-          measures.requests().cpuUs());
+          measures.requests().cpuUs(),
+          100 * measures.load().idle(),
+          100 * measures.load().withheld());
     }
   }
 
@@ -64,13 +68,21 @@ public record Capacity(
         baseline,
         steps.stream().filter(Step::held).mapToDouble(Step::rate).max().orElse(0),
         steps.stream().takeWhile(Step::held).mapToDouble(Step::rate).max().orElse(0),
-        baseline ? result.problems().isEmpty() : result.passed(),
+        result.sound(),
         steps,
         result.failures());
   }
 
+  /** The longest that any of a workload's consumers waits to fill a batch. */
+  public static int batchingMillis(Workload workload) {
+    return workload.flows(Flow.Consumer.class).stream()
+        .mapToInt(Flow.Consumer::maxWaitMillis)
+        .max()
+        .orElse(0);
+  }
+
   public String describe() {
-    return "    rate held %<250 ms  p50 ms  p99 ms  sink ms  CPU us\n"
+    return "    rate held %<250 ms  p50 ms  p99 ms  sink ms  CPU us idle % host %\n"
         + steps.stream().map(Step::describe).collect(Collectors.joining())
         + String.format(
             Locale.ROOT, "%s capacity: %.0f requests/s\n", baseline ? "baseline" : "guarded", rate)

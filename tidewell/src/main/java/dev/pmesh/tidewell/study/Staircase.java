@@ -23,6 +23,11 @@ public record Staircase(double first, double last, int steps) {
         .toList();
   }
 
+  /** Each step's rate, as a multiple of another. */
+  public List<Double> multiplesOf(double base) {
+    return rates().stream().map(rate -> rate / base).toList();
+  }
+
   static String window(int step) {
     return "step-" + step;
   }
@@ -36,7 +41,7 @@ public record Staircase(double first, double last, int steps) {
     for (int step = 0; step < steps; step++) {
       double from = duration * step / steps;
       double to = duration * (step + 1) / steps;
-      double multiple = rates().get(step) / first;
+      double multiple = multiplesOf(first).get(step);
       curve.addArray().add(from).add(multiple);
       curve.addArray().add(to).add(multiple);
       windows.putArray(window(step)).add(from).add(to);

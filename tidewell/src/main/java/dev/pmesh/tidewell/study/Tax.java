@@ -20,7 +20,6 @@ import java.util.function.ToDoubleFunction;
  */
 public record Tax(
     double rate, boolean sound, List<Line> lines, List<Measures> baseline, List<Measures> guarded) {
-  private static final String SAME_WORK = "work: ";
 
   /**
    * One figure, by its median over the runs of each side.
@@ -45,7 +44,7 @@ public record Tax(
       Result result = trial.run(rate, plain);
       Measures measures = Trial.measured(result);
       (plain ? baseline : guarded).add(measures);
-      sound &= plain ? result.problems().isEmpty() : result.passed();
+      sound &= result.sound();
       progress.accept(
           String.format(
               Locale.ROOT,
@@ -56,19 +55,7 @@ public record Tax(
               measures.requests().cpuUs()));
     }
     Tax tax = new Tax(rate, sound, new ArrayList<>(), baseline, guarded);
-    tax.add("p99 wait, ms (the tax)", m -> m.requests().p99Ms());
-    tax.add("p50 wait, ms", m -> m.requests().p50Ms());
-    // The baseline blocks nothing, so its audited requests are only those that declassify.
-    tax.add("p99 of audited requests, ms", m -> m.requests().auditedP99Ms());
-    tax.add("emit to sink p99, ms", m -> m.events().p99Ms());
-    tax.add("CPU a request, us", m -> m.requests().cpuUs());
-    tax.add("CPU an event, us", m -> m.events().cpuUs());
-    tax.add("compilers' share of CPU, %", m -> 100 * m.cpu().compilersShare());
-    tax.add("recorder's share of CPU, %", m -> 100 * m.cpu().recorderShare());
-    tax.add(SAME_WORK + "calls", m -> (double) m.work().calls());
-    tax.add(SAME_WORK + "rows", m -> (double) (m.work().rowsRead() + m.work().rowsWritten()));
-    tax.add(SAME_WORK + "events emitted", m -> (double) m.events().emitted());
-    tax.add(SAME_WORK + "events consumed", m -> (double) m.events().consumed());
+    Figure.OF_THE_TAX.forEach(figure -> tax.add(figure.name(), figure.value()));
     return tax;
   }
 
@@ -105,7 +92,7 @@ public record Tax(
               l.noise));
     }
     if (lines.stream()
-        .anyMatch(l -> l.figure.startsWith(SAME_WORK) && Math.abs(l.ratio - 1) > 0.01)) {
+        .anyMatch(l -> l.figure.startsWith(Figure.SAME_WORK) && Math.abs(l.ratio - 1) > 0.01)) {
       text.append(
           "The two sides' work differs by over 1%, since blocks save some. Also run with --allow-all.\n");
     }

@@ -83,7 +83,7 @@ public final class Arrivals {
    * The multiple of the base rate. The warm-up climbs to the first point in its first half, or
    * sooner.
    */
-  double multiple(double second) {
+  public double multiple(double second) {
     List<RatePoint> curve = workload.rate();
     RatePoint before = curve.get(0);
     if (second < 0) {

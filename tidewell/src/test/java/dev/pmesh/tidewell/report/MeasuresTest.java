@@ -23,7 +23,7 @@ class MeasuresTest {
     meter.count(1, Count.REFUSED, 5);
     meter.count(1, Count.BLOCKED, 100);
 
-    Measures measures = Measures.of(meter.readings().whole(), Map.of("services", 2200L));
+    Measures measures = Measures.of(meter.readings().whole(), Map.of("services", 2200L), Map.of());
 
     assertThat(measures.requests().allowed()).isEqualTo(1000);
     assertThat(measures.requests().p99Ms()).isCloseTo(990, withinPercentage(0.1));
