@@ -158,7 +158,8 @@ public final class Correction {
       String own = all + " AND id = " + table.id();
       return List.of(
           new Place(relation.sqlName(), StoredLabel.COLUMN, all),
-          new Place("pmesh.tombstones", "label", all + " AND tbl = " + table.id()),
+          new Place(
+              "pmesh.tombstones", "label", all + " AND tbl IN (%1$d, -%1$d)".formatted(table.id())),
           new Place("pmesh.tables", "floor", own),
           new Place("pmesh.tables", "doubt", own),
           new Place("pmesh.tables", "high_water", own));

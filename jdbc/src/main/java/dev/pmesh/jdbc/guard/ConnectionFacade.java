@@ -58,6 +58,11 @@ final class ConnectionFacade extends Facade {
           forward(physical, method, arguments);
         }
       }
+      case "setTransactionIsolation" -> {
+        forward(physical, method, arguments);
+        boolean serializable = arguments[0].equals(Connection.TRANSACTION_SERIALIZABLE);
+        session.transaction().conflicts().setSerializableByDefault(serializable);
+      }
       // A pool asks these around every loan.
       case "isClosed" -> {
         return physical.isClosed();
@@ -98,7 +103,6 @@ final class ConnectionFacade extends Facade {
           "getCatalog",
           "setCatalog",
           "getTransactionIsolation",
-          "setTransactionIsolation",
           "getHoldability",
           "setHoldability",
           "getNetworkTimeout",

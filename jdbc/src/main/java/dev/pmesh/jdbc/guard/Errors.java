@@ -54,6 +54,10 @@ record Errors(Session session, Plans plans) {
       }
     }
     try {
+      if (isConflict(state)) {
+        session.transaction().conflicts().deliver(plans, plan);
+        return shown;
+      }
       Access access = session.access();
       Footprint footprint = footprint(access, plan, state);
       String labels = access.run(footprint.probe().text()).get(0);
@@ -79,11 +83,6 @@ record Errors(Session session, Plans plans) {
         inputs.add(new Input(read.table(), read.store(), read.columns(), null, true));
       }
       written = plan instanceof WritePlan write ? List.of(write.whole()) : written;
-    }
-    if (isConflict(state)) {
-      // It tells that a row met the conditions, or of a write that may not be committed yet.
-      written.forEach(t -> inputs.add(new Input(t.table(), t.store(), List.of(), null, true)));
-      return new Footprint(inputs, views, plans.schema().stamp());
     }
     // A broken constraint shows the whole row, and a foreign key tells of the other table. The
     // table's own expressions run on the whole row too, with the values that an update left alone.

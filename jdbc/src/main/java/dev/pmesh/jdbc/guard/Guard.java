@@ -14,9 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What the guarded connections to one server share. */
 public final class Guard {
-  /** Only built-in operators can be reached, and the warning of an unreplicated commit arrives. */
+  /**
+   * Only built-in operators can be reached, and the warning of an unreplicated commit arrives. It
+   * gives the level of isolation, which a reload of the server's settings then leaves alone.
+   */
   private static final String SETTINGS =
-      "SET search_path = pg_catalog; SET client_min_messages = warning;"
+      "SELECT pg_catalog.set_config(name, pg_catalog.current_setting(name), false)"
+          + " FROM (VALUES ('default_transaction_isolation')) v (name); SET search_path = pg_catalog; SET client_min_messages = warning;"
           + " SET standard_conforming_strings = on";
 
   private static final long POLL_NANOS = 500_000;
@@ -44,9 +48,11 @@ public final class Guard {
     try {
       boolean autoCommit = physical.getAutoCommit();
       physical.setAutoCommit(true);
-      Queries.run(physical, SETTINGS);
+      String isolation = Queries.run(physical, SETTINGS).get(0);
       physical.setAutoCommit(autoCommit);
-      return new ConnectionFacade(new Session(this, physical), physical).proxy();
+      Session session = new Session(this, physical);
+      session.transaction().conflicts().setSerializableByDefault(isolation.equals("serializable"));
+      return new ConnectionFacade(session, physical).proxy();
     } catch (SQLException e) {
       physical.close();
       throw e;

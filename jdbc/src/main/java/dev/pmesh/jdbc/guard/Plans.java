@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.jdbc.store.Access;
+import dev.pmesh.jdbc.store.LockLabels;
 import dev.pmesh.jdbc.store.Recent;
 import dev.pmesh.jdbc.store.Schema;
 import dev.pmesh.jdbc.store.Table;
@@ -37,6 +38,7 @@ final class Plans {
   private final Gate gate;
   private final Schema schema;
   private final String stamp;
+  private final LockLabels locks;
   private final Cache<String, Plan> plans =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -52,6 +54,7 @@ final class Plans {
     this.gate = gate;
     this.schema = schema;
     this.stamp = stamp;
+    this.locks = new LockLabels(schema);
   }
 
   static void loadAnalyzer() {
@@ -66,6 +69,10 @@ final class Plans {
 
   Schema schema() {
     return schema;
+  }
+
+  LockLabels locks() {
+    return locks;
   }
 
   String stamp() {

@@ -9,6 +9,7 @@ import dev.pmesh.jdbc.store.Database;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.Analysis.Kind;
+import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -86,7 +87,9 @@ final class Session {
             switch (plan.analysis().kind()) {
               case COMMIT -> commit(((ReadPlan) plan).bare().text());
               case BEGIN, ROLLBACK, SAVEPOINT -> {
-                runner.run(((ReadPlan) plan).bare(), parameters);
+                Sql control = ((ReadPlan) plan).bare();
+                transaction.conflicts().noteControl(control.text());
+                runner.run(control, parameters);
                 yield Outcome.count(0);
               }
               default -> {
@@ -114,6 +117,7 @@ final class Session {
           runner.unprepared = plan.analysis().readsClock();
           requirePrimary();
           database().requireCurrent(plans.schema());
+          transaction.conflicts().expect(runner, plans, plan, entries.get(0));
           return Optional.of(new Writes(this, runner, plans, write).runBatch(entries));
         });
   }
@@ -173,6 +177,7 @@ final class Session {
     database().requireCurrent(plans.schema());
     if (plan instanceof WritePlan write) {
       requirePrimary();
+      transaction.conflicts().expect(runner, plans, plan, parameters);
       return new Writes(this, runner, plans, write).run(parameters);
     }
     ReadPlan read = (ReadPlan) plan;
@@ -182,6 +187,9 @@ final class Session {
       read.footprint().sources(gate.policy());
     }
     guard.awaitReplay(physical, plans);
+    if (!guard.isStandby()) {
+      transaction.conflicts().expect(runner, plans, plan, parameters);
+    }
     if (plan.analysis().created() != null) {
       requirePrimary();
       return new TableCreation(this, runner, plans, read, parameters).run();

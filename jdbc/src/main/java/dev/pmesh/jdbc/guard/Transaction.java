@@ -18,6 +18,7 @@ final class Transaction {
   private final Session session;
   private final Connection physical;
   private final BaseConnection driver;
+  private final Conflicts conflicts;
   private final Map<Target, Label> labels = new HashMap<>();
   private final Map<Target, Input> tables = new HashMap<>();
 
@@ -25,6 +26,11 @@ final class Transaction {
     this.session = session;
     this.physical = physical;
     this.driver = physical.unwrap(BaseConnection.class);
+    this.conflicts = new Conflicts(session);
+  }
+
+  Conflicts conflicts() {
+    return conflicts;
   }
 
   /** Whether a statement would commit by itself. */
@@ -39,7 +45,8 @@ final class Transaction {
 
   /** Call before each statement. */
   void forgetIfOver() {
-    if (!labels.isEmpty() && isUntouched()) {
+    if (isUntouched()) {
+      conflicts.forget();
       labels.clear();
       tables.clear();
     }

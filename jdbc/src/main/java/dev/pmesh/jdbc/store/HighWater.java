@@ -6,6 +6,7 @@ import dev.pmesh.jdbc.store.Place.Commits;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,13 +84,23 @@ public record HighWater(Control control, String database) {
     }
   }
 
+  /** Records what the ids stand for in a label that is stored elsewhere in the database. */
+  void noteMeanings(Access access, Label label) throws SQLException {
+    raiseInDatabase(access, Map.of(), List.of(label));
+  }
+
   /** Counts the tables that it found. */
   @CanIgnoreReturnValue
   private int raiseInDatabase(Access access, Map<String, Label> labels) throws SQLException {
-    Label all = Label.joinAll(labels.values());
-    Policy policy = control.knowing(all);
+    return raiseInDatabase(access, labels, labels.values());
+  }
+
+  @CanIgnoreReturnValue
+  private int raiseInDatabase(Access access, Map<String, Label> labels, Collection<Label> stored)
+      throws SQLException {
+    Policy policy = control.knowing(Label.joinAll(stored));
     List<Label> parts =
-        labels.values().stream().distinct().flatMap(l -> l.parts().stream()).distinct().toList();
+        stored.stream().distinct().flatMap(l -> l.parts().stream()).distinct().toList();
     return access
         .list(
             "SELECT pmesh.raise(?::text[], ?::text[], ?::text[], ?::int[])",
