@@ -3,6 +3,7 @@ package dev.pmesh.tidewell.fault;
 import dev.pmesh.cluster.Cluster;
 import dev.pmesh.cluster.Place;
 import dev.pmesh.jdbc.Postgres;
+import dev.pmesh.local.postgres.Binaries;
 import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.tidewell.plan.RunClock;
@@ -64,11 +65,28 @@ final class Replicas {
 
   void backUp(Node node, Path to) throws IOException {
     Files.createDirectories(to.getParent());
-    cluster.database(isStandby(node) ? partner(place(node)) : place(node)).backup(to);
+    primary(node).backup(to);
+  }
+
+  void dump(Node node, Path to) throws IOException {
+    if (!Binaries.find().has("pg_dump")) {
+      throw new CannotInject("a dump needs an installed PostgreSQL");
+    }
+    Files.createDirectories(to.getParent());
+    primary(node).dump(to);
+  }
+
+  /** The services stay connected meanwhile, and the standby follows by the log. */
+  void loadDump(Node node, Path dump) {
+    primary(node).restoreDump(dump);
   }
 
   void restore(Node node, Path backup) {
     cluster.database(place(node)).restore(backup);
+  }
+
+  private PostgresNode primary(Node replica) {
+    return cluster.database(isStandby(replica) ? partner(place(replica)) : place(replica));
   }
 
   private boolean isPrimary(Place place) {

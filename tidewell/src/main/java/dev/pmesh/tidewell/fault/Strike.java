@@ -18,13 +18,16 @@ record Strike(
   /** Whether a fault makes the partner of the database replica that it hits act too. */
   static boolean involvesPartner(Fault fault) {
     return fault.role() == Fault.Role.STORE
+        && !fault.fromDump()
         && (fault.op() == Fault.Op.KILL
             || fault.op() == Fault.Op.WIPE
             || fault.op() == Fault.Op.RESTORE);
   }
 
   void backUp() throws IOException {
-    if (involvesPartner(fault)) {
+    if (fault.fromDump()) {
+      replicas.dump(node, backup);
+    } else if (involvesPartner(fault)) {
       replicas.backUp(node, backup);
     } else if (!isDatabase()) {
       node.backUp(backup);
@@ -45,7 +48,7 @@ record Strike(
         node.awaitListening();
         yield Undo.NOTHING;
       }
-      case WIPE, RESTORE -> replaceDisk();
+      case WIPE, RESTORE -> fault.fromDump() ? loadDump() : replaceDisk();
       case POWER_LOSS -> {
         node.kill();
         asFarAsPossible(() -> rig.disks.losePower(node.dir()));
@@ -81,6 +84,11 @@ record Strike(
     boolean failsOver = involvesPartner(fault) && !replicas.isStandby(node);
     node.kill();
     return failsOver ? () -> replicas.rebuild(node) : node::revive;
+  }
+
+  private Undo loadDump() {
+    replicas.loadDump(node, backup);
+    return Undo.NOTHING;
   }
 
   private Undo replaceDisk() throws IOException {

@@ -35,6 +35,7 @@ public sealed interface Event {
    * @param lasts seconds until it is undone
    * @param subject the service or consumer that the role names, {@code *}, or empty
    * @param count how many it hits, or 0 if {@code share} says so
+   * @param fromDump whether a restore loads a dump into the running database
    * @param by how far offsets are rewound or the clock steps, in seconds
    */
   record Fault(
@@ -47,6 +48,7 @@ public sealed interface Event {
       double share,
       boolean awayFromAll,
       double backupAt,
+      boolean fromDump,
       double by,
       double fsyncMillis,
       double delayMillis,

@@ -87,6 +87,12 @@ final class TimelineReader {
     if (backupAt > at) {
       throw backup.error("the backup must be taken before the restore");
     }
+    Field from = entry.get("from");
+    boolean fromDump =
+        from.present() && from.among(List.of("copy", "dump"), "backup").equals("dump");
+    if (fromDump && (op != Fault.Op.RESTORE || kind != Fault.Role.STORE)) {
+      throw from.error("only a restore of a store can load a dump");
+    }
     return new Fault(
         at,
         op,
@@ -97,6 +103,7 @@ final class TimelineReader {
         entry.get("share").number(0, 1, 0),
         !away.present() || away.among(List.of("policy", "all"), "side").equals("all"),
         backupAt,
+        fromDump,
         switch (op) {
           case REWIND -> time.applyAsDouble(by);
           // The size of a step is not a time in the run, so it is not squeezed.
