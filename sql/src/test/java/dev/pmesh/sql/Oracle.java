@@ -7,6 +7,8 @@ import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -16,8 +18,9 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import org.postgresql.PGConnection;
 
-/** A real PostgreSQL with the test schema and its rows, in a transaction that tests roll back. */
+/** A real PostgreSQL with a schema and its rows, in a transaction that tests roll back. */
 final class Oracle implements AutoCloseable {
   private static final String DEPENDENCIES =
       """
@@ -46,6 +49,10 @@ final class Oracle implements AutoCloseable {
   }
 
   Oracle(Path dir) throws SQLException {
+    this(dir, Fixtures.resource("schema.sql") + Fixtures.resource("rows.sql"));
+  }
+
+  Oracle(Path dir, String script) throws SQLException {
     Credentials store =
         Authority.open(dir.resolve("ca")).issue(new Identity(Role.STORE, "db"), dir.resolve("tls"));
     node =
@@ -54,10 +61,7 @@ final class Oracle implements AutoCloseable {
     node.create();
     server = node.start();
     connection = node.admin();
-    run(
-        "SET search_path = public;"
-            + Fixtures.resource("schema.sql")
-            + Fixtures.resource("rows.sql"));
+    run("SET search_path = public;" + script);
     connection.setAutoCommit(false);
   }
 
@@ -88,6 +92,18 @@ final class Oracle implements AutoCloseable {
   List<String> dependencies(String query) throws SQLException {
     run("CREATE VIEW probe AS SELECT 1 FROM (" + query + "\n) q");
     return run(DEPENDENCIES).rows;
+  }
+
+  /** Adds rows, whose values have bars between them and are empty if null. */
+  void load(String table, String lines) throws SQLException, IOException {
+    connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn("COPY " + table + " FROM STDIN (DELIMITER '|', NULL '')", new StringReader(lines));
+  }
+
+  void commit() throws SQLException {
+    connection.commit();
   }
 
   void rollback() throws SQLException {
