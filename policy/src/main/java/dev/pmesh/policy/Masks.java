@@ -38,7 +38,7 @@ final class Masks {
   /** Marks each category whose own rule or an ancestor's has changed, unless many have. */
   private boolean findChanges(Section<Rule.Category> old) {
     Section<Rule.Category> now = rules.categories();
-    if (now.size() < old.size() || !now.names().subList(0, old.size()).equals(old.names())) {
+    if (!now.startsWithNamesOf(old)) {
       return false;
     }
     List<String> roots = new ArrayList<>();

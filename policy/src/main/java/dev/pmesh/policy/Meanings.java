@@ -41,6 +41,9 @@ final class Meanings {
 
   /** Whether each id of the earlier section has the same name in the later, or is set aside. */
   static boolean areKept(Section<?> earlier, Section<?> later) {
+    if (later.startsWithNamesOf(earlier)) {
+      return true;
+    }
     if (later.size() < earlier.size()) {
       return false;
     }

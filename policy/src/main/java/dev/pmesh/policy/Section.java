@@ -1,6 +1,7 @@
 package dev.pmesh.policy;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +111,13 @@ public final class Section<R extends Rule> {
     return true;
   }
 
+  /** Whether each name of the other has the same position here. */
+  boolean startsWithNamesOf(Section<?> other) {
+    // Sections that share their names share their lines too, and then no name need be read.
+    return offsets == other.offsets
+        || (size() >= other.size() && names.subList(0, other.size()).equals(other.names));
+  }
+
   /** Whether it has the same names and rules in the same order, wherever their lines are. */
   public boolean saysTheSameAs(Section<R> other) {
     return names.equals(other.names) && rules.equals(other.rules);
@@ -122,6 +130,19 @@ public final class Section<R extends Rule> {
 
   Section<R> startingAt(int line) {
     return new Section<>(names, rules, offsets, line, positions, encoded);
+  }
+
+  /** The same names on the same lines, with other rules at some positions. */
+  Section<R> with(Map<Integer, R> replaced) {
+    List<R> changed = new ArrayList<>(rules);
+    replaced.forEach(changed::set);
+    return new Section<>(
+        names,
+        Collections.unmodifiableList(changed),
+        offsets,
+        firstLine,
+        positions,
+        new AtomicReference<>());
   }
 
   static final class Builder<R extends Rule> {

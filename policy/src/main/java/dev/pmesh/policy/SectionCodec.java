@@ -70,29 +70,22 @@ final class SectionCodec {
   static <R extends Rule> Section<R> read(
       Section<R> old, Function<RuleFields, R> toRule, DataInputStream in) throws IOException {
     int line = in.readInt();
-    var section = new Section.Builder<R>();
+    var section = new Revision<>(old, line);
     List<R> seen = new ArrayList<>();
     for (int step = in.readByte(); step != END; step = in.readByte()) {
       switch (step) {
         case UNCHANGED -> {
           return old.startingAt(line);
         }
-        case COPY -> {
-          int from = in.readInt();
-          int run = in.readInt();
-          for (int i = from; i < from + run; i++) {
-            line += old.gap(i);
-            section.put(old.names().get(i), old.rules().get(i), line);
-          }
-        }
+        case COPY -> section.copy(in.readInt(), in.readInt());
         case ENTRY -> {
           String name = in.readUTF();
-          line += in.readInt();
+          int gap = in.readInt();
           int earlier = in.readInt();
           if (earlier < 0) {
             seen.add(toRule.apply(readRule(in)));
           }
-          section.put(name, seen.get(earlier < 0 ? seen.size() - 1 : earlier), line);
+          section.put(name, seen.get(earlier < 0 ? seen.size() - 1 : earlier), gap);
         }
         default -> throw new IOException("unknown step " + step);
       }
