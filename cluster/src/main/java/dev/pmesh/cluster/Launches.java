@@ -2,6 +2,7 @@ package dev.pmesh.cluster;
 
 import dev.pmesh.cluster.Place.Kind;
 import dev.pmesh.console.ConsoleMain;
+import dev.pmesh.control.ClassArchive;
 import dev.pmesh.local.Jvm;
 import dev.pmesh.local.Launch;
 import dev.pmesh.local.postgres.PostgresNode;
@@ -30,8 +31,14 @@ record Launches(Topology topology, ClusterFolder folder) {
       args.add("--cell=cell" + node.group());
       args.add("--wardens=" + members(topology.group(Kind.CONTROL, node.group())));
     }
+    List<String> archive = ClassArchive.options(folder.nodeDir(node).resolve("jvm"));
     return Jvm.launch(
-        node.name(), folder.nodeDir(node), CONTROL_HEAP_MB, ConsoleMain.class.getName(), args);
+        node.name(),
+        folder.nodeDir(node),
+        CONTROL_HEAP_MB,
+        archive,
+        ConsoleMain.class.getName(),
+        args);
   }
 
   Launch broker(Place node) {

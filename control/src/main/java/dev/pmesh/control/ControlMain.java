@@ -126,6 +126,7 @@ public class ControlMain implements Callable<Integer> {
     ControlNode node = ControlNode.start(config, Credentials.load(credentials));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
     started(node);
+    ClassArchive.keepCurrent(() -> node.directory().isPresent());
     node.replaced().join();
     throw new IOException("another process has taken the seat of root " + name);
   }

@@ -1,15 +1,16 @@
 package dev.pmesh.benchmarks.control;
 
+import static dev.pmesh.benchmarks.control.Figures.millis;
+import static dev.pmesh.benchmarks.control.Figures.print;
+import static dev.pmesh.benchmarks.control.Figures.spread;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.math.Quantiles;
-import com.google.errorprone.annotations.FormatMethod;
 import dev.pmesh.local.Child;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.IntToDoubleFunction;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,7 +28,6 @@ import picocli.CommandLine.Option;
 public final class FenceBenchmark implements Callable<Integer> {
   private static final int WARM_UP_CHANGES = 20;
   private static final int CUT_OFF_CHANGES = 3;
-  private static final int TABLES_A_CATEGORY = 16;
 
   @Option(names = "--enforcers")
   private int enforcers = 2_000;
@@ -55,6 +54,7 @@ public final class FenceBenchmark implements Callable<Integer> {
   private boolean noFaults;
 
   private final Map<Long, Long> acknowledged = new HashMap<>();
+  private final List<Double> commits = new ArrayList<>();
   private int version;
 
   public static void main(String[] args) {
@@ -69,9 +69,7 @@ public final class FenceBenchmark implements Callable<Integer> {
         enforcers, cells, leaseMillis, tables, dir);
     try (Fleet fleet = new Fleet(dir, cells, leaseMillis);
         var admin = new AdminClient(fleet.credentials(Role.ADMIN, "admin"), fleet.seeds())) {
-      while (admin.cells().size() < cells) {
-        Thread.sleep(100);
-      }
+      fleet.awaitCells(admin);
       print("first apply: %.0f ms", tighten(admin));
       long start = System.nanoTime();
       fleet.startEnforcers(enforcers, blocks);
@@ -93,15 +91,14 @@ public final class FenceBenchmark implements Callable<Integer> {
     }
     long start = System.nanoTime();
     List<Double> times = new ArrayList<>();
+    commits.clear();
     Duration busy = Fleet.cpu(fleet.control().toList());
     for (int i = 0; i < changes; i++) {
       times.add(tighten(admin));
       Thread.sleep(50);
     }
-    IntToDoubleFunction at = index -> Quantiles.percentiles().index(index).compute(times);
-    print(
-        "apply, fence included: p50 %.0f, p99 %.0f, max %.0f ms",
-        at.applyAsDouble(50), at.applyAsDouble(99), at.applyAsDouble(100));
+    print("apply, fence included: %s", spread(times));
+    print("the commit alone: %s", spread(commits));
     print(
         "control CPU while changing: %d ms a change",
         Fleet.cpu(fleet.control().toList()).minus(busy).toMillis() / changes);
@@ -180,47 +177,15 @@ public final class FenceBenchmark implements Callable<Integer> {
   private double tighten(AdminClient admin) {
     String text = policy(++version);
     long start = System.nanoTime();
-    long fenced = admin.apply(text).getVersion();
+    long fenced = admin.commit(text).getVersion();
+    commits.add(millis(start, System.nanoTime()));
+    admin.fence(fenced, progress -> {});
     long end = System.nanoTime();
     acknowledged.put(fenced, end);
     return millis(start, end);
   }
 
-  /** Each version takes one more purpose from one of the categories. */
   private String policy(int number) {
-    int purposes = 20;
-    StringBuilder text = new StringBuilder("purposes:\n");
-    for (int p = 0; p < purposes; p++) {
-      text.append("  - p").append(p).append('\n');
-    }
-    text.append("categories:\n");
-    int categories =
-        Math.max((changes + WARM_UP_CHANGES) / purposes + 2, tables / TABLES_A_CATEGORY);
-    for (int c = 0; c < categories; c++) {
-      text.append("  c").append(c).append(": {owner: privacy, allow: [");
-      for (int p = Math.max(0, number - c * purposes); p < purposes; p++) {
-        text.append('p').append(p).append(", ");
-      }
-      text.append("]}\n");
-    }
-    text.append("destinations:\n  service: {kind: service, carrier: true}\n");
-    for (int t = 0; t < tables; t++) {
-      text.append("  table_%d: {kind: table, purposes: [p%d]}\n".formatted(t, t % purposes));
-    }
-    text.append("sources:\n");
-    for (int t = 0; t < tables; t++) {
-      text.append("  table_%d: [c%d]\n".formatted(t, t % categories));
-    }
-    return text.toString();
-  }
-
-  private static double millis(long from, long to) {
-    return (to - from) / 1e6;
-  }
-
-  @FormatMethod
-  private static void print(String format, Object... values) {
-    double load = ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage();
-    System.out.printf("%s  [machine load %.0f]%n", format.formatted(values), load);
+    return new Tightenings(tables, changes + WARM_UP_CHANGES).text(number);
   }
 }

@@ -1,11 +1,13 @@
 package dev.pmesh.benchmarks.control;
 
 import dev.pmesh.benchmarks.control.Enforcers.State;
+import dev.pmesh.control.ClassArchive;
 import dev.pmesh.control.ControlMain;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Jvm;
 import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
+import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
@@ -39,17 +41,23 @@ final class Fleet implements AutoCloseable {
   private final List<String> wardenAddresses = new ArrayList<>();
   private int each;
 
+  /** With no cells, the roots are also the wardens. */
   Fleet(Path dir, int cells, long leaseMillis) {
     this.dir = dir;
     authority = Authority.open(dir.resolve("ca"));
     List<String> common = List.of("--roots", flag(rootAddresses), "--lease-ms", "" + leaseMillis);
-    rootAddresses.keySet().forEach(name -> roots.add(node(name, common.stream())));
+    List<String> asRoot = cells == 0 ? asWarden(common, 0, rootAddresses) : common;
+    rootAddresses.keySet().forEach(name -> roots.add(node(name, asRoot)));
     for (int i = 0; i < cells; i++) {
       Map<String, String> cell = members("cell" + i);
-      wardenAddresses.addAll(cell.values());
-      List<String> own = List.of("--cell", "cell" + i, "--wardens", flag(cell));
-      cell.keySet()
-          .forEach(name -> wardens.add(node(name, Stream.concat(common.stream(), own.stream()))));
+      List<String> flags = asWarden(common, i, cell);
+      cell.keySet().forEach(name -> wardens.add(node(name, flags)));
+    }
+  }
+
+  void awaitCells(AdminClient admin) throws InterruptedException {
+    while (admin.cells().size() < Math.max(1, wardens.size() / 3)) {
+      Thread.sleep(100);
     }
   }
 
@@ -90,6 +98,16 @@ final class Fleet implements AutoCloseable {
       last = Math.max(last, states.get(states.size() - 1).seen());
     }
     return last;
+  }
+
+  /** When the first enforcer had a lease again, if none had one at that time. */
+  long firstLeaseAfter(long nanos) {
+    return hosts.stream()
+        .flatMap(host -> states(host).stream())
+        .filter(state -> state.seen() > nanos && state.leased() > 0)
+        .mapToLong(State::seen)
+        .min()
+        .orElseThrow();
   }
 
   /** The most enforcers that were without a lease, summed over the hosts' worst moments. */
@@ -166,18 +184,26 @@ final class Fleet implements AutoCloseable {
     return state.leased() == each && state.oldest() >= version;
   }
 
-  private Child node(String name, Stream<String> more) {
+  private List<String> asWarden(List<String> common, int number, Map<String, String> cell) {
+    wardenAddresses.addAll(cell.values());
+    return Stream.concat(
+            common.stream(), Stream.of("--cell", "cell" + number, "--wardens", flag(cell)))
+        .toList();
+  }
+
+  private Child node(String name, List<String> more) {
     String folder = credentials(Role.CONTROL, name).dir().toString();
     Stream<String> own =
         Stream.of("--name", name, "--dir", dir.resolve(name).toString(), "--credentials", folder);
+    List<String> archive = ClassArchive.options(dir.resolve(name).resolve("jvm"));
     return Child.start(
         Jvm.launch(
             name,
             dir,
             1536,
-            COLLECTOR,
+            Stream.concat(COLLECTOR.stream(), archive.stream()).toList(),
             ControlMain.class.getName(),
-            Stream.concat(own, more).toList()));
+            Stream.concat(own, more.stream()).toList()));
   }
 
   private static List<State> states(Child host) {
