@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 /** A warden's connections: a lease line to every root, and the streams of its enforcers. */
 public final class WardenNode implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(WardenNode.class);
-  private static final Duration REDIAL = Duration.ofMillis(200);
+  private static final Duration REDIAL = Duration.ofMillis(100);
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration FIRST_GET = Duration.ofMillis(600);
   private static final Duration ROOT_PATIENCE = Duration.ofMillis(3_500);
@@ -111,21 +111,21 @@ public final class WardenNode implements Closeable {
   }
 
   private void dial(Member root, String address) {
-    if (running) {
-      // The roster's address and the configured one take turns, as either may be out of date.
-      lines.put(
-          root.name(),
-          new LeaseLine(
-              origin,
-              address,
-              lost ->
-                  thread.after(
-                      LeaseThread.jitter(REDIAL),
-                      () ->
-                          dial(
-                              root,
-                              address.equals(root.address()) ? addressOf(root) : root.address()))));
+    if (!running) {
+      return;
     }
+    if (origin.channels().isDown(address)) {
+      redial(root, address);
+    } else {
+      lines.put(root.name(), new LeaseLine(origin, address, lost -> redial(root, address)));
+    }
+  }
+
+  /** The roster's address and the configured one take turns, as either may be out of date. */
+  private void redial(Member root, String failed) {
+    thread.after(
+        LeaseThread.jitter(REDIAL),
+        () -> dial(root, failed.equals(root.address()) ? addressOf(root) : root.address()));
   }
 
   /** Puts the cell in the directory, so that enforcers find it. */

@@ -57,6 +57,9 @@ final class AppendLine {
       if (sentNanos - restsUntilNanos < 0) {
         return failed(lastProblem);
       }
+      if (channels.isDown(warden.address())) {
+        return failed("it takes no connections");
+      }
       stream = new Stream();
       stream.open();
     }
@@ -150,7 +153,7 @@ final class AppendLine {
           stream = null;
           restsUntilNanos = System.nanoTime() + REST_NANOS;
           lastProblem = String.valueOf(failure.getMessage());
-          channels.failed(warden.address(), failure);
+          channels.missed(warden.address(), failure);
         }
         call.cancel("the line has ended", null);
         lost = new ArrayList<>(unanswered.values());

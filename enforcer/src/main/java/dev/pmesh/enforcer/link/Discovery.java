@@ -36,8 +36,7 @@ final class Discovery {
   private final Backoff backoff = new Backoff();
   private long notBefore = System.nanoTime();
   private int turn;
-  private int round;
-  private boolean searching;
+  private boolean searching = true;
   private volatile String lastProblem = "no control node has answered";
 
   Discovery(
@@ -58,13 +57,16 @@ final class Discovery {
     return lastProblem;
   }
 
+  /** Asks one seed after another, until one answers. */
   void start() {
+    askNext();
+    thread.repeat(() -> LeaseThread.jitter(NEXT_SEED), () -> searching, this::askNext);
+  }
+
+  /** Asks just one seed, in case the cells have changed while no warden could tell. */
+  void askAgain() {
     if (!searching) {
-      searching = true;
-      int own = ++round;
       askNext();
-      thread.repeat(
-          () -> LeaseThread.jitter(NEXT_SEED), () -> searching && round == own, this::askNext);
     }
   }
 
@@ -77,9 +79,17 @@ final class Discovery {
     if (System.nanoTime() - notBefore < 0) {
       return;
     }
+    for (int tried = 0; tried < seeds.size(); tried++) {
+      turn = (turn + 1) % seeds.size();
+      if (!channels.isDown(seeds.get(turn))) {
+        ask(seeds.get(turn));
+        return;
+      }
+    }
+  }
+
+  private void ask(String seed) {
     notBefore = System.nanoTime() + Backoff.SLOW.toNanos();
-    turn = (turn + 1) % seeds.size();
-    String seed = seeds.get(turn);
     if (asking.add(seed)) {
       ManagedChannel channel = channels.to(seed);
       LeasesGrpc.newStub(channel)
@@ -102,7 +112,7 @@ final class Discovery {
     public void onNext(Directory directory) {
       if (Directories.activeCells(directory).isEmpty()) {
         lastProblem = "the control plane has no cell yet";
-      } else if (searching) {
+      } else {
         lastProblem = "its wardens have no lease to give; has a policy been applied?";
         stop();
         found.accept(directory);
@@ -111,10 +121,9 @@ final class Discovery {
 
     @Override
     public void onError(Throwable failure) {
-      if (searching) {
-        Throwable cause = failure.getCause();
-        lastProblem = seed + ": " + (cause == null ? failure : cause).getMessage();
-      }
+      Throwable cause = failure.getCause();
+      lastProblem = seed + ": " + (cause == null ? failure : cause).getMessage();
+      channels.missed(seed, failure);
       onCompleted();
     }
 

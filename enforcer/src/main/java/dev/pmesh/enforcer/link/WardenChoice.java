@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Which wardens an enforcer prefers. Rendezvous hashing spreads a fleet evenly with no
@@ -77,9 +78,9 @@ final class WardenChoice {
   }
 
   /** The most preferred warden that has not failed lately, or else the one that failed first. */
-  Optional<String> best(Collection<String> except, long now) {
+  Optional<String> best(Predicate<String> eligible, long now) {
     return addresses.stream()
-        .filter(address -> !except.contains(address))
+        .filter(eligible)
         .max(
             Comparator.comparingLong(
                 address -> Math.min(sinceFailure(address, now), SHUNNED_NANOS)));
@@ -91,7 +92,7 @@ final class WardenChoice {
       return false;
     }
     return !addresses.contains(address)
-        || best(inUse, now)
+        || best(other -> !inUse.contains(other), now)
             .filter(other -> isHome(other) && sinceFailure(other, now) >= SHUNNED_NANOS)
             .isPresent();
   }

@@ -5,6 +5,7 @@ import dev.pmesh.protocol.link.LeaseThread;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Keeps an enforcer's two lease lines on wardens that serve it. Runs on its lease thread. */
@@ -15,6 +16,10 @@ final class WardenLines {
   private static final Duration FROZEN = Duration.ofSeconds(15);
   private static final Duration BARREN = Duration.ofSeconds(3);
   private static final int LONGEST_ROAMING_GAP = 32;
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(100);
+  private static final Duration HEAD_START = Duration.ofSeconds(1);
+  private static final int FIRST_SEARCH = 3;
+  private static final int REVIEWS_A_SEARCH = 6;
 
   private final LeaseLine.Origin origin;
   private final WardenChoice choice;
@@ -24,7 +29,8 @@ final class WardenLines {
   private final Backoff backoff = new Backoff();
   private volatile List<String> answering = List.of();
   private int resting;
-  private int failures;
+  private int shortReviews;
+  private long dialledNanos;
   private int barrenReviews;
   private boolean running = true;
 
@@ -35,11 +41,26 @@ final class WardenLines {
     origin.thread().repeat(() -> LeaseThread.jitter(REVIEW), () -> running, this::review);
   }
 
-  /** Dials until there are two lines, or no more wardens. */
+  /** Dials until there are two lines, as soon as there are wardens to dial. */
   void fill() {
-    for (int i = lines.size() + resting; running && i < LINES; i++) {
-      dial();
+    while (running && lines.size() + resting < LINES) {
+      if (awaitsFirstLine() || !dial()) {
+        if (!choice.addresses().isEmpty()) {
+          rest(LeaseThread.jitter(LOOK_AGAIN));
+        }
+        return;
+      }
     }
+  }
+
+  /**
+   * One line is enough for a lease. So when a whole fleet dials at once, all get their first
+   * handshake before any starts a second.
+   */
+  private boolean awaitsFirstLine() {
+    return !lines.isEmpty()
+        && lines.stream().noneMatch(LeaseLine::generous)
+        && System.nanoTime() - dialledNanos < HEAD_START.toNanos();
   }
 
   void renew() {
@@ -65,15 +86,15 @@ final class WardenLines {
 
   private void lost(LeaseLine line) {
     drop(line);
-    failures = line.answered() ? 0 : failures + 1;
-    if (failures > 0 && failures % (LINES * choice.addresses().size() + 1) == 0) {
-      onAllFailing.run();
-    }
     if (line.answered()) {
       backoff.succeeded();
     }
+    rest(backoff.after(!line.answered() && line.silentFor(Backoff.SLOW)));
+  }
+
+  /** Leaves a line's place empty for a while. */
+  private void rest(Duration pause) {
     resting++;
-    Duration pause = backoff.after(!line.answered() && line.silentFor(Backoff.SLOW));
     origin
         .thread()
         .after(
@@ -96,8 +117,14 @@ final class WardenLines {
     answering = lines.stream().filter(LeaseLine::answered).map(LeaseLine::address).toList();
     if (lines.stream().anyMatch(LeaseLine::generous)) {
       barrenReviews = 0;
+      shortReviews = 0;
       lines.stream().filter(this::isSpare).findFirst().ifPresent(this::move);
-    } else if (choice.cells().size() > 1 && lines.stream().anyMatch(LeaseLine::answered)) {
+      return;
+    }
+    if (lines.size() < LINES && ++shortReviews % REVIEWS_A_SEARCH == FIRST_SEARCH) {
+      onAllFailing.run();
+    }
+    if (choice.cells().size() > 1 && lines.stream().anyMatch(LeaseLine::answered)) {
       roam();
     }
   }
@@ -140,10 +167,17 @@ final class WardenLines {
     dial();
   }
 
-  private void dial() {
-    choice
-        .best(inUse(), System.nanoTime())
-        .ifPresent(address -> lines.add(new LeaseLine(origin, address, this::lost)));
+  /** Whether there was a warden to dial. */
+  private boolean dial() {
+    List<String> inUse = inUse();
+    long now = System.nanoTime();
+    Optional<String> best =
+        choice.best(address -> !inUse.contains(address) && !origin.channels().isDown(address), now);
+    if (best.isPresent()) {
+      dialledNanos = now;
+      lines.add(new LeaseLine(origin, best.get(), this::lost));
+    }
+    return best.isPresent();
   }
 
   private void move(LeaseLine line) {

@@ -58,7 +58,7 @@ public final class WardenLink implements ControlLink {
             new RegistryClient(new Failover(channels, choice::addresses)));
     var origin = new LeaseLine.Origin(holder, thread, leaseChannels, LeaseLine.Level.WARDEN);
     discovery = new Discovery(thread, leaseChannels, seeds, this::learn, this::isInUse);
-    lines = new WardenLines(origin, choice, discovery::start);
+    lines = new WardenLines(origin, choice, discovery::askAgain);
   }
 
   /** Why the last attempt to find a cell failed, for an error message. */

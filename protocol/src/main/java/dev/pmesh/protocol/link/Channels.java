@@ -8,6 +8,9 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
+import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +25,7 @@ public final class Channels implements AutoCloseable {
   public static final int WINDOW_BYTES = 4 << 20;
 
   /** Below the kernel's second retry, so that a healed network is noticed within a second. */
-  private static final int CONNECT_MILLIS = 1000;
+  static final int CONNECT_MILLIS = 1000;
 
   private final Credentials credentials;
   private final UnaryOperator<NettyChannelBuilder> tuning;
@@ -56,6 +59,32 @@ public final class Channels implements AutoCloseable {
       throw Status.FAILED_PRECONDITION.withDescription("the client is closed").asRuntimeException();
     }
     return channels.computeIfAbsent(address, key -> tuning.apply(builder(key)).build());
+  }
+
+  /**
+   * As {@link #failed}, for callers that keep trying: if no connection could be opened, the node
+   * counts as {@link #isDown down} until one can.
+   */
+  public synchronized void missed(String address, Throwable failure) {
+    Throwable cause = Status.fromThrowable(failure).getCause();
+    ManagedChannel channel = channels.get(address);
+    if (channel != null
+        && (cause instanceof ConnectException
+            || cause instanceof NoRouteToHostException
+            || cause instanceof UnknownHostException)) {
+      ClosedPorts.add(address);
+      // Or gRPC would go on dialling by itself.
+      channel.enterIdle();
+    } else {
+      failed(address, failure);
+    }
+  }
+
+  /** Whether dialling the node would fail. It is cheap to ask, and a moment behind at most. */
+  public synchronized boolean isDown(String address) {
+    ManagedChannel channel = channels.get(address);
+    return ClosedPorts.contains(address)
+        && (channel == null || channel.getState(false) != ConnectivityState.READY);
   }
 
   /**

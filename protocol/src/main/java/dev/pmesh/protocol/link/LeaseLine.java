@@ -199,6 +199,7 @@ public final class LeaseLine {
       if (renewing) {
         (answered ? LOG.atInfo() : LOG.atDebug())
             .log("No lease connection to {}: {}", address, failure.getMessage());
+        origin.channels.missed(address, failure);
       }
       end();
     }
