@@ -22,7 +22,6 @@ import dev.pmesh.protocol.wire.NodeGrpc;
 import dev.pmesh.protocol.wire.NodeStatus;
 import io.grpc.BindableService;
 import io.grpc.ServerInterceptors;
-import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.StreamObserver;
 import java.io.Closeable;
 import java.io.IOException;
@@ -44,8 +43,8 @@ public final class ControlNode implements Closeable {
   private final CompletableFuture<Void> replaced = new CompletableFuture<>();
   private final @Nullable RootNode root;
   private final @Nullable WardenNode warden;
-  private final @Nullable AuditNode audit;
   private final @Nullable AuditHandover handover;
+  private volatile @Nullable AuditNode audit;
 
   private ControlNode(NodeConfig config, Credentials credentials, Closer parts) throws IOException {
     this.config = config;
@@ -62,17 +61,9 @@ public final class ControlNode implements Closeable {
     if (cell == null) {
       warden = null;
       handover = null;
-      audit = null;
     } else {
       warden = parts.register(new WardenNode(cell, config.roots(), credentials, channels));
       handover = new AuditHandover(cell, warden::directory, config.dir());
-      audit =
-          AuditNode.open(
-              new LocalDisk(config.dir().resolve("audit")),
-              credentials,
-              handover::peers,
-              config.auditRetention());
-      parts.register(audit::close);
     }
   }
 
@@ -124,8 +115,9 @@ public final class ControlNode implements Closeable {
       status.setCell(Objects.requireNonNull(config.cell()).name());
       status.setAsWarden(warden.leases().status());
     }
-    if (audit != null && handover != null) {
-      status.setAudit(handover.status(audit));
+    AuditNode opened = audit;
+    if (opened != null && handover != null) {
+      status.setAudit(handover.status(opened));
     }
     return status.build();
   }
@@ -161,11 +153,22 @@ public final class ControlNode implements Closeable {
     }
   }
 
-  private List<ServerServiceDefinition> auditServices() {
-    if (audit == null || handover == null) {
-      return List.of();
+  private void openAudit(AuditHandover handover, Listener listener) throws IOException {
+    AuditNode opened =
+        AuditNode.open(
+            new LocalDisk(config.dir().resolve("audit")),
+            credentials,
+            handover::peers,
+            config.auditRetention());
+    audit = opened;
+    opened.services().forEach(s -> listener.mount(ServerInterceptors.intercept(s, handover)));
+  }
+
+  private void closeAudit() {
+    AuditNode opened = audit;
+    if (opened != null) {
+      opened.close();
     }
-    return audit.services().stream().map(s -> ServerInterceptors.intercept(s, handover)).toList();
   }
 
   private void serve() throws IOException {
@@ -183,12 +186,17 @@ public final class ControlNode implements Closeable {
     } else if (warden != null) {
       services.add(new RegistryService(warden::forward));
     }
-    parts.register(new Listener(config, credentials, services, auditServices()));
+    parts.register(this::closeAudit);
+    Listener listener = parts.register(new Listener(config, credentials, services));
     if (root != null) {
       root.start();
     }
     if (warden != null) {
       warden.start();
+    }
+    // Last, because after a crash it reads its newest segment through, and leases need not wait.
+    if (handover != null) {
+      openAudit(handover, listener);
     }
   }
 }

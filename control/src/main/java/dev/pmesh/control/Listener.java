@@ -16,6 +16,7 @@ import io.grpc.ServerCallExecutorSupplier;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.util.MutableHandlerRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -33,14 +34,10 @@ final class Listener implements Closeable {
   private final ExecutorService handlers =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setNameFormat("pmesh-call-%d").setDaemon(true).build());
+  private final MutableHandlerRegistry mounted = new MutableHandlerRegistry();
   private final Server server;
 
-  /** {@code selfGuarding} are services that check their callers' roles themselves. */
-  Listener(
-      NodeConfig config,
-      Credentials credentials,
-      List<BindableService> services,
-      List<ServerServiceDefinition> selfGuarding)
+  Listener(NodeConfig config, Credentials credentials, List<BindableService> services)
       throws IOException {
     HostAndPort address = HostAndPort.fromString(config.address());
     String host = Objects.requireNonNullElse(config.listen(), address.getHost());
@@ -53,10 +50,15 @@ final class Listener implements Closeable {
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .directExecutor()
             .callExecutor(new OffTheEventLoop())
-            .addServices(selfGuarding);
+            .fallbackHandlerRegistry(mounted);
     services.forEach(
         service -> builder.addService(ServerInterceptors.intercept(service, new Access())));
     server = builder.build().start();
+  }
+
+  /** Adds a service that checks its callers' roles itself. */
+  void mount(ServerServiceDefinition selfGuarding) {
+    mounted.addService(selfGuarding);
   }
 
   @Override

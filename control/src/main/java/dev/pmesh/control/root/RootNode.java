@@ -27,6 +27,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -36,6 +38,7 @@ import org.slf4j.LoggerFactory;
 /** A root: carries out what {@link Membership} decides, one incarnation after another. */
 public final class RootNode implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RootNode.class);
+  private static final Duration FOUNDING = Duration.ofMillis(10);
   private static final Duration EAGER = Duration.ofMillis(50);
   private static final Duration CALM = Duration.ofMillis(250);
 
@@ -54,6 +57,7 @@ public final class RootNode implements Closeable {
   private final Semaphore news = new Semaphore(0);
   private final Thread thread = new Thread(this::run, "pmesh-root");
   private final Consensus consensus;
+  private Future<?> rollbackCheck = CompletableFuture.completedFuture(null);
   private volatile Incarnation current;
   private volatile boolean running = true;
   private volatile boolean settled;
@@ -127,10 +131,17 @@ public final class RootNode implements Closeable {
         Uninterruptibles.sleepUninterruptibly(CALM);
       }
       settled = isSettled();
-      Duration pause = directory().isEmpty() ? EAGER : settled ? SETTLED : CALM;
-      var unused = Uninterruptibles.tryAcquireUninterruptibly(news, pause);
+      var unused = Uninterruptibles.tryAcquireUninterruptibly(news, pause());
       news.drainPermits();
     }
+  }
+
+  private Duration pause() {
+    if (directory().isPresent()) {
+      return settled ? SETTLED : CALM;
+    }
+    // No lease is given until each founder has seen the others take two more steps.
+    return current.foundedWithin(SETTLED) ? FOUNDING : EAGER;
   }
 
   /** Whether nothing needs doing until a root restarts, and that root will say so itself. */
@@ -193,12 +204,17 @@ public final class RootNode implements Closeable {
             .map(Ledger::view)
             .filter(view -> !view.suspended() && view.policy().version() < witnessed)
             .isPresent();
-    if (behind && current.foundedWithin(ROLLBACK_WATCH)) {
-      try {
-        consensus.write(Ledger.command().setWitnessed(witnessed));
-      } catch (IOException e) {
-        LOG.info("Cannot yet tell whether version {} was lost: {}", witnessed, e.getMessage());
-      }
+    // Not on this thread: with no leader it takes seconds, in which a cold start would wait for it.
+    if (behind && current.foundedWithin(ROLLBACK_WATCH) && rollbackCheck.isDone()) {
+      rollbackCheck = CompletableFuture.runAsync(() -> submitWitnessed(witnessed));
+    }
+  }
+
+  private void submitWitnessed(long version) {
+    try {
+      consensus.write(Ledger.command().setWitnessed(version));
+    } catch (IOException e) {
+      LOG.info("Cannot yet tell whether version {} was lost: {}", version, e.getMessage());
     }
   }
 
