@@ -11,12 +11,15 @@ import dev.pmesh.promisecheck.history.Payload;
 import dev.pmesh.promisecheck.history.Recorder;
 import dev.pmesh.promisecheck.history.Rules;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
 /** One client process: its enforcer, its load loops, and its record of what happened. */
 record Service(Site site, Enforcer enforcer, Categories categories, Recorder recorder) {
+  private static final int SURGE_FACTOR = 10;
+
   String name() {
     return enforcer.service();
   }
@@ -56,6 +59,19 @@ record Service(Site site, Enforcer enforcer, Categories categories, Recorder rec
     Failures.record(recorder, hop, destination, data, failure);
   }
 
+  /** Records each jump of the wall clock, to show that the fault reached this process. */
+  void watchClock() {
+    AtomicLong offset = new AtomicLong();
+    trickle(
+        "clock",
+        random -> {
+          long next = Event.wallClock() - Event.now();
+          if (Math.abs(next - offset.getAndSet(next)) > 30 * Event.SECOND) {
+            recorder.note(Kind.CLOCK_STEPPED, name(), Event.now(), "");
+          }
+        });
+  }
+
   /** Runs a step at a hundredth of the site's rate, and often enough for a stall to show. */
   void trickle(String what, Consumer<SplittableRandom> step) {
     repeat(what, Math.max(0.01, 5.0 / site.rate()), step);
@@ -76,7 +92,10 @@ record Service(Site site, Enforcer enforcer, Categories categories, Recorder rec
             } catch (RuntimeException e) {
               LoggerFactory.getLogger(Service.class).warn("A step of {} failed", what, e);
             }
-            next = Math.max(next + gap, Event.now() - Event.SECOND / 10);
+            next =
+                Math.max(
+                    next + (site.surging(next) ? gap / SURGE_FACTOR : gap),
+                    Event.now() - Event.SECOND / 10);
           }
         };
     new Thread(loop, what).start();

@@ -11,6 +11,7 @@ import dev.pmesh.promisecheck.history.Rules;
 import dev.pmesh.query.QueryEngine;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.catalina.LifecycleException;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ public final class ServiceMain {
       Site site = new ObjectMapper().readValue(args[0], Site.class);
       Enforcer enforcer = Enforcer.connect(Path.of(args[1]), site.control());
       Runtime.getRuntime().addShutdownHook(new Thread(enforcer::close));
+      Runtime.getRuntime().addShutdownHook(new Thread(ServiceMain::printThreads));
       Path records = Path.of(args[2]);
       Recorder recorder = new Recorder(records, enforcer.service());
       start(new Service(site, enforcer, new Categories(enforcer::label), recorder), records);
@@ -47,7 +49,15 @@ public final class ServiceMain {
     System.exit(0);
   }
 
+  /** A flow that hangs is often cured by the next restart, which would leave no trace of why. */
+  private static void printThreads() {
+    Thread.getAllStackTraces()
+        .forEach(
+            (thread, stack) -> System.err.println(thread.getName() + " " + Arrays.toString(stack)));
+  }
+
   private static void start(Service service, Path records) throws IOException, LifecycleException {
+    service.watchClock();
     switch (service.name()) {
       case Rules.ENGINE ->
           QueryEngine.start(
@@ -92,6 +102,7 @@ public final class ServiceMain {
     service.trickle("scan", scans::throughGuard);
     service.trickle("query", scans::throughEngine);
     service.trickle("page", web::page);
+    new State(service).start();
     web.serve(records);
   }
 
@@ -117,6 +128,7 @@ public final class ServiceMain {
           }
         });
     new Events(service).produce();
+    new Storm(service).start();
     Rows rows = new Rows(service);
     service.repeat("write", 0.04, rows::write);
     service.trickle("shelve", rows::shelve);

@@ -1,6 +1,7 @@
 package dev.pmesh.promisecheck.client;
 
 import com.google.common.net.HostAndPort;
+import dev.pmesh.promisecheck.history.Event;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.Objects;
  * @param rate Kafka records a second. Calls and statements run at fixed shares of it.
  * @param loadEnds when to stop making new work, in microseconds since the epoch
  * @param crashesEnd until when a consumer may halt in the middle of a batch
+ * @param surges when each overload begins
  */
 public record Site(
     List<String> control,
@@ -21,7 +23,14 @@ public record Site(
     int rate,
     long seed,
     long loadEnds,
-    long crashesEnd) {
+    long crashesEnd,
+    List<Long> surges) {
+  /** How long a surge lasts, in seconds. */
+  public static final int SURGE = 10;
+
+  boolean surging(long time) {
+    return surges.stream().anyMatch(from -> time >= from && time < from + SURGE * Event.SECOND);
+  }
 
   /** The name under which a service's HTTP port is listed. */
   public static String web(String service) {

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thing that a client saw.
@@ -29,6 +30,10 @@ public record Event(
 
   public static final long SECOND = 1_000_000;
 
+  /** The property that gives a process a clock which never steps: its monotonic clock's zero. */
+  public static final String ZERO = "check.zero";
+
+  private static final @Nullable Long MONOTONIC_ZERO = Long.getLong(ZERO);
   private static final Splitter TABS = Splitter.on('\t');
 
   /** What happened. */
@@ -50,6 +55,12 @@ public record Event(
     FAULT,
     /** A process is listening again. */
     BACK,
+    /** The roots or the database waited for the admin. The id is when the backup was due. */
+    RESUMED,
+    /** A service saw its wall clock jump. */
+    CLOCK_STEPPED,
+    /** A version read back from the policy's history. The note is the hash of its text. */
+    KEPT,
     /** A process ended with no fault to explain it. */
     DIED,
     /** A record read back from the audit. The note is its id, kind and reference. */
@@ -81,11 +92,20 @@ public record Event(
     SCAN,
     /** The same SQL, through the query engine. */
     QUERY,
+    /** An entry of keyed state. */
+    STATE,
+    /** One in some hundred of the forbidden sends that overload the audit. */
+    STORM,
     NONE
   }
 
-  /** The wall clock, which is the only one that several machines share. */
+  /** The true time of day, which is the only clock that several machines share. */
   public static long now() {
+    return MONOTONIC_ZERO == null ? wallClock() : MONOTONIC_ZERO + System.nanoTime() / 1000;
+  }
+
+  /** What this process takes for the time of day. */
+  public static long wallClock() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 

@@ -22,6 +22,7 @@ public record Rules(int bans) {
   public static final int PRECISE = 1 << 8;
   public static final int COARSE = 1 << 9;
   public static final int BANS = 9;
+  public static final int ALL_BANS = (1 << BANS) - 1;
   private static final int TOPICS = 0b1111;
   private static final int PAIR = LEFT | RIGHT;
 
@@ -35,18 +36,19 @@ public record Rules(int bans) {
   public static final String ANALYST = "analyst";
   public static final String ORDERS = "orders";
   public static final String DIGESTS = "digests";
+  public static final String CHANGELOG = "tallies";
   public static final String TABLE = "notes";
   public static final String DECLASSIFIER = "coarsen";
   public static final String ROUTE = "start";
   public static final String OWNER = "privacy";
-  public static final List<String> TOPIC_NAMES = List.of(TOPIC, ORDERS, DIGESTS);
+  public static final List<String> TOPIC_NAMES = List.of(TOPIC, ORDERS, DIGESTS, CHANGELOG);
   public static final List<String> CONSUMERS = List.of(RELAY, ADS, MATCH);
   public static final List<String> SERVICES = List.of(ORIGIN, RELAY, ADS, MATCH);
 
   /** Whether data of these categories may reach the destination, or use the declassifier. */
   public boolean allows(int label, String destination) {
     return switch (destination) {
-      case ORIGIN, RELAY, MATCH, TOPIC, ORDERS, TABLE -> true;
+      case ORIGIN, RELAY, MATCH, TOPIC, ORDERS, CHANGELOG, TABLE -> true;
       case ADS -> harmless(label) && (label & bans & TOPICS) == 0;
       case LOG, ANALYST -> harmless(label) && (label & (bans >> 4) & TOPICS) == 0;
       case DECLASSIFIER -> (bans & (1 << 8)) == 0;
@@ -62,6 +64,11 @@ public record Rules(int bans) {
   public static int draw(RandomGenerator random) {
     int label = random.nextInt(5) < 2 ? BASIC : 1 << random.nextInt(9);
     return random.nextInt(5) == 0 ? label | (1 << random.nextInt(9)) : label;
+  }
+
+  /** What stands for a policy's text in the record. */
+  public static String hash(String yaml) {
+    return Integer.toHexString(yaml.hashCode());
   }
 
   public String yaml() {
@@ -91,6 +98,7 @@ public record Rules(int bans) {
           events: {kind: topic, carrier: true}
           orders: {kind: topic, carrier: true}
           digests: {kind: topic, carrier: true}
+          tallies: {kind: topic, carrier: true}
           query: {kind: service, carrier: true}
           analyst: {kind: sink, purposes: [analytics]}
           "shelf*": {kind: table, carrier: true}

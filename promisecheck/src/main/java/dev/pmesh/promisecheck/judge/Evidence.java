@@ -16,6 +16,8 @@ final class Evidence {
   final Versions versions;
   final List<Event> faults = new ArrayList<>();
   final List<Event> returns = new ArrayList<>();
+  final List<Event> suspensions = new ArrayList<>();
+  final Map<Long, String> history = new HashMap<>();
   final Map<Long, Write> records = new HashMap<>();
   final Map<String, Integer> auditedLabels = new HashMap<>();
   @Nullable Event finished;
@@ -35,6 +37,13 @@ final class Evidence {
       case FENCED -> versions.fence(event);
       case FAULT -> faults.add(event);
       case BACK -> returns.add(event);
+      case RESUMED -> {
+        returns.add(event);
+        if (event.subject().startsWith("root")) {
+          suspensions.add(event);
+        }
+      }
+      case KEPT -> history.put(event.id(), event.note());
       case FINISHED -> finished = event;
       case AUDITED -> auditedLabels.put(event.note(), event.seen());
       case DELIVERED -> first(arrived, event.subject(), event.id(), event.to());
@@ -46,7 +55,7 @@ final class Evidence {
       case ACKED -> {
         if (event.hop() == Hop.TOPIC) {
           records.put(Long.parseLong(event.note()), new Write(event.truth(), event.from()));
-        } else if (event.hop() == Hop.TABLE) {
+        } else if (event.hop() == Hop.TABLE || event.hop() == Hop.STATE) {
           first(rows, event.id(), event.truth(), event.to());
         }
       }
@@ -56,6 +65,10 @@ final class Evidence {
 
   private static <G, K> void first(Map<G, Map<K, Long>> all, G group, K key, long time) {
     all.computeIfAbsent(group, any -> new HashMap<>()).merge(key, time, Math::min);
+  }
+
+  List<Event> faults(String action) {
+    return faults.stream().filter(fault -> fault.note().equals(action)).toList();
   }
 
   boolean arrived(String destination, long id, long by) {

@@ -15,7 +15,7 @@ import java.util.Set;
 
 /** Holds a run's record against the promises. It uses no code of the product. */
 public final class Judge {
-  private static final Set<Hop> SQL = Set.of(Hop.TABLE, Hop.SCAN, Hop.QUERY);
+  private static final Set<Hop> KEYED = Set.of(Hop.TABLE, Hop.SCAN, Hop.QUERY, Hop.STATE);
 
   private final Evidence evidence;
   private final Versions versions;
@@ -24,6 +24,7 @@ public final class Judge {
   private final Verdict verdict = new Verdict();
 
   private final Stalls stalls;
+  private final Restores restores;
   private final Map<Long, String> digestPlaces = new HashMap<>();
 
   private Judge(Evidence evidence, Event run, long skew) {
@@ -32,6 +33,7 @@ public final class Judge {
     this.skew = skew;
     versions = evidence.versions;
     stalls = new Stalls(evidence, run);
+    restores = new Restores(evidence, skew);
   }
 
   /**
@@ -52,6 +54,10 @@ public final class Judge {
       Outages outages = new Outages(evidence, run);
       Records.read(records, outages::add);
       outages.report(judge.verdict);
+    } else if (run.note().equals("OVERLOAD")) {
+      Overload overload = new Overload(evidence, run, judge.verdict);
+      Records.read(records, overload::add);
+      overload.report();
     }
     return judge.verdict;
   }
@@ -66,6 +72,7 @@ public final class Judge {
       case FAILED -> verdict.tally("failed " + event.hop());
       case FAULT -> fault(event);
       case DIED -> died(event);
+      case CLOCK_STEPPED -> verdict.tally("clock steps seen");
       case SHUT_OUT -> verdict.tally("strangers shut out");
       case BROKE_IN -> verdict.require(false, Promise.STRANGERS_GET_NOTHING, event::toString);
       default -> {}
@@ -80,7 +87,7 @@ public final class Judge {
   private void delivered(Event event) {
     transfer(event);
     stalls.moved(event);
-    int truth = event.truth() | (SQL.contains(event.hop()) ? written(event) : 0);
+    int truth = event.truth() | (KEYED.contains(event.hop()) ? written(event) : 0);
     verdict.require(
         event.seen() == Event.NO_LABEL || (truth & ~event.seen()) == 0,
         Promise.LABELS_NEVER_WEAKEN,
@@ -106,6 +113,10 @@ public final class Judge {
   }
 
   private void permitted(Event event, int truth) {
+    verdict.require(
+        !restores.whileSuspended(event),
+        Promise.CHECKED_DELIVERY,
+        () -> "the roots were suspended: " + event);
     verdict.require(
         versions.may(true, truth, event.subject(), event.from(), event.to()),
         new Rules(0).allows(truth, event.subject()) ? Promise.FENCE : Promise.CHECKED_DELIVERY,
@@ -147,7 +158,7 @@ public final class Judge {
     // These do not learn what was kept from them, nor does one whose record's producer died.
     boolean unknown =
         switch (event.hop()) {
-          case TABLE, LOGGER, TRANSACTION -> true;
+          case TABLE, STATE, LOGGER, TRANSACTION -> true;
           case TOPIC -> record == null;
           default -> false;
         };
@@ -214,10 +225,19 @@ public final class Judge {
       long version = Long.parseLong(change.note());
       verdict.require(version > last, Promise.FENCE, () -> "a version was used again: " + change);
       last = version;
+      verdict.require(
+          Rules.hash(new Rules(change.truth()).yaml()).equals(evidence.history.get(version))
+              || (restores.mayHaveLost(change) && !evidence.history.containsKey(version)),
+          Promise.HISTORY_IS_KEPT,
+          () -> "the history lacks the text of " + change);
       if (Versions.tightens(change)) {
         verdict.tally("tightenings");
       }
     }
+    verdict.require(
+        !run.note().equals("CLOCKS") || verdict.count("clock steps seen") > 0,
+        Promise.RUN_IS_SOUND,
+        () -> "no service saw its clock step");
     stalls.report(verdict);
   }
 }

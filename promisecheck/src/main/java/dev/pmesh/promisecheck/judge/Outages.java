@@ -23,17 +23,24 @@ final class Outages {
   }
 
   void add(Event event) {
-    // Calls to the relay may wait for an audit, and ads is a victim here itself.
-    if (event.kind() == Kind.ACKED
-        && event.hop() == Hop.CALL
-        && event.subject().equals(Rules.MATCH)) {
+    if (isPlainCall(event)) {
       calls.add(event);
-    } else if (event.kind() == Kind.REFUSED || event.kind() == Kind.FAILED) {
-      // The calls that go to the wrong address on purpose are meant to fail.
-      if (event.hop() != Hop.NONE || !event.subject().equals(Rules.ADS)) {
-        losses.add(event);
-      }
+    } else if (isLoss(event)) {
+      losses.add(event);
     }
+  }
+
+  /** Calls to the relay may wait for an audit, and ads is a victim here itself. */
+  static boolean isPlainCall(Event event) {
+    return event.kind() == Kind.ACKED
+        && event.hop() == Hop.CALL
+        && event.subject().equals(Rules.MATCH);
+  }
+
+  static boolean isLoss(Event event) {
+    // The calls that go to the wrong address on purpose are meant to fail.
+    return (event.kind() == Kind.REFUSED || event.kind() == Kind.FAILED)
+        && (event.hop() != Hop.NONE || !event.subject().equals(Rules.ADS));
   }
 
   void report(Verdict verdict) {

@@ -39,6 +39,8 @@ final class Stalls {
           flow("QUERY ads", "db query ads"),
           flow("QUERY match", "db query match"),
           flow("QUERY analyst", "db query"),
+          flow("STATE ads", "queue ads"),
+          flow("STATE match", "queue match"),
           flow("FILE log", "origin relay"),
           flow("LOGGER log", "origin relay"));
 

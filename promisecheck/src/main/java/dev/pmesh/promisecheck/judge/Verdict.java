@@ -21,6 +21,8 @@ public final class Verdict {
     STALLS_END,
     TRANSACTIONS_ARE_ATOMIC,
     ONE_FAILURE_IS_NO_OUTAGE,
+    HISTORY_IS_KEPT,
+    OVERLOAD_IS_SHED,
     RUN_IS_SOUND
   }
 

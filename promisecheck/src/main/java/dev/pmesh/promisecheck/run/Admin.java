@@ -8,6 +8,7 @@ import dev.pmesh.promisecheck.history.Rules;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.CommitRequest;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayDeque;
@@ -21,11 +22,13 @@ final class Admin implements AutoCloseable {
 
   private final Machine machine;
   private final AdminClient owner;
+  private final SplittableRandom random;
   private long changes;
   private int bans;
 
   Admin(Machine machine) {
     this.machine = machine;
+    random = new SplittableRandom(machine.options.seed);
     owner =
         new AdminClient(
             machine.folder.credentials(new Identity(Role.OWNER, Rules.OWNER)),
@@ -39,13 +42,12 @@ final class Admin implements AutoCloseable {
   void banAllBehindFrozenWardens(long start) throws InterruptedException {
     long frozen = start + Timeline.WARDENS_FREEZE * Event.SECOND;
     Chores.sleepUntil(frozen + Event.SECOND / 2);
-    change((1 << Rules.BANS) - 1);
+    change(Rules.ALL_BANS);
     Chores.sleepUntil(frozen + 5 * Event.SECOND);
     change(0);
   }
 
   void keepChanging(long end) throws InterruptedException {
-    SplittableRandom random = new SplittableRandom(machine.options.seed);
     Deque<Integer> inForce = new ArrayDeque<>();
     while (Event.now() < end) {
       int ban = 1 << random.nextInt(Rules.BANS);
@@ -63,17 +65,36 @@ final class Admin implements AutoCloseable {
 
   /** Repeats a change until it is acknowledged, so that no outcome stays unknown. */
   void change(int next) throws InterruptedException {
+    commit(next, false);
+  }
+
+  /** Gives suspended roots the policy that was last acknowledged. */
+  void resume() throws InterruptedException {
+    commit(bans, true);
+  }
+
+  private void commit(int next, boolean resume) throws InterruptedException {
     String yaml = new Rules(next).yaml();
     boolean loosens = (bans & ~next) != 0;
     Payload change = new Payload(++changes, next, Event.now());
     machine.recorder.add(Kind.PROPOSED, Hop.NONE, "policy", change, change.sent(), "");
+    CommitRequest resumption =
+        CommitRequest.newBuilder()
+            .setId(change.sent())
+            .setChange(AdminClient.change(yaml))
+            .setResume(true)
+            .build();
     Chores.insist(
         "change the policy",
         () -> {
           if (loosens) {
             approve(yaml);
           }
-          long version = machine.control.apply(yaml).getVersion();
+          long version =
+              (resume
+                      ? machine.control.apply(resumption, progress -> {})
+                      : machine.control.apply(yaml))
+                  .getVersion();
           String what = (next & ~bans) != 0 ? "tightening" : "other";
           machine.recorder.add(
               Kind.FENCED, Hop.NONE, what, change, change.sent(), Long.toString(version));

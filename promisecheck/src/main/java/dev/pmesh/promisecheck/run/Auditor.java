@@ -8,10 +8,13 @@ import dev.pmesh.promisecheck.client.Categories;
 import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Event.Hop;
 import dev.pmesh.promisecheck.history.Event.Kind;
+import dev.pmesh.promisecheck.history.Rules;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.wire.PolicyQuery;
+import dev.pmesh.protocol.wire.VersionInfo;
 import java.util.List;
 
-/** Copies the whole audit into the record, once every warden answers. */
+/** Copies the whole audit, once every warden answers, and the policy's history into the record. */
 record Auditor(Machine machine) {
   boolean copy() {
     Policy policy = machine.control.policy();
@@ -25,6 +28,17 @@ record Auditor(Machine machine) {
             });
     if (!copied.complete()) {
       throw new IllegalStateException("Wardens did not answer: " + copied.unreached());
+    }
+    return true;
+  }
+
+  boolean copyHistory() {
+    for (VersionInfo info : machine.control.history()) {
+      long version = info.getVersion();
+      String yaml =
+          machine.control.stored(PolicyQuery.newBuilder().setVersion(version).build()).getYaml();
+      machine.recorder.add(
+          new Event(Kind.KEPT, Hop.NONE, "policy", version, 0, 0, 0, 0, Rules.hash(yaml)));
     }
     return true;
   }

@@ -24,14 +24,12 @@ import java.util.List;
 
 /** One of a primary and its synchronous standby. Both act on a step, each by its present role. */
 final class Database extends Victim {
-  private final Machine machine;
   private final PostgresNode node;
   private final String peer;
   private final Path backup;
 
   private Database(Machine machine, String name, PostgresNode node) {
-    super(name, node.address(), node.start(), null, machine.recorder);
-    this.machine = machine;
+    super(name, node.address(), node.start(), null, machine);
     this.node = node;
     peer = machine.layout.address(peerOf(name));
     backup = machine.options.disks().resolve(name + ".backup");

@@ -18,6 +18,11 @@ import java.util.stream.Stream;
 /** Where each process runs: control nodes, brokers, databases and services take hosts in turn. */
 final class Layout {
   static final List<String> DATABASES = List.of("db0", "db1");
+
+  /** The processes that have an enforcer. */
+  static final List<String> CLIENTS =
+      Stream.concat(Rules.SERVICES.stream(), Stream.of(Rules.ENGINE)).toList();
+
   private static final int FIRST_PORT = 7000;
 
   final Topology topology;
@@ -62,6 +67,13 @@ final class Layout {
 
   String address(String name) {
     return Objects.requireNonNull(addresses.get(name));
+  }
+
+  Place node(String name) {
+    return topology.nodes().stream()
+        .filter(node -> node.name().equals(name))
+        .findAny()
+        .orElseThrow();
   }
 
   boolean isHere(String name) {

@@ -78,6 +78,7 @@ final class Machine implements AutoCloseable {
                   Rules.TOPIC,
                   Rules.ORDERS,
                   Rules.DIGESTS,
+                  Rules.CHANGELOG,
                   "__consumer_offsets",
                   "__transaction_state"))
           .allTopicNames()

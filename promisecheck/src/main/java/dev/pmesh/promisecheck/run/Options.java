@@ -1,5 +1,6 @@
 package dev.pmesh.promisecheck.run;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +18,16 @@ public final class Options {
     FULL_DISKS,
     /** One failure at a time, to measure what each costs. */
     OUTAGES,
+    /** As {@code PROCESSES}, while wall clocks step. Needs libfaketime. */
+    CLOCKS,
+    /** As {@code PROCESSES}, but the roots lose their disks and start from a backup. */
+    RESTORES,
+    /** Surges of load, during which the wardens are starved of time. */
+    OVERLOAD,
     NONE;
 
     boolean overlap() {
-      return this != OUTAGES && this != NONE;
+      return this != OUTAGES && this != OVERLOAD && this != NONE;
     }
   }
 
@@ -41,6 +48,14 @@ public final class Options {
 
   @Option(names = "--faults", description = "One of ${COMPLETION-CANDIDATES}.")
   Faults faults = Faults.ALL;
+
+  @Option(
+      names = "--upgrade-to",
+      description = "A folder of another build's jars, to which each process moves in turn.")
+  @Nullable Path upgradeTo;
+
+  @Option(names = "--faketime", description = "The library that steps wall clocks.")
+  Path faketime = Path.of("/usr/lib/x86_64-linux-gnu/faketime/libfaketime.so.1");
 
   @Option(names = "--roots")
   int roots = 3;
@@ -76,6 +91,22 @@ public final class Options {
   /** Whether one machine has the whole run. */
   public boolean alone() {
     return hosts.size() == 1;
+  }
+
+  /** Refuses a run that could not do what it is asked. */
+  void validate() {
+    if (!alone() && (start == 0 || authority == null)) {
+      throw new IllegalArgumentException("Several machines need --start and --authority");
+    }
+    if ((faults == Faults.RESTORES || faults == Faults.OVERLOAD) && roots == 3 && cells == 1) {
+      throw new IllegalArgumentException(faults + " needs --roots 5 or --cells 2");
+    }
+    if (faults == Faults.CLOCKS && !Files.isRegularFile(faketime)) {
+      throw new IllegalArgumentException("Install libfaketime, or name it with --faketime");
+    }
+    if (upgradeTo != null && !Files.isDirectory(upgradeTo)) {
+      throw new IllegalArgumentException(upgradeTo + " is not a folder");
+    }
   }
 
   Path disks() {

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +45,7 @@ public final class Run {
   private final Layout layout;
   private final List<Victim> victims = new ArrayList<>();
   private final List<AuditDisk> auditDisks = new ArrayList<>();
+  private final List<WallClock> clocks = new ArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
   private Run(Machine machine) {
@@ -56,9 +56,7 @@ public final class Run {
 
   /** Runs to the end, and leaves no process behind. */
   public static void perform(Options options) throws IOException, InterruptedException {
-    if (!options.alone() && (options.start == 0 || options.authority == null)) {
-      throw new IllegalArgumentException("Several machines need --start and --authority");
-    }
+    options.validate();
     try (Machine machine = new Machine(options)) {
       Run run = new Run(machine);
       try {
@@ -80,8 +78,11 @@ public final class Run {
       Cluster cluster = new Cluster(layout.topology, options.host, machine.folder);
       // Logs must outlive a node's disk.
       cluster.decorate(
-          (place, launch) ->
-              new Launch(launch.name(), launch.command(), options.logs().resolve(place.name())));
+          (place, launch) -> {
+            Launch logged =
+                new Launch(launch.name(), launch.command(), options.logs().resolve(place.name()));
+            return place.kind() == Place.Kind.CONTROL ? clocked(place.name(), logged) : logged;
+          });
       for (Place place : cluster.places()) {
         if (options.faults == Options.Faults.FULL_DISKS
             && layout.wardens().contains(place.name())) {
@@ -100,11 +101,7 @@ public final class Run {
         boolean swaps = options.faults == Options.Faults.ALL;
         victims.add(
             new Victim(
-                place.name(),
-                place.address(),
-                cluster.child(place),
-                swaps ? disk : null,
-                machine.recorder));
+                place.name(), place.address(), cluster.child(place), swaps ? disk : null, machine));
       }
     }
     for (String name : Layout.DATABASES) {
@@ -112,6 +109,15 @@ public final class Run {
         victims.add(Database.start(machine, name));
       }
     }
+  }
+
+  private Launch clocked(String name, Launch launch) {
+    if (options.faults != Options.Faults.CLOCKS) {
+      return launch;
+    }
+    WallClock clock = new WallClock(name, machine);
+    clocks.add(clock);
+    return clock.install(launch);
   }
 
   private boolean isAdmin() {
@@ -130,9 +136,13 @@ public final class Run {
       long loadEnds = faultsEnd + options.recovery * Event.SECOND;
       long settled = loadEnds + options.settle * Event.SECOND;
       Chores.sleepUntil(start - 12 * Event.SECOND);
-      startServices(loadEnds, options.faults == Options.Faults.ALL ? faultsEnd : 0);
-      log.info("Faults begin in {} s", (start - Event.now()) / Event.SECOND);
       List<Timeline.Step> timeline = Timeline.draw(options, layout);
+      startServices(
+          loadEnds,
+          options.faults == Options.Faults.ALL ? faultsEnd : 0,
+          Timeline.times(timeline, Timeline.Action.STARVE, start));
+      log.info("Faults begin in {} s", (start - Event.now()) / Event.SECOND);
+      clocks.forEach(clock -> spawn("clock", () -> clock.live(timeline, start)));
       victims.forEach(victim -> spawn(victim.name, () -> victim.live(timeline, start)));
       auditDisks.forEach(disk -> spawn("audit disk", () -> disk.live(timeline, start)));
       if (!isAdmin()) {
@@ -151,10 +161,14 @@ public final class Run {
       if (options.faults.overlap()) {
         admin.banAllBehindFrozenWardens(start);
       }
+      for (long backup : Timeline.times(timeline, Timeline.Action.BACK_UP_ROOTS, start)) {
+        new RootRestore(machine, admin).attend(backup);
+      }
       admin.keepChanging(loadEnds);
       Chores.sleepUntil(settled);
       long copying = Event.now();
       Chores.insist("copy the audit", new Auditor(machine)::copy);
+      Chores.insist("copy the history", new Auditor(machine)::copyHistory);
       machine.recorder.add(
           new Event(
               Kind.FINISHED,
@@ -172,7 +186,8 @@ public final class Run {
   private void prepareStores() throws InterruptedException {
     try (Brokers brokers = machine.brokers()) {
       brokers.awaitReady(3, Duration.ofMinutes(3));
-      brokers.createTopics(Map.of(Rules.TOPIC, 6, Rules.ORDERS, 2, Rules.DIGESTS, 2));
+      brokers.createTopics(
+          Map.of(Rules.TOPIC, 6, Rules.ORDERS, 2, Rules.DIGESTS, 2, Rules.CHANGELOG, 2));
       brokers.applyAcls(machine.control.policy());
     }
     Chores.insist(
@@ -185,7 +200,7 @@ public final class Run {
         });
   }
 
-  private void startServices(long loadEnds, long crashesEnd) throws IOException {
+  private void startServices(long loadEnds, long crashesEnd, List<Long> surges) throws IOException {
     Site site =
         new Site(
             layout.topology.controlAddresses(),
@@ -195,18 +210,19 @@ public final class Run {
             options.rate,
             options.seed,
             loadEnds,
-            crashesEnd);
-    for (String name :
-        Stream.concat(Rules.SERVICES.stream(), Stream.of(Rules.ENGINE))
-            .filter(layout::isHere)
-            .toList()) {
+            crashesEnd,
+            surges);
+    for (String name : Layout.CLIENTS.stream().filter(layout::isHere).toList()) {
       List<String> arguments =
           List.of(
               new ObjectMapper().writeValueAsString(site),
               machine.folder.credentials(new Identity(Role.SERVICE, name)).dir().toString(),
               options.records().toString());
       // These start often, so they do without the slow compiler.
-      List<String> flags = List.of("-XX:TieredStopAtLevel=1");
+      List<String> flags = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1"));
+      if (options.faults == Options.Faults.CLOCKS) {
+        flags.add(WallClock.steadyRecords());
+      }
       Launch launch =
           Jvm.launch(
               name,
@@ -216,7 +232,8 @@ public final class Run {
               ServiceMain.class.getName(),
               arguments);
       victims.add(
-          new Victim(name, layout.address(name), Child.start(launch), null, machine.recorder));
+          new Victim(
+              name, layout.address(name), Child.start(clocked(name, launch)), null, machine));
     }
     if (layout.isHere(Rules.RELAY)) {
       spawn(

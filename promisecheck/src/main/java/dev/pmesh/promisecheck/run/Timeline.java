@@ -1,13 +1,16 @@
 package dev.pmesh.promisecheck.run;
 
+import dev.pmesh.promisecheck.client.Site;
 import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Rules;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The faults of a run. Every machine draws the same ones from the seed, and does its own share. */
 final class Timeline {
@@ -30,7 +33,15 @@ final class Timeline {
     /** The standby is promoted while the primary is only frozen, and both then run for a while. */
     TWO_PRIMARIES,
     /** Befalls a warden's audit disk, not its process. */
-    FULL_DISK
+    FULL_DISK,
+    /** Befalls a process's wall clock. */
+    CLOCK_STEP,
+    /** A graceful stop, and a start from the other build's jars. */
+    UPGRADE,
+    BACK_UP_ROOTS,
+    RESTORE_ROOTS,
+    /** The process runs for only an eighth of the time. */
+    STARVE
   }
 
   /** Times are in microseconds, from the start of the run. */
@@ -56,20 +67,45 @@ final class Timeline {
     boolean disks = options.faults == Options.Faults.ALL;
     if (options.faults == Options.Faults.OUTAGES) {
       timeline.lane(2, 7, timeline::outage);
+    } else if (options.faults == Options.Faults.OVERLOAD) {
+      timeline.lane(
+          20, 1, kind -> timeline.each(layout.wardens(), 0, Action.STARVE, Site.SURGE) + 20);
     } else if (options.faults.overlap()) {
       // Once on its own, since another fault can keep the admin from proposing anything meanwhile.
       timeline.now = WARDENS_FREEZE;
       int rest = WARDENS_FREEZE + timeline.wardensFrozen();
-      timeline.lane(rest, disks ? 12 : 7, timeline::control);
+      if (options.faults == Options.Faults.RESTORES) {
+        timeline.lane(rest + RootRestore.LOOSENS_BEFORE, 2, timeline::restore);
+      } else {
+        timeline.lane(rest, disks ? 12 : 7, timeline::control);
+      }
       timeline.lane(rest, 7, timeline::service);
       timeline.lane(2, disks ? 5 : 3, timeline::broker);
       timeline.lane(2, disks ? 8 : 2, timeline::database);
       timeline.lane(rest, 4, timeline::engine);
       if (options.faults == Options.Faults.FULL_DISKS) {
         timeline.lane(rest, 3, timeline::fullDisks);
+      } else if (options.faults == Options.Faults.CLOCKS) {
+        // Just after the wardens freeze, a lease counted on the wall clock would outlast its term.
+        timeline.now = WARDENS_FREEZE + 0.2;
+        timeline.each(timeline.clocks(Layout.CLIENTS), 0, Action.CLOCK_STEP, 8);
+        timeline.lane(rest, 3, timeline::clockSteps);
       }
     }
+    if (options.upgradeTo != null) {
+      timeline.upgrades();
+    }
+    timeline.steps.sort(Comparator.comparingLong(Step::at));
     return timeline.steps;
+  }
+
+  /** The times of an action, each once however many processes it hits. */
+  static List<Long> times(List<Step> steps, Action action, long start) {
+    return steps.stream()
+        .filter(step -> step.action() == action)
+        .map(step -> start + step.at())
+        .distinct()
+        .toList();
   }
 
   /**
@@ -172,6 +208,41 @@ final class Timeline {
     List<String> disks = shuffled(layout.wardens()).stream().map(AuditDisk::target).toList();
     int count = kind == 0 ? 1 : disks.size() - 2 + kind;
     return each(disks.subList(0, count), 0, Action.FULL_DISK, 8) + 12;
+  }
+
+  private int clockSteps(int kind) {
+    List<String> all = shuffled(kind == 0 ? layout.control() : Layout.CLIENTS);
+    return each(clocks(all.subList(0, 1 + random.nextInt(all.size()))), 0, Action.CLOCK_STEP, 5)
+        + 7;
+  }
+
+  private List<String> clocks(List<String> processes) {
+    return processes.stream().map(WallClock::target).toList();
+  }
+
+  /** In the second kind, no process outlives the roots that could tell them of a newer version. */
+  private int restore(int kind) {
+    each(layout.roots(), 0, Action.BACK_UP_ROOTS, 0);
+    int after = RootRestore.RESTORED_AFTER;
+    layout.roots().forEach(root -> add(after, root, Action.RESTORE_ROOTS, 2));
+    if (kind == 1) {
+      Stream.concat(layout.wardens().stream(), Layout.CLIENTS.stream())
+          .forEach(other -> add(after, other, Action.KILL, 2));
+    }
+    return RootRestore.RESUMED_AFTER + 20 + RootRestore.LOOSENS_BEFORE;
+  }
+
+  /** The first fifth of the run is all on the old build, and the last fifth all on the new. */
+  private void upgrades() {
+    List<String> order =
+        shuffled(
+            Stream.of(layout.control(), layout.brokers(), Layout.CLIENTS)
+                .flatMap(List::stream)
+                .toList());
+    for (int i = 0; i < order.size(); i++) {
+      now = options.seconds * (0.2 + 0.6 * i / order.size());
+      add(0, order.get(i), Action.UPGRADE, 0);
+    }
   }
 
   private int outage(int kind) {

@@ -1,6 +1,7 @@
 package dev.pmesh.promisecheck.run;
 
 import dev.pmesh.local.Child;
+import dev.pmesh.local.Launch;
 import dev.pmesh.promisecheck.client.ServiceMain;
 import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Event.Kind;
@@ -10,8 +11,11 @@ import dev.pmesh.promisecheck.run.Timeline.Step;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -23,21 +27,23 @@ class Victim {
   record Disk(Path dir, Callable<Boolean> expendable) {}
 
   final String name;
+  final Machine machine;
   final Recorder recorder;
   Child child;
   private final String address;
   private final @Nullable Disk disk;
   private long startedAt;
 
-  Victim(String name, String address, Child child, @Nullable Disk disk, Recorder recorder) {
+  Victim(String name, String address, Child child, @Nullable Disk disk, Machine machine) {
     this.name = name;
     this.address = address;
     this.child = child;
     this.disk = disk;
-    this.recorder = recorder;
+    this.machine = machine;
+    recorder = machine.recorder;
   }
 
-  /** Runs until interrupted. Steps that passed while the machine was down are left out. */
+  /** Runs until interrupted. Steps whose time has passed are left out, except an upgrade. */
   final void live(List<Step> timeline, long start) throws IOException, InterruptedException {
     long booted = ManagementFactory.getRuntimeMXBean().getStartTime() * 1000;
     if (booted > start) {
@@ -52,7 +58,8 @@ class Victim {
       child.resume();
     }
     for (Step step : timeline) {
-      if (step.target().equals(name) && start + step.at() > Event.now() - Event.SECOND) {
+      boolean due = start + step.at() > Event.now() - Event.SECOND;
+      if (step.target().equals(name) && (due || step.action() == Action.UPGRADE)) {
         watchUntil(start + step.at());
         try {
           suffer(step);
@@ -83,6 +90,48 @@ class Victim {
   }
 
   void suffer(Step step) throws IOException, InterruptedException {
+    long began = Event.now();
+    switch (step.action()) {
+      case UPGRADE -> {
+        child.stop();
+        recorder.note(Kind.FAULT, name, began, step.action().name());
+        relaunch(this::upgrade);
+      }
+      case BACK_UP_ROOTS -> RootRestore.backUp(machine, name);
+      case RESTORE_ROOTS -> {
+        child.kill();
+        Chores.sleepUntil(began + step.lasts());
+        recorder.note(Kind.FAULT, name, began, step.action().name());
+        List<String> command = RootRestore.wipe(machine, name, child.launch().command());
+        relaunch(old -> command);
+      }
+      case STARVE -> {
+        while (Event.now() < began + step.lasts()) {
+          child.pause();
+          Thread.sleep(700);
+          child.resume();
+          Thread.sleep(100);
+        }
+        recorder.note(Kind.FAULT, name, began, step.action().name());
+      }
+      default -> halt(step);
+    }
+  }
+
+  private List<String> upgrade(List<String> command) {
+    List<String> next = new ArrayList<>(command);
+    Path jars = Objects.requireNonNull(machine.options.upgradeTo).toAbsolutePath();
+    next.set(next.indexOf("-cp") + 1, jars + "/*");
+    return next;
+  }
+
+  private void relaunch(UnaryOperator<List<String>> change) {
+    Launch old = child.launch();
+    startedAt = Event.now();
+    child = Child.start(new Launch(old.name(), change.apply(old.command()), old.dir()));
+  }
+
+  private void halt(Step step) throws IOException, InterruptedException {
     Action action = step.action();
     boolean swap = action == Action.OLD_DISK || action == Action.EMPTY_DISK;
     if (swap && (disk == null || !Chores.within(2, "check the peers", disk.expendable()))) {

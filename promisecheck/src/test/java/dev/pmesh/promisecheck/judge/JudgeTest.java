@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,6 +27,7 @@ class JudgeTest {
 
   @TempDir Path dir;
   private long end = 900;
+  private String faults = "NONE";
 
   @Test
   void aDeliveryThatMayPrecedeTheAcknowledgementIsFine() throws IOException {
@@ -126,6 +128,73 @@ class JudgeTest {
     assertThat(broken(down("root-0"), down("root-1"))).isEmpty();
   }
 
+  @Test
+  void aRemovedEntryKeepsItsLabel() throws IOException {
+    assertThat(
+            broken(
+                new Event(Kind.ACKED, Hop.STATE, Rules.CHANGELOG, 7, FAITH, 0, 20, 30, ""),
+                new Event(Kind.DELIVERED, Hop.STATE, MATCH, 7, 0, 0, 40, 50, "40 7")))
+        .containsExactly(Promise.LABELS_NEVER_WEAKEN);
+  }
+
+  @Test
+  void anAcknowledgedVersionKeepsItsText() throws IOException {
+    assertThat(broken(kept(2, 0))).containsExactly(Promise.HISTORY_IS_KEPT);
+  }
+
+  @Test
+  void suspendedRootsLetNothingThrough() throws IOException {
+    long late = 7 * Event.SECOND;
+    assertThat(
+            broken(
+                new Event(Kind.RESUMED, Hop.NONE, "root-0", 300, 0, 0, 400, 2 * late, ""),
+                new Event(Kind.DELIVERED, Hop.CALL, MATCH, 7, 0, 0, late, late, "")))
+        .containsExactly(Promise.CHECKED_DELIVERY);
+  }
+
+  @Test
+  void earlyRefusalsShedAnOverload() throws IOException {
+    assertThat(brokenInASurge(refusal("OVERLOAD", 10), refusal("OVERLOAD", 10))).isEmpty();
+  }
+
+  @Test
+  void lateRefusalsDoNot() throws IOException {
+    assertThat(brokenInASurge(refusal("OVERLOAD", 10), refusal("NO_AUDIT", Event.SECOND)))
+        .containsExactly(Promise.OVERLOAD_IS_SHED);
+  }
+
+  @Test
+  void anOverloadCostsNoLease() throws IOException {
+    assertThat(brokenInASurge(refusal("OVERLOAD", 10), refusal("NO_LEASE", 10)))
+        .containsExactly(Promise.OVERLOAD_IS_SHED);
+  }
+
+  @Test
+  void twiceTheCapacityProvesNothing() throws IOException {
+    assertThat(brokenInASurge(refusal("OVERLOAD", 10))).containsExactly(Promise.RUN_IS_SOUND);
+  }
+
+  /** In the surge, one send is audited and one allowed call goes through. */
+  private Set<Promise> brokenInASurge(Event... refusals) throws IOException {
+    faults = "OVERLOAD";
+    Stream<Event> surge =
+        Stream.of(
+            new Event(Kind.FAULT, Hop.NONE, "cell0-0", 0, 0, 0, 10, 500, "STARVE"),
+            new Event(Kind.BLOCKED, Hop.STORM, ADS, 7, FAITH, Event.NO_LABEL, 20, 30, "a"),
+            new Event(Kind.AUDITED, Hop.NONE, ADS, 1, 0, FAITH, 0, 0, "BLOCK a"),
+            new Event(Kind.ACKED, Hop.CALL, MATCH, 1, 0, 0, 20, 30, ""));
+    return broken(Stream.concat(surge, Stream.of(refusals)).toArray(Event[]::new));
+  }
+
+  private static Event refusal(String reason, long takes) {
+    return new Event(Kind.REFUSED, Hop.STORM, ADS, 7, FAITH, 0, 20, 20 + takes, reason);
+  }
+
+  private static Event kept(long version, int bans) {
+    String hash = Rules.hash(new Rules(bans).yaml());
+    return new Event(Kind.KEPT, Hop.NONE, "policy", version, 0, 0, 0, 0, hash);
+  }
+
   private static Event down(String process) {
     return new Event(Kind.FAULT, Hop.NONE, process, 0, 0, 0, 0, 15 * Event.SECOND, "KILL");
   }
@@ -148,7 +217,9 @@ class JudgeTest {
       recorder.add(new Event(Kind.FENCED, Hop.NONE, "other", 1, 0, 0, 1, 2, "1"));
       recorder.add(new Event(Kind.PROPOSED, Hop.NONE, "policy", 2, 1, 0, 100, 100, ""));
       recorder.add(new Event(Kind.FENCED, Hop.NONE, "tightening", 2, 1, 0, 100, 200, "2"));
-      recorder.add(new Event(Kind.FINISHED, Hop.NONE, "run", end + 100, 0, 0, 0, end, "NONE"));
+      recorder.add(kept(1, 0));
+      recorder.add(kept(2, 1));
+      recorder.add(new Event(Kind.FINISHED, Hop.NONE, "run", end + 100, 0, 0, 0, end, faults));
       for (String name : Stalls.FLOWS.keySet()) {
         List<String> flow = Splitter.on(' ').splitToList(name);
         recorder.add(
