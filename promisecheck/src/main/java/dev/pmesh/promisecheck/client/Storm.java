@@ -13,8 +13,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /** During each surge, offers forbidden sends without waiting for their outcomes. */
 record Storm(Service service) {
-  // One of each burst is recorded. That makes 200,000 sends a second.
-  private static final int BURST = 200;
+  // One of each burst is recorded. That makes 300,000 sends a second.
+  private static final int BURST = 300;
   private static final long GAP = Event.SECOND / 1000;
 
   void start() {
