@@ -36,7 +36,8 @@ final class Overload {
     } else if (Outages.isPlainCall(event)) {
       secondsWithCalls.set(second(event.to()));
     }
-    if (Outages.isLoss(event) && event.from() > run.from()) {
+    // Before the first surge, services may still be starting.
+    if (Outages.isLoss(event) && surges.intersects(Range.atMost(event.to()))) {
       require(!event.note().equals("NO_LEASE"), "a lease was lost: " + event);
       require(
           surges.intersects(Range.closed(event.from() - PATIENCE, event.to())),

@@ -87,7 +87,7 @@ final class Database extends Victim {
       }
       case BACKUP, DUMP -> {
         Chores.shell("rm", "-rf", backup);
-        if (isPrimary() && step.action() == Timeline.Action.BACKUP) {
+        if (isPrimary() && step.action() == Action.BACKUP) {
           node.backup(backup);
         } else if (isPrimary()) {
           node.dump(backup);
@@ -141,8 +141,8 @@ final class Database extends Victim {
     return machine.options.disks().resolve(name).resolve("data");
   }
 
-  private void restore(Timeline.Action how) throws IOException, InterruptedException {
-    if (how == Timeline.Action.ROLL_BACK) {
+  private void restore(Action how) throws IOException, InterruptedException {
+    if (how == Action.ROLL_BACK) {
       child.kill();
       // What stays makes it look like the same folder.
       Chores.shell(
@@ -153,7 +153,7 @@ final class Database extends Victim {
       return;
     }
     wipe();
-    if (how == Timeline.Action.RESTORE_DUMP) {
+    if (how == Action.RESTORE_DUMP) {
       node.create();
       child = node.start();
       try (Connection operator = node.admin();

@@ -140,7 +140,7 @@ public final class Run {
       startServices(
           loadEnds,
           options.faults == Options.Faults.ALL ? faultsEnd : 0,
-          Timeline.times(timeline, Timeline.Action.STARVE, start));
+          Timeline.times(timeline, Action.STARVE, start));
       log.info("Faults begin in {} s", (start - Event.now()) / Event.SECOND);
       clocks.forEach(clock -> spawn("clock", () -> clock.live(timeline, start)));
       victims.forEach(victim -> spawn(victim.name, () -> victim.live(timeline, start)));
@@ -161,7 +161,7 @@ public final class Run {
       if (options.faults.overlap()) {
         admin.banAllBehindFrozenWardens(start);
       }
-      for (long backup : Timeline.times(timeline, Timeline.Action.BACK_UP_ROOTS, start)) {
+      for (long backup : Timeline.times(timeline, Action.BACK_UP_ROOTS, start)) {
         new RootRestore(machine, admin).attend(backup);
       }
       admin.keepChanging(loadEnds);

@@ -14,36 +14,6 @@ import java.util.stream.Stream;
 
 /** The faults of a run. Every machine draws the same ones from the seed, and does its own share. */
 final class Timeline {
-  enum Action {
-    KILL,
-    /** A kill that is part of an outage of the whole control plane. */
-    BLACKOUT,
-    STOP,
-    PAUSE,
-    OLD_DISK,
-    EMPTY_DISK,
-    FAILOVER,
-    BACKUP,
-    RESTORE,
-    DUMP,
-    RESTORE_DUMP,
-    SNAPSHOT,
-    /** The primary's files go back to the snapshot in place, as when a volume is rolled back. */
-    ROLL_BACK,
-    /** The standby is promoted while the primary is only frozen, and both then run for a while. */
-    TWO_PRIMARIES,
-    /** Befalls a warden's audit disk, not its process. */
-    FULL_DISK,
-    /** Befalls a process's wall clock. */
-    CLOCK_STEP,
-    /** A graceful stop, and a start from the other build's jars. */
-    UPGRADE,
-    BACK_UP_ROOTS,
-    RESTORE_ROOTS,
-    /** The process runs for only an eighth of the time. */
-    STARVE
-  }
-
   /** Times are in microseconds, from the start of the run. */
   record Step(long at, String target, Action action, long lasts) {}
 

@@ -6,7 +6,6 @@ import dev.pmesh.promisecheck.client.ServiceMain;
 import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Event.Kind;
 import dev.pmesh.promisecheck.history.Recorder;
-import dev.pmesh.promisecheck.run.Timeline.Action;
 import dev.pmesh.promisecheck.run.Timeline.Step;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
