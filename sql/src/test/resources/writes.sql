@@ -15,3 +15,7 @@ UPDATE orders SET id = 1 WHERE id = 9 RETURNING (SELECT name FROM members m WHER
 DELETE FROM orders;
 DELETE FROM orders AS o USING quakers q, visits WHERE q.id = o.member AND visits.id = q.id RETURNING o.id, q.name;
 WITH gone AS (SELECT id FROM members WHERE religion IS NULL) DELETE FROM visits WHERE id IN (SELECT id FROM gone);
+INSERT INTO members (id, born) (SELECT 40, '2001-02-03');
+INSERT INTO members (id, born) ((VALUES (40, '2001-02-03'), (41, NULL)));
+UPDATE members SET tags[id % 2 + 1] = name, prefs['a']['b'] = '1' WHERE id < 3;
+UPDATE members SET tags[:2] = '{a,b}' WHERE id = 3 RETURNING tags;

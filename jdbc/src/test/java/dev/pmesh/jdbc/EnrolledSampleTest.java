@@ -41,6 +41,13 @@ class EnrolledSampleTest extends OnDatabase {
     assertThat(ask("app", "UPDATE notes SET n = 1 WHERE id = 1").rows()).containsExactly("1");
     assertThat(ask("app", "DELETE FROM notes WHERE id BETWEEN 1 AND 3").rows())
         .containsExactly("3");
+
+    try (Connection operator = server.plain(database, Role.OPERATOR, "ops").getConnection()) {
+      Enrolment.enrol(operator, Site.run(operator, "SELECT name FROM pmesh.state").get(0));
+      String source = "SELECT prosrc FROM pg_proc WHERE proname = 'new_epoch'";
+      assertThat(Site.run(operator, source)).isEqualTo(site.admin(source));
+    }
+    assertThat(ask("ads", "SELECT name FROM members WHERE id = 1").rows()).containsExactly("Ann");
   }
 
   private Site.Answer ask(String service, String sql) throws SQLException {

@@ -34,6 +34,16 @@ class FailedWritesTest extends OnDatabase {
   }
 
   @Test
+  void aRowThatIsTooLargeTellsOfTheColumnsThatTheUpdateDoesNotName() throws SQLException {
+    site.admin("CREATE INDEX ON members (city, faith)");
+    String noise = site.admin("SELECT string_agg(md5(n::text), '') FROM generate_series(1, 120) n").get(0);
+    String update = "UPDATE members SET city = ? WHERE id = 1";
+
+    assertBlocked(() -> site.ask("ads", update, noise));
+    assertFails("54000", () -> site.ask("matcher", update, noise));
+  }
+
+  @Test
   void withoutSuchAnExpressionAnErrorHasOnlyTheColumnsThatWereNamed() {
     assertFails("22012", () -> site.ask("ads", "UPDATE members SET name = 1 / (id - id)"));
   }

@@ -31,6 +31,20 @@ class InfluenceTest extends OnDatabase {
           "SELECT id FROM members EXCEPT SELECT id FROM members WHERE faith = 'sikh' ORDER BY 1");
 
   @Test
+  void thePlansCostsTellOfTheSizeOfEveryColumn() throws SQLException {
+    String plain = "EXPLAIN SELECT city FROM members";
+    site.admin("INSERT INTO members SELECT n, '', '', '', '-' FROM generate_series(4, 99) n; ANALYZE members");
+    var before = site.ask("matcher", plain).rows();
+    site.admin("UPDATE members SET faith = repeat('x', 1000); ANALYZE members");
+    assertThat(site.ask("matcher", plain).rows()).isNotEqualTo(before);
+
+    assertBlocked(() -> site.ask("ads", plain));
+    assertBlocked(() -> site.ask("ads", "EXPLAIN (COSTS OFF, COSTS) SELECT city FROM members"));
+    assertThat(site.ask("ads", "EXPLAIN (COSTS OFF) SELECT city FROM members").rows())
+        .containsExactly("Seq Scan on members");
+  }
+
+  @Test
   void faithBlocksAdsWhereverItActsAndStillReachesMatchmaking() throws SQLException {
     site.admin(
         "CREATE VIEW sikhs AS SELECT id FROM members WHERE faith = 'sikh';"

@@ -57,6 +57,41 @@ class KeyRangeTest extends OnDatabase {
     assertBlocked(() -> site.ask("ads", "SELECT id FROM notes WHERE n = 0 AND id = ?", key));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"2 ^ 53", "@ '9007199254740992'", "+ '9007199254740992'"})
+  void anOperatorThatGivesAFloatTellsOfBothKeys(String key) throws SQLException {
+    twoKeysThatRoundAlike();
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM notes WHERE n = 0 AND id = " + key));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t_times", "(SELECT timestamp '2020-01-03' AS day) t"})
+  void aColumnOfUsingIsComparedInTheTypeOfBothSides(String other) throws SQLException {
+    site.create(
+        "CREATE TABLE t_days (day date PRIMARY KEY, body text); CREATE TABLE t_times (day timestamp)");
+    site.write("INSERT INTO t_times VALUES ('2020-01-03')");
+    site.write("INSERT INTO t_days VALUES ('2020-01-03', 'sikh')", "religion");
+    String query =
+        "SELECT body FROM t_days JOIN %s USING (day) WHERE day >= '2020-01-01' AND day < '2020-01-03 12:00'"
+            .formatted(other);
+
+    assertBlocked(() -> site.ask("ads", query));
+    assertThat(site.ask("matcher", query).rows()).containsExactly("sikh");
+  }
+
+  @Test
+  void keysAreNotCountedFromAValueThatTheDriverCutsShort() throws SQLException {
+    site.write("INSERT INTO notes VALUES (65537, '', 0)");
+    site.write("INSERT INTO notes VALUES (5, '', 1)", "religion");
+    try (var scope = site.enter("ads");
+        var statement =
+            site.connection("ads")
+                .prepareStatement("SELECT id FROM notes WHERE id BETWEEN ? AND 65537 AND n = 0")) {
+      statement.setObject(1, 65_537, Types.SMALLINT);
+      assertBlocked(statement::executeQuery);
+    }
+  }
+
   private void twoKeysThatRoundAlike() throws SQLException {
     site.write("INSERT INTO notes VALUES (9007199254740992, '', 0)");
     site.write("INSERT INTO notes VALUES (9007199254740993, '', 1)", "religion");

@@ -69,6 +69,11 @@ class AnalyzerTest {
       SELECT NULL::members | type members
       SELECT m.to_json FROM members m | "m.to_json" does not exist
       SELECT (m).religion FROM members m | field of a composite
+      SELECT id FROM members WHERE id = 1 ORDER BY 2 | position 2 is not in
+      INSERT INTO orders (id) SELECT id FROM members GROUP BY (2) | position 2 is not in
+      SELECT v.* FROM members m, LATERAL (VALUES (m.*)) v | * in VALUES
+      SELECT 1 FROM members WHERE EXISTS (SELECT FROM orders members WHERE public.members.id = 1) | "public.members"
+      SELECT 1 FROM members, LATERAL (SELECT public.members.id FROM (SELECT 1 id) members) x | "public.members"
       SELECT xmin FROM members | "xmin" does not exist
       SELECT "ID" FROM members | "ID" does not exist
       SELECT * FROM notes | "notes" does not exist

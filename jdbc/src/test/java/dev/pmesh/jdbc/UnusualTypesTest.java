@@ -1,0 +1,79 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the guard cannot answer as PostgreSQL would, it does not answer at all. */
+class UnusualTypesTest extends OnDatabase {
+  @ParameterizedTest
+  @ValueSource(strings = {"mail = 'ANN'", "'ANN' = ANY (others)", "'ANN'::citext = 'ann'"})
+  void anExtensionsTypeIsNotComparedAsText(String condition) throws SQLException {
+    assumeCitext();
+    site.create(
+        """
+        SET search_path = public; SET pmesh.busy = on; CREATE EXTENSION citext; RESET pmesh.busy;
+        CREATE DOMAIN address AS citext;
+        CREATE TABLE t_mail (id int, own citext, mail address, others address[])
+        """);
+    site.write("INSERT INTO t_mail (id) VALUES (1)");
+
+    assertFails("42000", () -> site.ask("app", "SELECT id FROM t_mail WHERE " + condition));
+  }
+
+  @Test
+  void anExtensionCanBeAddedToAnEnrolledDatabaseAndDropped() throws SQLException {
+    assumeCitext();
+    site.ask("app", "SELECT count(*) FROM notes");
+    String stamp = "SELECT pmesh.at(NULL)";
+    var before = site.admin(stamp);
+
+    site.admin("CREATE EXTENSION citext SCHEMA public");
+    assertThat(site.admin(stamp)).isNotEqualTo(before);
+    site.admin("DROP EXTENSION citext");
+
+    assertThat(site.ask("app", "SELECT count(*) FROM notes").rows()).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM t_homes, unnest(places)",
+        "SELECT p.*, id FROM t_homes, unnest(places) p ORDER BY id",
+        "CREATE TABLE t_copy AS SELECT p.* FROM t_homes, unnest(places) p"
+      })
+  void theFieldsOfACompositeAreNotCutOff(String sql) throws SQLException {
+    site.create(
+        """
+        CREATE TYPE public.place AS (city text, zip text);
+        CREATE TABLE public.t_homes (id int, places public.place[])
+        """);
+    site.write("INSERT INTO t_homes VALUES (1, '{\"(Oslo,-)\"}')");
+
+    assertFails("42703", () -> site.ask("app", sql));
+  }
+
+  @Test
+  void aCopyWithMoreColumnsThanExpectedKeepsItsLabelApart() throws SQLException {
+    site.create(
+        """
+        CREATE TYPE public.place AS (city text, zip text);
+        CREATE TABLE public.t_homes (id int, places public.place[])
+        """);
+    site.write("INSERT INTO t_homes VALUES (1, '{\"(Oslo,-)\"}')", "religion");
+
+    site.write("CREATE TABLE t_copy (n, a) AS SELECT u.* FROM t_homes, unnest(ARRAY[1], places) u");
+
+    assertThat(site.ask("app", "SELECT * FROM t_copy").rows()).containsExactly("1|Oslo|-");
+    assertThat(site.admin("SELECT pmesh_label FROM t_copy"))
+        .containsExactly(StoredLabel.text(site.mesh.label("religion")));
+  }
+
+  private void assumeCitext() throws SQLException {
+    assumeFalse(site.admin("SELECT 1 FROM pg_available_extensions WHERE name = 'citext'").isEmpty());
+  }
+}
