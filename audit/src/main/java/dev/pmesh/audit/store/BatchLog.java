@@ -9,15 +9,22 @@ import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A file of frames: one that names the format, then one for each batch. */
+/** A file of frames: one that names the format, then one for each batch, then any zeros. */
 final class BatchLog {
   private static final int MAGIC = 0x504d414c; // PMAL
   private static final int VERSION = 1;
   private static final int FIRST_OFFSET = Frames.HEADER_BYTES + 8;
   private static final int MAX_PAYLOAD_BYTES = 2 * BatchLimits.MAX_BYTES;
 
+  /**
+   * Zeros written ahead of small appends. A sync that makes the file longer must also commit the
+   * file system's journal, which about doubles its time.
+   */
+  private static final int PADDING_BYTES = 64 << 10;
+
   private final Disk.File file;
   private int end;
+  private int padded;
 
   BatchLog(Disk.File file) {
     this.file = file;
@@ -34,7 +41,8 @@ final class BatchLog {
     for (CheckedBatch checked : batches) {
       size += Frames.HEADER_BYTES + checked.batch().getSerializedSize();
     }
-    ByteBuffer frames = ByteBuffer.allocate(size);
+    int padding = end + size > padded && size < PADDING_BYTES / 8 ? PADDING_BYTES : 0;
+    ByteBuffer frames = ByteBuffer.allocate(size + padding);
     if (end == 0) {
       Frames.put(frames, ByteBuffer.allocate(8).putInt(MAGIC).putInt(VERSION).array());
     }
@@ -44,8 +52,9 @@ final class BatchLog {
       Frames.put(frames, batches.get(i).batch().toByteArray());
     }
     int length = frames.position();
-    file.write(end, frames.flip());
+    file.write(end, frames.position(length + padding).flip());
     file.sync();
+    padded = Math.max(padded, end + length + padding);
     end += length;
     for (int i = 0; i < offsets.length; i++) {
       placed.accept(batches.get(i), offsets[i]);
@@ -54,6 +63,7 @@ final class BatchLog {
 
   /** After a failed sync the kernel may show bytes that it will never write, so they must go. */
   void dropUnsynced() throws IOException {
+    padded = end;
     file.truncate(end);
   }
 
