@@ -26,6 +26,7 @@ final class Appends implements StreamObserver<AppendRequest> {
   private final Identity caller;
   private final GroupCommit commit;
   private final Intake intake;
+  private final TallyTurns turns;
   private final ServerCallStreamObserver<AppendReply> out;
   private int unread;
   private boolean over;
@@ -35,11 +36,13 @@ final class Appends implements StreamObserver<AppendRequest> {
       Identity caller,
       GroupCommit commit,
       Intake intake,
+      TallyTurns turns,
       ServerCallStreamObserver<AppendReply> out) {
     this.warden = warden;
     this.caller = caller;
     this.commit = commit;
     this.intake = intake;
+    this.turns = turns;
     this.out = out;
     // With a handler set, writing to a cancelled call does nothing and does not throw.
     out.setOnCancelHandler(() -> {});
@@ -103,7 +106,7 @@ final class Appends implements StreamObserver<AppendRequest> {
 
   private void confirm(long tag, CheckedBatch checked) {
     intake.add(checked);
-    int pause = checked.batch().hasTally() ? intake.nextTurnMillis(System.nanoTime()) : 0;
+    int pause = checked.batch().hasTally() ? turns.nextMillis(System.nanoTime()) : 0;
     send(AppendReply.newBuilder().setTag(tag).setCountsPauseMillis(pause).build());
   }
 

@@ -38,6 +38,7 @@ final class AuditService extends AuditGrpc.AuditImplBase {
   private final Executor repairs;
   private final Executor queries;
   final Intake intake = new Intake();
+  private final TallyTurns turns = new TallyTurns();
 
   AuditService(
       String name,
@@ -57,7 +58,12 @@ final class AuditService extends AuditGrpc.AuditImplBase {
   @Override
   public StreamObserver<AppendRequest> append(StreamObserver<AppendReply> out) {
     return new Appends(
-        name, Access.CALLER.get(), commit, intake, (ServerCallStreamObserver<AppendReply>) out);
+        name,
+        Access.CALLER.get(),
+        commit,
+        intake,
+        turns,
+        (ServerCallStreamObserver<AppendReply>) out);
   }
 
   @Override

@@ -212,11 +212,11 @@ class AuditCellTest {
 
   @Test
   void aLargeFleetIsToldToReportLessOften() {
-    Intake intake = new Intake();
+    TallyTurns turns = new TallyTurns();
     long now = System.nanoTime();
-    List<Integer> pauses = Stream.generate(() -> intake.nextTurnMillis(now)).limit(2_000).toList();
+    List<Integer> pauses = Stream.generate(() -> turns.nextMillis(now)).limit(2_000).toList();
     assertThat(pauses).startsWith(0, 25, 50).endsWith(30_000).isSorted();
-    assertThat(intake.nextTurnMillis(now + Duration.ofSeconds(31).toNanos())).isZero();
+    assertThat(turns.nextMillis(now + Duration.ofSeconds(31).toNanos())).isZero();
   }
 
   @Test

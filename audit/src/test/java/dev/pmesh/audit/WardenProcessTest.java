@@ -32,6 +32,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,7 +43,10 @@ class WardenProcessTest {
 
   private final Map<AuditId, String> confirmed = new ConcurrentHashMap<>();
   private final AtomicInteger requests = new AtomicInteger();
+  private TestCells cells;
+  private List<Child> wardens;
   private AuditClient gateway;
+  private AuditReader auditor;
 
   /** Arguments: the store's folder, the credentials, and the addresses of w0, w1 and w2. */
   static final class Warden {
@@ -55,69 +60,70 @@ class WardenProcessTest {
     }
   }
 
+  @BeforeEach
+  void startCell() throws Exception {
+    cells = new TestCells(dir, 1);
+    wardens = IntStream.range(0, 3).mapToObj(this::start).toList();
+    gateway = cells.writer(Role.SERVICE, "gateway");
+    auditor = cells.reader(Role.AUDITOR);
+    awaitComplete(auditor, Search.ALL);
+  }
+
+  @AfterEach
+  void stopCell() throws Exception {
+    cells.close();
+  }
+
   @Test
   void noConfirmedRecordIsLostWhenEveryDiskIsLostInTurn() throws Exception {
-    try (TestCells cells = new TestCells(dir, 1)) {
-      List<Child> wardens = IntStream.range(0, 3).mapToObj(i -> start(cells, i)).toList();
-      gateway = cells.writer(Role.SERVICE, "gateway");
-      AuditReader auditor = cells.reader(Role.AUDITOR);
-      awaitComplete(auditor, Search.ALL);
-      write();
+    write();
 
-      wardens.get(1).pause();
-      Path backup = Files.createDirectory(dir.resolve("backup"));
-      try (Stream<Path> files = Files.list(store(1))) {
-        for (Path file : files.toList()) {
-          Files.copy(file, backup.resolve(file.getFileName()));
-        }
+    wardens.get(1).pause();
+    Path backup = Files.createDirectory(dir.resolve("backup"));
+    try (Stream<Path> files = Files.list(store(1))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, backup.resolve(file.getFileName()));
       }
-      write();
-      wardens.get(1).resume();
-
-      for (int i = 0; i < 3; i++) {
-        send();
-        wardens.get(i).kill();
-        wipe(i);
-        if (i == 1) {
-          Files.move(backup, store(1));
-        }
-        write();
-        wardens.get(i).start();
-        awaitComplete(auditor, Search.ALL.to(Instant.EPOCH));
-      }
-
-      send();
-      wardens.forEach(Child::kill);
-      wardens.forEach(Child::start);
-      Map<AuditId, String> promised = Map.copyOf(confirmed);
-      Map<AuditId, String> stored =
-          awaitComplete(auditor, Search.ALL).stream()
-              .collect(toMap(AuditRecord::id, found -> found.event().reference()));
-      assertThat(promised.entrySet().stream().filter(e -> !stored.entrySet().contains(e)))
-          .isEmpty();
     }
+    write();
+    wardens.get(1).resume();
+
+    for (int i = 0; i < 3; i++) {
+      send();
+      wardens.get(i).kill();
+      wipe(i);
+      if (i == 1) {
+        Files.move(backup, store(1));
+      }
+      write();
+      wardens.get(i).start();
+      awaitComplete(auditor, Search.ALL.to(Instant.EPOCH));
+    }
+
+    send();
+    wardens.forEach(Child::kill);
+    wardens.forEach(Child::start);
+    Map<AuditId, String> promised = Map.copyOf(confirmed);
+    Map<AuditId, String> stored =
+        awaitComplete(auditor, Search.ALL).stream()
+            .collect(toMap(AuditRecord::id, found -> found.event().reference()));
+    assertThat(promised.entrySet().stream().filter(e -> !stored.entrySet().contains(e))).isEmpty();
   }
 
   @Test
   void aLongSearchWaitsForAFrozenWardenOnlyOnce() throws Exception {
-    try (TestCells cells = new TestCells(dir, 1)) {
-      List<Child> wardens = IntStream.range(0, 3).mapToObj(i -> start(cells, i)).toList();
-      gateway = cells.writer(Role.SERVICE, "gateway");
-      AuditReader auditor = cells.reader(Role.AUDITOR);
-      awaitComplete(auditor, Search.ALL);
-      List<AuditId> written = new ArrayList<>();
-      for (int i = 0; i < 100; i++) {
-        written.add(gateway.append(Samples.block("ads", "request-" + i)).get());
-      }
-      wardens.get(1).pause();
-      List<AuditId> found = new ArrayList<>();
-      Completeness completeness =
-          assertTimeoutPreemptively(
-              PATIENCE, () -> auditor.search(Search.ALL.pageSize(1), r -> found.add(r.id())));
-      wardens.get(1).resume();
-      assertThat(completeness.unreached()).containsOnlyKeys("w1");
-      assertThat(found).containsExactlyInAnyOrderElementsOf(written);
+    List<AuditId> written = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      written.add(gateway.append(Samples.block("ads", "request-" + i)).get());
     }
+    wardens.get(1).pause();
+    List<AuditId> found = new ArrayList<>();
+    Completeness completeness =
+        assertTimeoutPreemptively(
+            PATIENCE, () -> auditor.search(Search.ALL.pageSize(1), r -> found.add(r.id())));
+    wardens.get(1).resume();
+    assertThat(completeness.unreached()).containsOnlyKeys("w1");
+    assertThat(found).containsExactlyInAnyOrderElementsOf(written);
   }
 
   /** Keeps writing until another 2,000 records are confirmed. */
@@ -142,7 +148,7 @@ class WardenProcessTest {
     }
   }
 
-  private Child start(TestCells cells, int number) {
+  private Child start(int number) {
     Path credentials = cells.credentials(Role.CONTROL, "w" + number).certFile().getParent();
     List<String> args = new ArrayList<>(List.of(store(number).toString(), credentials.toString()));
     cells.cells.get(0).wardens().forEach(warden -> args.add(warden.address()));
