@@ -45,6 +45,7 @@ import io.grpc.Status;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
@@ -57,30 +58,6 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     version = "pmesh 0.1.0",
     scope = ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      UpCommand.class,
-      DownCommand.class,
-      StatusCommand.class,
-      DoctorCommand.class,
-      RunCommand.class,
-      CertCommand.class,
-      CheckCommand.class,
-      Main.PolicyGroup.class,
-      WhyCommand.class,
-      AuditCommand.class,
-      ConsoleCommand.class,
-      Main.KafkaGroup.class,
-      Main.SqlGroup.class,
-      Main.QueryGroup.class,
-      Main.NodeGroup.class,
-      Main.ControlGroup.class,
-      BenchCommand.class,
-      CapacityCommand.class,
-      MergeCommand.class,
-      TaxCommand.class,
-      TurnsCommand.class
-    },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:done",
@@ -89,6 +66,31 @@ import picocli.CommandLine.ScopeType;
       "3:the control plane did not answer"
     })
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          UpCommand.class,
+          DownCommand.class,
+          StatusCommand.class,
+          DoctorCommand.class,
+          RunCommand.class,
+          CertCommand.class,
+          CheckCommand.class,
+          PolicyGroup.class,
+          WhyCommand.class,
+          AuditCommand.class,
+          ConsoleCommand.class,
+          KafkaGroup.class,
+          SqlGroup.class,
+          QueryGroup.class,
+          NodeGroup.class,
+          ControlGroup.class,
+          BenchCommand.class,
+          CapacityCommand.class,
+          MergeCommand.class,
+          TaxCommand.class,
+          TurnsCommand.class);
+
   @Command(
       name = "policy",
       description = "Write, preview, approve and apply the policy.",
@@ -150,7 +152,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    CommandLine pmesh = commandLine().setOut(utf8(System.out)).setErr(utf8(System.err));
+    CommandLine pmesh =
+        commandLine(neededFor(args)).setOut(utf8(System.out)).setErr(utf8(System.err));
     int code = pmesh.execute(args);
     pmesh.getOut().flush();
     System.exit(code);
@@ -170,7 +173,23 @@ public final class Main {
 
   /** The whole command tree. Tests give it their own writers. */
   public static CommandLine commandLine() {
-    return new CommandLine(new Main())
+    return commandLine(COMMANDS);
+  }
+
+  /** Only the command that is named, if one is: reading all their options takes half a second. */
+  private static List<Class<?>> neededFor(String[] args) {
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(
+                type -> args.length > 0 && type.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    return named.isEmpty() ? COMMANDS : named;
+  }
+
+  private static CommandLine commandLine(List<Class<?>> commands) {
+    CommandLine pmesh = new CommandLine(new Main());
+    commands.forEach(pmesh::addSubcommand);
+    return pmesh
         .setExpandAtFiles(false)
         .setExecutionStrategy(Main::run)
         .setCaseInsensitiveEnumValuesAllowed(true)
