@@ -59,7 +59,8 @@ public final class ClassArchive {
               do {
                 Uninterruptibles.sleepUninterruptibly(SETTLING);
               } while (!serving.getAsBoolean());
-              writeUnlessInUse(Path.of(folder).toAbsolutePath(), System.getProperty("java.class.path"));
+              writeUnlessInUse(
+                  Path.of(folder).toAbsolutePath(), System.getProperty("java.class.path"));
             },
             "pmesh-class-archive");
     thread.setDaemon(true);

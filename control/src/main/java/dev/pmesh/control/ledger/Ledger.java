@@ -71,6 +71,11 @@ public final class Ledger {
     return Command.newBuilder().setFormat(FORMAT);
   }
 
+  /** False for the empty command, with which a reader finds its place in the log. */
+  public static boolean mayChange(Command command) {
+    return command.getKindCase() != Command.KindCase.KIND_NOT_SET;
+  }
+
   public View view() {
     return view;
   }

@@ -43,6 +43,9 @@ final class LedgerMachine extends BaseStateMachine {
   private @Nullable RootState seed;
   private volatile @Nullable Ledger ledger;
 
+  /** No later entry has changed the ledger, so a root that has applied this one is up to date. */
+  private volatile long changedAt;
+
   LedgerMachine(@Nullable RootState seed, Runnable onApplied) {
     this.seed = seed;
     this.onApplied = onApplied;
@@ -102,16 +105,27 @@ final class LedgerMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    Outcome outcome;
+    Command command;
     try {
-      outcome = Objects.requireNonNull(ledger).apply(command(entry));
+      command = command(entry);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    Outcome outcome = Objects.requireNonNull(ledger).apply(command);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-    applied();
-    byte[] reply = outcome.toBuilder().setIndex(entry.getIndex()).build().toByteArray();
+    if (Ledger.mayChange(command)) {
+      changed(entry.getIndex());
+    }
+    byte[] reply = outcome.toBuilder().setIndex(changedAt).build().toByteArray();
     return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(reply)));
+  }
+
+  /** Ratis's own entries come through here too, and a reader may be waiting for one. */
+  @Override
+  protected boolean updateLastAppliedTermIndex(TermIndex applied) {
+    boolean updated = super.updateLastAppliedTermIndex(applied);
+    wakeReaders();
+    return updated;
   }
 
   @Override
@@ -133,14 +147,19 @@ final class LedgerMachine extends BaseStateMachine {
     if (snapshot != null) {
       ledger = new Ledger(StateFile.read(snapshot.getFile().getPath()));
       setLastAppliedTermIndex(snapshot.getTermIndex());
-      applied();
+      changed(snapshot.getIndex());
     }
   }
 
-  private void applied() {
+  private void changed(long index) {
+    changedAt = index;
+    wakeReaders();
+    onApplied.run();
+  }
+
+  private void wakeReaders() {
     synchronized (progress) {
       progress.notifyAll();
     }
-    onApplied.run();
   }
 }

@@ -36,8 +36,8 @@ final class RaftSettings {
     Log.Appender.setBufferByteLimit(settings, Replica.MAX_ENTRY);
     Log.Appender.setSnapshotChunkSizeMax(settings, SizeInBytes.valueOf("4MB"));
     Log.setWriteBufferSize(settings, SizeInBytes.valueOf(Replica.MAX_ENTRY.getSize() + 8));
-    // These entries tell followers of a commit at once. Without them, it takes the next heartbeat.
-    Log.setLogMetadataEnabled(settings, true);
+    // These entries would follow every read too. Replica tells followers only of changes.
+    Log.setLogMetadataEnabled(settings, false);
 
     // The log is purged by whole segments, and a root that is down must not keep it growing.
     Log.setSegmentSizeMax(settings, SizeInBytes.valueOf("1MB"));

@@ -127,7 +127,16 @@ public final class Replica implements AutoCloseable {
 
   /** As the leader: commits a command. After a failure it may still be committed. */
   public Outcome submit(Command command) throws IOException {
-    RaftClientRequest request =
+    RaftClientReply reply = await(append(command));
+    if (Ledger.mayChange(command)) {
+      // Followers hear of a commit with the next entry, or else only with the next heartbeat.
+      var unused = append(Ledger.command().build());
+    }
+    return Outcome.parseFrom(reply.getMessage().getContent().toByteArray());
+  }
+
+  private CompletableFuture<RaftClientReply> append(Command command) throws IOException {
+    return server.submitClientRequestAsync(
         RaftClientRequest.newBuilder()
             .setClientId(client)
             .setCallId(CallId.getAndIncrement())
@@ -135,9 +144,7 @@ public final class Replica implements AutoCloseable {
             .setGroupId(groupId)
             .setType(RaftClientRequest.writeRequestType())
             .setMessage(Message.valueOf(ByteString.copyFrom(command.toByteArray())))
-            .build();
-    RaftClientReply reply = await(server.submitClientRequestAsync(request));
-    return Outcome.parseFrom(reply.getMessage().getContent().toByteArray());
+            .build());
   }
 
   public void awaitApplied(long index, Duration patience) throws IOException {
