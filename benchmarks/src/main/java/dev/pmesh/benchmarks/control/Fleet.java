@@ -1,5 +1,6 @@
 package dev.pmesh.benchmarks.control;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.benchmarks.control.Enforcers.State;
 import dev.pmesh.control.ClassArchive;
 import dev.pmesh.control.ControlMain;
@@ -58,6 +59,15 @@ final class Fleet implements AutoCloseable {
   void awaitCells(AdminClient admin) throws InterruptedException {
     while (admin.cells().size() < Math.max(1, wardens.size() / 3)) {
       Thread.sleep(100);
+    }
+  }
+
+  /** Gives the version. */
+  @CanIgnoreReturnValue
+  long applyFirst(String policy) throws InterruptedException {
+    try (var admin = new AdminClient(credentials(Role.ADMIN, "admin"), seeds())) {
+      awaitCells(admin);
+      return admin.apply(policy).getVersion();
     }
   }
 

@@ -6,8 +6,6 @@ import static dev.pmesh.benchmarks.control.Figures.print;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.pmesh.local.Child;
-import dev.pmesh.protocol.admin.AdminClient;
-import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,11 +48,7 @@ public final class RestartBenchmark implements Callable<Integer> {
     Path dir = Files.createTempDirectory("pmesh-restart");
     print("%d enforcers, %d cells, %d tables; logs in %s", enforcers, cells, tables, dir);
     try (Fleet fleet = new Fleet(dir, cells, LEASE_MILLIS)) {
-      long version;
-      try (var admin = new AdminClient(fleet.credentials(Role.ADMIN, "admin"), fleet.seeds())) {
-        fleet.awaitCells(admin);
-        version = admin.apply(new Tightenings(tables, 1).text(1)).getVersion();
-      }
+      long version = fleet.applyFirst(new Tightenings(tables, 1).text(1));
       long start = System.nanoTime();
       fleet.startEnforcers(enforcers, blocks);
       print("mass start, JVMs included: %.0f ms", millis(start, fleet.awaitLeases(version, start)));
