@@ -103,3 +103,4 @@ SELECT m.id AS who, m.name, count(*) FROM members m JOIN orders o ON o.member = 
 SELECT o.*, count(*) FROM orders o JOIN visits v ON v.id = o.member GROUP BY 1;
 SELECT * FROM visits JOIN orders USING (id), (SELECT 1 AS id) one;
 SELECT public.quakers.id, public.orders.id FROM quakers JOIN orders ON member = quakers.id;
+SELECT m.name, count(*) FROM members m JOIN (SELECT member AS id FROM orders) o USING (id) GROUP BY id;

@@ -15,6 +15,8 @@ public final class Enrolment {
   /** Each table is locked until its transaction ends. */
   private static final int TABLES_PER_TRANSACTION = 200;
 
+  private static final String EPOCH = "epoch.sql";
+
   private static final String NEW_TABLES =
       """
       SELECT c.oid::regclass FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -62,6 +64,8 @@ public final class Enrolment {
     if (!known.equals(name)) {
       throw new SQLException("the database is enrolled as " + known + ", not " + name, "55000");
     }
+    Queries.inTransaction(
+        operator, () -> Queries.run(operator, Queries.resource(Enrolment.class, EPOCH)));
     List<Enrolled> enrolled = add(operator, Queries.run(operator, NEW_TABLES));
     for (String grant : Queries.run(operator, OPEN_SCHEMAS)) {
       Queries.run(operator, grant);
@@ -90,7 +94,8 @@ public final class Enrolment {
   }
 
   private static List<String> install(Connection operator, String name) throws SQLException {
-    for (String script : List.of("labels.sql", "catalog.sql", "migrations.sql", "restores.sql")) {
+    for (String script :
+        List.of("labels.sql", EPOCH, "catalog.sql", "migrations.sql", "restores.sql")) {
       Queries.run(operator, Queries.resource(Enrolment.class, script));
     }
     return Queries.run(

@@ -15,17 +15,6 @@ BEGIN
   RETURN CASE WHEN stamp <> present THEN pmesh.fail('PM001') END;
 END $$;
 
-CREATE FUNCTION pmesh.new_epoch() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  was text := coalesce(current_setting('pmesh.busy', true), '');
-BEGIN
-  PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch')), set_config('pmesh.busy', 'on', true);
-  EXECUTE format(
-    'CREATE OR REPLACE FUNCTION pmesh.at(stamp text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS %L',
-    format('BEGIN RETURN pmesh.expect(stamp, %L); END', left(md5(gen_random_uuid()::text), 16)));
-  PERFORM set_config('pmesh.busy', was, true);
-END $$;
-
 SELECT pmesh.new_epoch();
 
 CREATE FUNCTION pmesh.name_of(rel regclass) RETURNS text LANGUAGE sql STABLE AS $$

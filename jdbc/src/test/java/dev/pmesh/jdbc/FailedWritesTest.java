@@ -36,7 +36,8 @@ class FailedWritesTest extends OnDatabase {
   @Test
   void aRowThatIsTooLargeTellsOfTheColumnsThatTheUpdateDoesNotName() throws SQLException {
     site.admin("CREATE INDEX ON members (city, faith)");
-    String noise = site.admin("SELECT string_agg(md5(n::text), '') FROM generate_series(1, 120) n").get(0);
+    String noise =
+        site.admin("SELECT string_agg(md5(n::text), '') FROM generate_series(1, 120) n").get(0);
     String update = "UPDATE members SET city = ? WHERE id = 1";
 
     assertBlocked(() -> site.ask("ads", update, noise));

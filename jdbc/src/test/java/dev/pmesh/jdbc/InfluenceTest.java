@@ -33,7 +33,8 @@ class InfluenceTest extends OnDatabase {
   @Test
   void thePlansCostsTellOfTheSizeOfEveryColumn() throws SQLException {
     String plain = "EXPLAIN SELECT city FROM members";
-    site.admin("INSERT INTO members SELECT n, '', '', '', '-' FROM generate_series(4, 99) n; ANALYZE members");
+    site.admin(
+        "INSERT INTO members SELECT n, '', '', '', '-' FROM generate_series(4, 99) n; ANALYZE members");
     var before = site.ask("matcher", plain).rows();
     site.admin("UPDATE members SET faith = repeat('x', 1000); ANALYZE members");
     assertThat(site.ask("matcher", plain).rows()).isNotEqualTo(before);

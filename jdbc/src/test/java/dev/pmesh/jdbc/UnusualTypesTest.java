@@ -74,6 +74,7 @@ class UnusualTypesTest extends OnDatabase {
   }
 
   private void assumeCitext() throws SQLException {
-    assumeFalse(site.admin("SELECT 1 FROM pg_available_extensions WHERE name = 'citext'").isEmpty());
+    assumeFalse(
+        site.admin("SELECT 1 FROM pg_available_extensions WHERE name = 'citext'").isEmpty());
   }
 }

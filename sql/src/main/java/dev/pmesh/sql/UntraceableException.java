@@ -26,6 +26,10 @@ public final class UntraceableException extends RuntimeException {
     return new UntraceableException("42703", "column \"" + name + "\" does not exist");
   }
 
+  public static UntraceableException unknownPosition(String number) {
+    return new UntraceableException("42P10", "position " + number + " is not in the select list");
+  }
+
   public static UntraceableException ambiguous(String name) {
     return new UntraceableException("42702", "reference \"" + name + "\" is ambiguous");
   }

@@ -20,6 +20,9 @@ record Errors(Session session, Plans plans) {
   /** A deadlock, a failure to serialize, and a lock that is not to be had. */
   private static final List<String> CONFLICTS = List.of("40", "55P03");
 
+  /** A broken constraint, and a row or an index's entry that is too large. */
+  private static final List<String> OF_WHOLE_ROW = List.of("23", "54");
+
   /** From PostgreSQL 18 on, RESTRICT has a code of its own. */
   private static final List<String> FOREIGN_KEY = List.of("23503", "23001");
 
@@ -88,7 +91,8 @@ record Errors(Session session, Plans plans) {
     // table's own expressions run on the whole row too, with the values that an update left alone.
     boolean computed =
         plan instanceof WritePlan write && write.updates() && write.table().computes();
-    for (Input table : state.startsWith("23") || computed ? written : List.<Input>of()) {
+    boolean ofWholeRow = computed || OF_WHOLE_ROW.stream().anyMatch(state::startsWith);
+    for (Input table : ofWholeRow ? written : List.<Input>of()) {
       inputs.add(table);
       for (List<String> name :
           FOREIGN_KEY.contains(state) ? table.table().neighbours() : List.<List<String>>of()) {

@@ -14,6 +14,7 @@ import java.sql.Blob;
 import java.sql.Clob;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -56,9 +57,21 @@ final class Parameters {
     if (number > values.length) {
       values = Arrays.copyOf(values, Math.max(number, 2 * values.length));
     }
-    Object plain = setter.getName().equals("setNull") ? null : arguments[1];
+    Object plain =
+        setter.getName().equals("setNull") || isCutShort(arguments) ? null : arguments[1];
     String type = LooseKeys.declaredType(setter.getName(), arguments);
     values[number - 1] = new Value(binder(setter, arguments), plain, type, zoneLabel());
+  }
+
+  /** Whether the driver is asked for a type or a scale that may not hold an integer whole. */
+  private static boolean isCutShort(Object[] arguments) {
+    if (arguments.length < 3 || !(arguments[2] instanceof Integer type)) {
+      return false;
+    }
+    return arguments.length > 3
+        || type == Types.TINYINT
+        || (type == Types.SMALLINT && !(arguments[1] instanceof Short))
+        || (type == Types.INTEGER && !(arguments[1] instanceof Integer));
   }
 
   /** The label of this thread's zone, or public if it has none. */

@@ -50,10 +50,12 @@ record TableCreation(
 
   private Sql statement(Relation created) {
     String columns =
-        created.columnNames().stream().map(c -> Sql.quote(c) + ", ").collect(Collectors.joining());
+        created.columnNames().stream().map(Sql::quote).collect(Collectors.joining(", "));
+    // The label goes by name and not by position, as a function may give more columns than it says.
     return Sql.builder()
-        .add("CREATE TABLE " + created.sqlName() + " (" + columns + StoredLabel.COLUMN + ") AS ")
-        .add(Sql.of("SELECT q.*, ?::text COLLATE \"C\" FROM (", -1))
+        .add("CREATE TABLE " + created.sqlName() + (columns.isEmpty() ? "" : " (" + columns + ")"))
+        .add(Sql.of(" AS SELECT q.*, ?::text COLLATE \"C\" AS " + StoredLabel.COLUMN, -1))
+        .add(" FROM (")
         .add(plan.bare())
         .add(") q")
         .build();

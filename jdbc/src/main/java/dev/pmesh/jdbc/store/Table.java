@@ -43,7 +43,9 @@ public final class Table {
   Table(String schema, String name, ResultSet row) throws SQLException {
     List<String> columnNames = strings(row.getArray("columns"));
     List<String> types = strings(row.getArray("types"));
-    List<String> exact = strings(row.getArray("exact"));
+    extendedColumns = strings(row.getArray("extended"));
+    List<String> exact =
+        strings(row.getArray("exact")).stream().filter(c -> !extendedColumns.contains(c)).toList();
     List<Column> columns =
         IntStream.range(0, types.size())
             .mapToObj(
@@ -79,7 +81,6 @@ public final class Table {
     slot = first >= 0 && columns.get(first).exact() ? Slot.of(types.get(first)) : Slot.SHARED;
     enrolledColumns = strings(row.getArray("enrolled_columns"));
     generatedColumns = strings(row.getArray("generated"));
-    extendedColumns = strings(row.getArray("extended"));
     formerNames = pairs(row.getArray("former_names"));
     neighbours = pairs(row.getArray("neighbours"));
     computes = row.getBoolean("computes");

@@ -247,8 +247,12 @@ final class Outliner {
       // Qualified, so that a user's function of the same name cannot be the one that runs.
       sketch.outline.template().replace(new Span(at, open), "pg_catalog." + Sql.quote(name));
     }
+    // In FROM, Calcite rejects a call whose arguments begin with another.
+    boolean padded =
+        sketch.place() == Place.QUERY && tokens.get(inside).isName() && !tokens.is(inside, "not");
     sketch.open(name.equals("position") ? Place.POSITION_ARGUMENTS : Place.ARGUMENTS, ")");
-    sketch.write(sketch.leaf(Role.OPAQUE, open, name) + " (", inside, false);
+    String opening = sketch.leaf(Role.OPAQUE, open, name) + " (";
+    sketch.write(opening + (padded ? sketch.leaf(Role.OPAQUE, open) + " +" : ""), inside, false);
   }
 
   private void requireIdentifier(int at) {

@@ -9,14 +9,17 @@ import dev.pmesh.sql.syntax.Leaf;
 import dev.pmesh.sql.syntax.Leaf.Role;
 import dev.pmesh.sql.syntax.Outline;
 import dev.pmesh.sql.syntax.Span;
+import dev.pmesh.sql.syntax.Token;
 import dev.pmesh.sql.syntax.Tokens;
 import dev.pmesh.sql.syntax.TypeName;
+import dev.pmesh.sql.syntax.Vocabulary;
 import dev.pmesh.sql.trace.Field.Origin;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -28,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds what a WHERE or ON condition says about the values of single columns. */
 final class Conditions {
+  private static final Set<String> EXACT_OPERATORS =
+      Vocabulary.words("- * / % || << >> & | ~ -> ->> #> #>>");
+
   private final Outline outline;
   private final Tokens tokens;
   private final KeyRanges ranges;
@@ -118,10 +124,15 @@ final class Conditions {
     }
   }
 
-  /** Whether a constant names a type under which it could equal several of the column's values. */
+  /**
+   * Whether a constant may have a type under which it could equal several of the column's values.
+   */
   private boolean blurs(SqlNode constant, Column column) {
     Span span = Objects.requireNonNull(constantSpan(outline, constant, column));
     for (int i = span.from(); i < span.to(); i++) {
+      if (mayGiveAFloat(i, span)) {
+        return true;
+      }
       if (tokens.get(i).isName()) {
         TypeName type = TypeName.read(tokens, i);
         // Another column's domain may stand for any type.
@@ -135,6 +146,17 @@ final class Conditions {
       }
     }
     return false;
+  }
+
+  /** As {@code 2 ^ 53} does, and a plus sign before a literal or a parameter without a type. */
+  private boolean mayGiveAFloat(int at, Span constant) {
+    if (tokens.is(at, "+")) {
+      return at == constant.from()
+          || tokens.is(at - 1, "(")
+          || tokens.get(at - 1).type() == Token.Type.OPERATOR;
+    }
+    Token token = tokens.get(at);
+    return token.type() == Token.Type.OPERATOR && !EXACT_OPERATORS.contains(token.text());
   }
 
   private void between(SqlCall call) {
@@ -156,7 +178,7 @@ final class Conditions {
   private @Nullable Origin column(SqlNode node) {
     Leaf leaf = node instanceof SqlIdentifier ? outline.leaf(node) : null;
     Field field = leaf != null && leaf.role() == Role.NAME ? scope.findField(leaf.parts()) : null;
-    return field == null ? null : field.origin();
+    return field == null ? null : field.compared();
   }
 
   /** A column's values as SQL, or null unless all are made of literals and parameters. */

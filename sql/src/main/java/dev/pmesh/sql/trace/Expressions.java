@@ -84,8 +84,10 @@ final class Expressions {
         }
       } else if (leaf.parts().size() == 1 && scope.findInput(leaf.last()) != null) {
         wholeRow(scope.input(leaf.parts()), clause);
-        // Bare, the name could also be taken for a hidden column of another table.
-        outline.template().replace(leaf.span(), "COALESCE(" + Sql.quote(leaf.last()) + ".*)");
+        // Bare, the name could also be taken for a hidden column of another table. CASE keeps the
+        // star from being spread, and passes its name on to a result column.
+        String row = "(CASE WHEN false THEN NULL ELSE " + Sql.quote(leaf.last()) + ".* END)";
+        outline.template().replace(leaf.span(), row);
       } else {
         throw UntraceableException.unknownColumn(leaf.toString());
       }
@@ -151,6 +153,10 @@ final class Expressions {
 
   private static Name nameOf(Leaf leaf) {
     return leaf.parts().isEmpty() ? Name.NONE : new Name(leaf.last(), leaf.role() != Role.TYPE);
+  }
+
+  boolean isStar(SqlNode node) {
+    return node instanceof SqlIdentifier && outline.leaf(node).role() == Role.STAR;
   }
 
   /** What is called, if the node is a call of one of the outline's functions. */

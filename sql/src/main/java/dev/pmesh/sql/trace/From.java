@@ -97,8 +97,8 @@ final class From {
     List<Field> fromRight = take(right, shared);
     left.add(right);
     for (int i = 0; i < shared.size(); i++) {
-      conditions.equate(fromLeft.get(i).origin(), fromRight.get(i).origin());
-      conditions.equate(fromRight.get(i).origin(), fromLeft.get(i).origin());
+      conditions.equate(fromLeft.get(i).compared(), fromRight.get(i).compared());
+      conditions.equate(fromRight.get(i).compared(), fromLeft.get(i).compared());
       left.fields.add(i, merge(join.getJoinType(), fromLeft.get(i), fromRight.get(i)));
     }
     if (join.isNatural()) {
@@ -123,13 +123,21 @@ final class From {
     return taken;
   }
 
-  private static Field merge(JoinType type, Field left, Field right) {
-    if (type == JoinType.FULL) {
-      return new Field(
-          left.name(), "COALESCE(" + left.sql() + ", " + right.sql() + ")", null, null);
-    }
+  /** The column that USING makes of two. It has their common type, and is compared in that. */
+  private Field merge(JoinType type, Field left, Field right) {
     Field kept = type == JoinType.RIGHT ? right : left;
-    return new Field(kept.name(), kept.sql(), null, kept.origin());
+    Field other = type == JoinType.RIGHT ? left : right;
+    String either = "COALESCE(" + kept.sql() + ", " + other.sql() + ")";
+    Field.Origin own = type == JoinType.FULL ? null : kept.compared();
+    Field.Origin theirs = other.compared();
+    if (own == null
+        || theirs == null
+        || !trace.ranges.compareAlike(own.column(), theirs.column())) {
+      return new Field(
+          kept.name(), either, null, type == JoinType.FULL ? null : kept.origin(), true);
+    }
+    boolean same = own.column().type().equals(theirs.column().type());
+    return new Field(kept.name(), same ? kept.sql() : either, null, own, false);
   }
 
   private Input item(SqlNode item, Scope lateral) {
@@ -154,7 +162,7 @@ final class From {
     if (function != null && !function.parts().isEmpty()) {
       queries.expressions.bind(source, lateral, Clause.JOIN);
       String name = alias == null ? function.last() : alias;
-      return Input.derived(
+      return Input.function(
           name, Queries.renamed(functionColumns((SqlCall) source, function, name), given));
     }
     return Input.derived(
@@ -197,8 +205,8 @@ final class From {
     }
     Relation relation = trace.relation(name.parts());
     if (relation.definition() != null) {
-      return Input.derived(
-          alias, Queries.renamed(view(relation, relation.definition(), name.span()), given));
+      List<String> columns = view(relation, relation.definition(), name.span());
+      return Input.view(alias, Queries.renamed(columns, given), relation);
     }
     TableUse use = trace.use(relation, alias, false);
     if (!given.isEmpty()) {

@@ -44,8 +44,12 @@ record InsertedRows(List<String> columns, @Nullable KeyRange keys) {
     int listEnd = at;
     at = tokens.skip(at, "overriding", "system", "value");
 
-    Span source = new Span(at, end);
-    Outline.Parsed parsed = queries.outline.parse("", source, "");
+    // Parentheses around the whole query change nothing.
+    for (; tokens.is(at, "(") && tokens.partner(at) == end - 1; at++, end--) {
+      template.replace(new Span(at, at + 1), "");
+      template.replace(new Span(end - 1, end), "");
+    }
+    Outline.Parsed parsed = queries.outline.parse("", new Span(at, end), "");
     int width = queries.bind(parsed.query(), scope).size();
     if (width == 0 || width > given.size() || (listed && width < given.size())) {
       throw UntraceableException.syntax(

@@ -70,15 +70,16 @@ final class KeyRanges {
     if (targetRewritten && leader.use().target) {
       return;
     }
-    // The join would match more spellings than the exact column's own range does.
-    if (!leader.column().exact() || !follower.column().exact()) {
-      return;
-    }
-    boolean integers =
-        INTEGERS.contains(type(leader.column())) && INTEGERS.contains(type(follower.column()));
-    if (integers || type(leader.column()).equals(type(follower.column()))) {
+    if (compareAlike(leader.column(), follower.column())) {
       follows.put(leader, follower);
     }
+  }
+
+  /** Whether a condition on one column picks the same values from the other. */
+  boolean compareAlike(Column one, Column other) {
+    boolean integers = INTEGERS.contains(type(one)) && INTEGERS.contains(type(other));
+    // A join on an inexact column would match more spellings than the other's own range does.
+    return one.exact() && other.exact() && (integers || type(one).equals(type(other)));
   }
 
   /** Carries the limits across equalities. Call once, when all conditions are in. */

@@ -105,7 +105,12 @@ final class Queries {
   }
 
   private List<String> values(SqlCall values, Scope scope) {
-    values.getOperandList().forEach(row -> expressions.bind(row, scope, Clause.SELECT));
+    for (SqlNode row : values.getOperandList()) {
+      expressions.bind(row, scope, Clause.SELECT);
+      if (((SqlCall) row).getOperandList().stream().anyMatch(expressions::isStar)) {
+        throw UntraceableException.unsupported("* in VALUES");
+      }
+    }
     int width = values.<SqlCall>operand(0).operandCount();
     return IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList();
   }

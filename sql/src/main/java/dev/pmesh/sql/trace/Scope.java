@@ -44,10 +44,9 @@ final class Scope {
   /** The input that {@code t} or {@code schema.t} names. */
   Input input(List<String> name) {
     Input input = findInput(name.get(name.size() - 1));
-    TableUse use = input == null ? null : input.use();
-    boolean wrongSchema =
-        name.size() == 2 && use != null && !use.table.schema().equals(name.get(0));
-    if (input == null || name.size() > 2 || wrongSchema) {
+    if (input == null
+        || name.size() > 2
+        || (name.size() == 2 && !name.get(0).equals(input.schema()))) {
       throw UntraceableException.unknownTable(String.join(".", name));
     }
     return input;

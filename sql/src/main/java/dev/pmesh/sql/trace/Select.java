@@ -1,5 +1,6 @@
 package dev.pmesh.sql.trace;
 
+import com.google.common.primitives.Ints;
 import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.Scan.Clause;
 import dev.pmesh.sql.Sql;
@@ -8,10 +9,12 @@ import dev.pmesh.sql.syntax.Leaf;
 import dev.pmesh.sql.syntax.Leaf.Role;
 import dev.pmesh.sql.syntax.Outline;
 import dev.pmesh.sql.syntax.Span;
+import dev.pmesh.sql.syntax.Token;
 import dev.pmesh.sql.syntax.Tokens;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.StringJoiner;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -23,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the clauses of one SELECT. */
 final class Select {
-  private static final Set<SqlKind> GROUPINGS =
-      Set.of(SqlKind.ROLLUP, SqlKind.CUBE, SqlKind.GROUPING_SETS, SqlKind.ROW);
-
   private final Queries queries;
   private final Expressions expressions;
   private final Outline outline;
   private Scope scope;
+
+  /** The result columns that are plain columns, by their index. */
+  private final Map<Integer, Field> listed = new HashMap<>();
 
   Select(Queries queries, Scope scope) {
     this.queries = queries;
@@ -47,7 +50,7 @@ final class Select {
     queries.where(select.getWhere(), scope);
     if (select.getGroup() != null) {
       select.getGroup().forEach(item -> groupItem(item, columns));
-      groupByKeys(select.getGroup());
+      new KeyGrouping(outline, scope, item -> groupedField(item, columns)).widen(select.getGroup());
     }
     expressions.bind(select.getHaving(), scope, Clause.HAVING);
     for (SqlNode node : select.getWindowList()) {
@@ -68,16 +71,19 @@ final class Select {
     for (SqlNode item : items) {
       Role role = item instanceof SqlIdentifier ? outline.leaf(item).role() : Role.OPAQUE;
       if (role == Role.STAR) {
-        star(outline.bind(item), clause).forEach(field -> columns.add(field.name()));
+        for (Field field : star(outline.bind(item), clause)) {
+          listed.put(columns.size(), field);
+          columns.add(field.name());
+        }
       } else if (item.getKind() == SqlKind.AS) {
         SqlNode value = ((SqlCall) item).operand(0);
-        if (value instanceof SqlIdentifier && outline.leaf(value).role() == Role.STAR) {
+        if (expressions.isStar(value)) {
           throw UntraceableException.unsupported("an alias for *");
         }
-        expressions.bind(value, scope, clause);
+        value(value, columns.size(), clause);
         columns.add(queries.name(((SqlCall) item).operand(1)));
       } else if (role != Role.NO_COLUMNS) {
-        expressions.bind(item, scope, clause);
+        value(item, columns.size(), clause);
         columns.add(expressions.name(item));
       }
       if (columns.size() > Limits.COLUMNS) {
@@ -85,6 +91,15 @@ final class Select {
       }
     }
     return columns;
+  }
+
+  private void value(SqlNode value, int index, Clause clause) {
+    expressions.bind(value, scope, clause);
+    Leaf name = name(value);
+    Field field = name == null ? null : scope.findField(name.parts());
+    if (field != null) {
+      listed.put(index, field);
+    }
   }
 
   /** Spells a star out, so that it takes in no hidden column and none that is added later. */
@@ -102,7 +117,10 @@ final class Select {
       Field field = fields.get(i);
       Input input = field.input() == null ? null : scope.findInput(field.input());
       int end = input == null ? i : Math.min(fields.size(), i + input.fields().size());
-      if (input != null && input.use() == null && fields.subList(i, end).equals(input.fields())) {
+      if (input != null
+          && input.use() == null
+          && !input.guessed()
+          && fields.subList(i, end).equals(input.fields())) {
         // A subquery hides nothing, and its columns need not have names of their own.
         sql.add(Sql.quote(input.alias()) + ".*");
         i = end;
@@ -128,14 +146,14 @@ final class Select {
 
   /** In ORDER BY and DISTINCT ON, a bare name is a result column before it is an input column. */
   void orderItem(SqlNode item, List<String> columns) {
-    if (!resultColumn(item, columns)) {
+    if (position(item, columns) < 0 && !resultColumn(item, columns)) {
       expressions.bind(item, scope, Clause.ORDER_BY);
     }
   }
 
   /** In GROUP BY it is the other way round. */
   private void groupItem(SqlNode item, List<String> columns) {
-    if (GROUPINGS.contains(item.getKind())) {
+    if (KeyGrouping.GROUPINGS.contains(item.getKind())) {
       ((SqlCall) item).getOperandList().forEach(member -> groupItem(member, columns));
       return;
     }
@@ -164,54 +182,27 @@ final class Select {
     return true;
   }
 
-  /**
-   * Grouping by a table's key lets a query use its other columns, but not through a subquery. So
-   * when the table is read through one, group by those columns too, which changes no group.
-   */
-  private void groupByKeys(List<SqlNode> items) {
-    List<Field> grouped = new ArrayList<>();
-    for (SqlNode item : items) {
-      Leaf name = name(item);
-      Field field = name == null ? null : scope.findField(name.parts());
-      if (name == null || field == null || field.origin() == null) {
-        continue;
-      }
-      grouped.add(field);
-      TableUse use = field.origin().use();
-      List<String> key = use.table.primaryKey();
-      long covered = grouped.stream().filter(f -> isKeyOf(use, f)).distinct().count();
-      if (isKeyOf(use, field) && covered == key.size()) {
-        List<Field> others =
-            scope.names.fields.stream()
-                .filter(f -> f.origin() != null && f.origin().use() == use)
-                .toList();
-        outline
-            .template()
-            .append(
-                name.span().to() - 1,
-                (rewrite, out) -> {
-                  if (use.isSubquery(rewrite)) {
-                    others.stream()
-                        .filter(Select::isUsedAfterGrouping)
-                        .forEach(f -> out.add(", " + f.sql()));
-                  }
-                });
-      }
+  /** The column that an item of GROUP BY stands for, by its name or through the select list. */
+  private @Nullable Field groupedField(SqlNode item, List<String> columns) {
+    Leaf name = name(item);
+    if (name != null
+        && (name.parts().size() > 1 || Namespace.find(scope.names.fields, name.last()) != null)) {
+      return scope.findField(name.parts());
     }
+    return listed.get(name == null ? position(item, columns) : columns.indexOf(name.last()));
   }
 
-  private static boolean isKeyOf(TableUse use, Field field) {
-    Field.Origin origin = field.origin();
-    return origin != null
-        && origin.use() == use
-        && use.table.primaryKey().contains(origin.column().name());
-  }
-
-  private static boolean isUsedAfterGrouping(Field field) {
-    Field.Origin origin = field.origin();
-    return origin != null
-        && !origin.column().type().equals("json") // which has no equality
-        && origin.use().scan().columns().contains(origin.column().name());
+  /** The index of the result column that a number stands for, or -1 if the item is none. */
+  private int position(SqlNode item, List<String> columns) {
+    Leaf leaf = item instanceof SqlIdentifier ? outline.leaf(item) : null;
+    Token token = leaf == null ? null : outline.template().tokens().get(leaf.span().from());
+    Integer number =
+        token != null && token.type() == Token.Type.NUMBER ? Ints.tryParse(token.text()) : null;
+    // The server would find the guard's own column there.
+    if (number != null && number == columns.size() + 1) {
+      throw UntraceableException.unknownPosition(number.toString());
+    }
+    return number == null ? -1 : number - 1;
   }
 
   private @Nullable Leaf name(SqlNode item) {

@@ -8,6 +8,7 @@ import dev.pmesh.sql.Column;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Scan;
+import dev.pmesh.sql.Scan.Clause;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.Write;
@@ -166,8 +167,21 @@ public final class Statements {
       throw refused(0, start + 1);
     }
     queries.bind(outline.parse("", new Span(start, tokens.size()), "").query(), Scope.empty());
+    if (!options || showsCosts(tokens.inside(1))) {
+      // Costs follow from a table's size on disk, to which every column adds.
+      trace.uses.forEach(use -> use.table.columnNames().forEach(c -> use.read(c, Clause.SELECT)));
+    }
     outputs = List.of("QUERY PLAN");
     return Kind.EXPLAIN;
+  }
+
+  private boolean showsCosts(Span options) {
+    boolean costs = true;
+    for (int i = options.from(); i < options.to(); i++) {
+      costs =
+          tokens.is(i, "costs") ? !tokens.is(i + 1, "off") && !tokens.is(i + 1, "false") : costs;
+    }
+    return costs;
   }
 
   private Kind transaction(Kind kind) {

@@ -120,7 +120,7 @@ final class Trace {
       for (String type : Set.copyOf(outline.customTypes())) {
         if (relations.stream()
             .flatMap(r -> r.columns().stream())
-            .noneMatch(c -> type.equals(typeName(c)))) {
+            .noneMatch(c -> c.exact() && type.equals(typeName(c)))) {
           throw UntraceableException.unsupported("type " + type);
         }
       }

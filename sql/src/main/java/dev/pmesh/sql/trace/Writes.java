@@ -64,7 +64,7 @@ final class Writes {
     }
     Scope scope = outer.with(names);
     if (update) {
-      assignments(target, new Span(tokens.expect(target.end(), "set"), others), scope);
+      assignments(target, use, new Span(tokens.expect(target.end(), "set"), others), scope);
     } else if (others != target.end()) {
       throw tokens.errorAt(target.end());
     }
@@ -153,7 +153,8 @@ final class Writes {
     Input excluded = Input.derived(EXCLUDED, target.table().columnNames());
     Scope scope = outer.with(namespace(target, use).add(excluded));
     int where = tokens.find(span, "where");
-    assignments(target, new Span(tokens.expect(span.from(), "do", "update", "set"), where), scope);
+    assignments(
+        target, use, new Span(tokens.expect(span.from(), "do", "update", "set"), where), scope);
     conflictFilter = where < span.to();
     if (conflictFilter) {
       queries.expressions.bind(
@@ -163,7 +164,7 @@ final class Writes {
     return OnConflict.DO_UPDATE;
   }
 
-  private void assignments(Target target, Span span, Scope scope) {
+  private void assignments(Target target, TableUse use, Span span, Scope scope) {
     if (span.isEmpty()) {
       throw tokens.errorAt(span.from());
     }
@@ -176,7 +177,15 @@ final class Writes {
         columns = List.of(target.column(tokens.name(at)).name());
         template.quote(at);
       }
-      Span value = new Span(tokens.expect(tokens.partner(at) + 1, "="), assignment.to());
+      int equals = tokens.partner(at) + 1;
+      for (;
+          tokens.is(equals, "[") && tokens.get(at).isName();
+          equals = tokens.partner(equals) + 1) {
+        // The rest of the column's value stays.
+        use.read(columns.get(0), Clause.SET);
+        subscript(new Span(equals + 1, tokens.partner(equals)), scope);
+      }
+      Span value = new Span(tokens.expect(equals, "="), assignment.to());
       queries.expressions.bind(expression(value), scope, Clause.SET);
       written.addAll(columns);
       changesKey |= !Collections.disjoint(columns, target.table().primaryKey());
@@ -188,6 +197,15 @@ final class Writes {
                 .updated()
                 .forEach(
                     extra -> out.add(", " + Sql.quote(extra.column()) + " = ").add(extra.value())));
+  }
+
+  private void subscript(Span span, Scope scope) {
+    int colon = tokens.find(span, ":");
+    for (Span bound : List.of(new Span(span.from(), colon), new Span(colon + 1, span.to()))) {
+      if (bound.from() < bound.to()) {
+        queries.expressions.bind(expression(bound), scope, Clause.SET);
+      }
+    }
   }
 
   private List<String> columnList(Target target, int open) {
