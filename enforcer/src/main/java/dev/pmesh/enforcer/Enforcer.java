@@ -5,6 +5,7 @@ import dev.pmesh.enforcer.audit.AuditClient;
 import dev.pmesh.enforcer.link.WardenLink;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditSink;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
@@ -133,12 +134,13 @@ public final class Enforcer implements AutoCloseable {
   /** As above, for a request known to hold more than its route's label. */
   public Scope enter(String route, Label extra) {
     Scope.endLeakedEntry();
+    Policy policy = gate.policy();
     Label label =
-        gate.policy()
+        policy
             .source(route)
             .orElseThrow(() -> gate.reject(route, service(), "no source", "").await())
             .join(extra);
-    gate.check(label, gate.self(), route, "");
+    Denial.requireNone(gate.tryCheck(policy, label, gate.self(), route, ""));
     return new Scope(gate.open(label, route, null), Scope.Opener.ENTRY);
   }
 

@@ -15,7 +15,7 @@ final class Flights {
 
   /** A slot claimed for the caller, or null if all are taken. A thread tries its own slot first. */
   @Nullable Slot claim() {
-    Slot own = slot(System.identityHashCode(Thread.currentThread()));
+    Slot own = slot((int) Thread.currentThread().getId());
     return own.claim() ? own : claimAny();
   }
 

@@ -101,7 +101,10 @@ public final class Gate {
 
   /** Checks a label that a zone sends, against this service and a target. */
   public @Nullable Denial trySend(Zone zone, Label label, Target target) {
-    return leave(lease.held(), label, target, zone, "");
+    Held held = lease.held();
+    return held.valid()
+        ? leave(held.policy(), label, target, zone, "")
+        : denials.refuse(Reason.NO_LEASE);
   }
 
   /**
@@ -145,31 +148,12 @@ public final class Gate {
 
   /** See {@link #begin} and {@link Transfer#denial}. */
   public Transfer tryBegin(Zone zone, Label label, Target target) {
-    return tryBegin(label, target, zone, "");
+    return new Transfer(this, target).begin(label, zone, "");
   }
 
   /** See {@link #begin} and {@link Transfer#denial}. */
   public Transfer tryBegin(Label label, Target target, String reference) {
-    return tryBegin(label, target, null, reference);
-  }
-
-  private Transfer tryBegin(Label label, Target target, @Nullable Zone zone, String reference) {
-    // Registered before the policy is read: a drain either sees the transfer, or came before it.
-    Slot slot = lease.flights().claim();
-    Held held = lease.held();
-    Denial denial;
-    try {
-      denial =
-          slot == null
-              ? denials.refuse(Reason.OVERLOAD)
-              : leave(held, label, target, zone, reference);
-    } catch (RuntimeException | Error e) {
-      if (slot != null) {
-        slot.release(slot.ticket()); // Or it would hold up every later tightening.
-      }
-      throw e;
-    }
-    return new Transfer(lease, label, target, slot, held.deadlineNanos(), denial);
+    return new Transfer(this, target).begin(label, null, reference);
   }
 
   /** Blocks data whose label is missing or damaged. */
@@ -201,15 +185,8 @@ public final class Gate {
             });
   }
 
-  private @Nullable Denial leave(
-      Held held, Label label, Target target, @Nullable Zone zone, String reference) {
-    return held.valid()
-        ? leave(held.policy(), label, target, zone, reference)
-        : denials.refuse(Reason.NO_LEASE);
-  }
-
   /** Work that began under an older policy must not leave a service that may no longer hold it. */
-  private @Nullable Denial leave(
+  @Nullable Denial leave(
       Policy policy, Label label, Target target, @Nullable Zone zone, String reference) {
     Target judged = self.allows(policy, label) ? target : self;
     return judge(policy, label, judged, self.name(), zone, reference);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Lease implements Leaseholder {
   private final Target self;
   private final Flights flights = new Flights();
-  private volatile Held held = Held.expired(Policy.EMPTY);
+  private volatile Held held = Held.NOTHING;
   private volatile @Nullable Policy candidate;
   private Held longest = held;
   private boolean surrendered;

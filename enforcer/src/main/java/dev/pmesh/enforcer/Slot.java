@@ -39,9 +39,15 @@ class Slot extends Padding {
     return free % PHASES == FREE && STATE.compareAndSet(this, free, free + CHECKING);
   }
 
+  @SuppressWarnings("ReferenceEquality") // It only saves a store.
   void allow(long ticket, Label label, Target target) {
-    this.label = label;
-    this.target = target;
+    // A stored reference marks the collector's card table, whose lines the slots share.
+    if (this.label != label) {
+      this.label = label;
+    }
+    if (this.target != target) {
+      this.target = target;
+    }
     STATE.setRelease(this, ticket * PHASES + CHECKING + 1);
   }
 

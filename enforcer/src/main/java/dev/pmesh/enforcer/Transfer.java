@@ -1,5 +1,8 @@
 package dev.pmesh.enforcer;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.RefusedException.Reason;
+import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import org.jspecify.annotations.Nullable;
 
@@ -9,35 +12,59 @@ import org.jspecify.annotations.Nullable;
  * when its outcome is known, and let it have no effect after the deadline.
  */
 public final class Transfer implements AutoCloseable {
-  private final Lease lease;
-  private final Label label;
+  private final Gate gate;
   private final Target target;
-  private final @Nullable Slot slot;
-  private final long ticket;
-  private final @Nullable Denial denial;
+  private Label label = Label.PUBLIC;
+  private @Nullable Slot slot;
+  private long ticket;
+  private @Nullable Denial denial;
 
-  // Not volatile: it only grows, so a thread that sees an old value gives up too early at worst.
-  private long deadlineNanos;
+  // Not volatile: a thread that sees an older lease gives up too early at worst.
+  private Held held = Held.NOTHING;
+  private long leftNanos;
 
-  Transfer(
-      Lease lease,
-      Label label,
-      Target target,
-      @Nullable Slot slot,
-      long deadlineNanos,
-      @Nullable Denial denial) {
-    this.lease = lease;
-    this.label = label;
+  Transfer(Gate gate, Target target) {
+    this.gate = gate;
     this.target = target;
-    this.slot = slot;
-    this.ticket = slot == null ? Slot.NO_TICKET : slot.ticket();
-    this.deadlineNanos = deadlineNanos;
-    this.denial = denial;
-    if (slot != null && denial == null) {
-      slot.allow(ticket, label, target);
-    } else {
-      close();
+  }
+
+  /**
+   * Closes this transfer and begins another to the same target, with no allocation. It is for a
+   * handle that one thread owns: whoever else still has it would close the new transfer.
+   */
+  @CanIgnoreReturnValue
+  public Transfer tryAgain(Zone zone, Label next) {
+    close();
+    return begin(next, zone, "");
+  }
+
+  Transfer begin(Label next, @Nullable Zone zone, String reference) {
+    label = next;
+    // Registered before the policy is read: a drain either sees the transfer, or came before it.
+    Slot claimed = gate.lease().flights().claim();
+    slot = claimed;
+    if (claimed == null) {
+      denial = gate.refuse(Reason.OVERLOAD);
+      return this;
     }
+    ticket = claimed.ticket();
+    boolean allowed = false;
+    try {
+      held = gate.lease().held();
+      leftNanos = held.leftNanos();
+      denial =
+          leftNanos > 0
+              ? gate.leave(held.policy(), next, target, zone, reference)
+              : gate.refuse(Reason.NO_LEASE);
+      allowed = denial == null;
+    } finally {
+      if (allowed) {
+        claimed.allow(ticket, next, target);
+      } else {
+        close(); // Also after an exception, or it would hold up every later tightening.
+      }
+    }
+    return this;
   }
 
   /** Null if the transfer may go ahead. A denied transfer is closed already. */
@@ -52,7 +79,17 @@ public final class Transfer implements AutoCloseable {
 
   /** The {@code HolderClock} reading by which the effect must be over. */
   public long deadlineNanos() {
-    return deadlineNanos;
+    return held.deadlineNanos();
+  }
+
+  /** How far off the deadline was at the last check. */
+  public long leftNanos() {
+    return leftNanos;
+  }
+
+  /** The target, in the policy that made the last check. */
+  public Destination destination() {
+    return target.under(held.policy());
   }
 
   /**
@@ -60,12 +97,14 @@ public final class Transfer implements AutoCloseable {
    * block or audit: after false, close the transfer and begin it again to learn the outcome.
    */
   public boolean renew() {
-    Held held = lease.held();
+    Held now = gate.lease().held();
+    long left = now.leftNanos();
     boolean open = slot != null && slot.ticket() == ticket;
-    if (!open || !held.valid() || !lease.allows(held.policy(), label, target)) {
+    if (!open || left <= 0 || !gate.lease().allows(now.policy(), label, target)) {
       return false;
     }
-    deadlineNanos = held.deadlineNanos();
+    held = now;
+    leftNanos = left;
     return true;
   }
 

@@ -16,6 +16,7 @@ import org.openjdk.jmh.annotations.Measurement;
 import org.openjdk.jmh.annotations.Mode;
 import org.openjdk.jmh.annotations.OutputTimeUnit;
 import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.TearDown;
 import org.openjdk.jmh.annotations.Warmup;
@@ -58,6 +59,25 @@ public class InFlightBenchmark {
     try (Transfer transfer = gate.tryBegin(zone, zone.label(), sink)) {
       requireAllowed(transfer.denial());
       return transfer.deadlineNanos();
+    }
+  }
+
+  @Benchmark
+  public long checkedInFlightAgain(Handle handle) {
+    try (Transfer transfer = handle.transfer.tryAgain(zone, zone.label())) {
+      requireAllowed(transfer.denial());
+      return transfer.deadlineNanos();
+    }
+  }
+
+  /** One thread's own handle. */
+  @State(Scope.Thread)
+  public static class Handle {
+    Transfer transfer;
+
+    @Setup
+    public void open(InFlightBenchmark shared) {
+      transfer = shared.gate.begin(shared.zone, shared.sink);
     }
   }
 
