@@ -89,11 +89,15 @@ public final class HandOver implements AutoCloseable {
     return handOver;
   }
 
-  private synchronized void start() {
+  /** No other thread knows of the hand-over until it is among the open ones. */
+  private void start() {
     boolean armed = false;
     try {
-      denial = transfer.denial() != null ? transfer.denial() : arm();
-      armed = denial == null;
+      Denial denied = transfer.denial() != null ? transfer.denial() : arm();
+      if (denied != null) {
+        denial = denied;
+      }
+      armed = denied == null;
     } finally {
       if (armed) {
         OPEN.add(this);
@@ -104,7 +108,8 @@ public final class HandOver implements AutoCloseable {
   }
 
   private @Nullable Denial arm() {
-    if (carrier()) {
+    // A carrier may hold any label only because its exits are checked, and here they are not.
+    if (transfer.destination().carrier()) {
       return gate.reject(
           gate.self().name(), target.name(), "a carrier needs an enforcer", zone.id());
     }
@@ -116,25 +121,17 @@ public final class HandOver implements AutoCloseable {
     return obstacle == null ? null : gate.refuse(obstacle);
   }
 
-  /** A carrier may hold any label only because its exits are checked, and here they are not. */
-  private boolean carrier() {
-    try {
-      return target.under(gate.policy()).carrier();
-    } catch (RefusedException leaseLost) {
-      // Then the deadline has passed, and the timer cannot be set.
-      return false;
-    }
-  }
-
-  /** Sets or moves the timer, or says why it cannot. */
+  /** Sets or moves the timer straight after a check, or says why it cannot. */
   private RefusedException.@Nullable Reason setTimer() {
-    if (transfer.deadlineNanos() - HolderClock.nanos() < MARGIN_NANOS) {
+    if (transfer.leftNanos() < MARGIN_NANOS) {
       return RefusedException.Reason.NO_LEASE;
     }
     if (KernelTimer.AVAILABLE) {
       KernelTimer later = KernelTimer.at(transfer.deadlineNanos());
       if (later == null) {
-        return RefusedException.Reason.OVERLOAD;
+        return transfer.deadlineNanos() - HolderClock.nanos() > 0
+            ? RefusedException.Reason.OVERLOAD
+            : RefusedException.Reason.NO_LEASE;
       }
       if (timer != null) {
         timer.release();

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +37,12 @@ final class KernelTimer {
   private static final int ITIMERSPEC_BYTES = 32;
   private static final int IT_VALUE = 16;
 
-  // These, and the fields of each timer, are guarded by the class.
+  // These, and the setting of each timer, are guarded by the class.
   private static final Deque<KernelTimer> IDLE = new ArrayDeque<>();
   private static final Map<Long, KernelTimer> ARMED = new HashMap<>();
+
+  /** Where most hand-overs find their timer, without a lock. */
+  private static volatile @Nullable KernelTimer latest;
 
   private final long id;
 
@@ -46,8 +50,10 @@ final class KernelTimer {
   private final long address;
 
   private final ByteBuffer times;
+  private final AtomicInteger users = new AtomicInteger();
+
+  /** Set before the first user is counted, and kept until the last has gone. */
   private long deadlineNanos;
-  private int users;
 
   private KernelTimer(long id, long address) {
     this.id = id;
@@ -58,19 +64,40 @@ final class KernelTimer {
 
   /**
    * A timer that is set for a deadline on the {@link HolderClock}, until each user has released it.
-   * Null if the kernel will not give this process another.
+   * Null if the kernel will not give this process another, or the deadline has passed.
    */
-  static synchronized @Nullable KernelTimer at(long deadlineNanos) {
+  static @Nullable KernelTimer at(long deadlineNanos) {
+    KernelTimer timer = latest;
+    return timer != null && timer.join(deadlineNanos) ? timer : findOrArm(deadlineNanos);
+  }
+
+  /** Becomes a user, if the timer has one already and is set for that deadline. */
+  private boolean join(long deadline) {
+    if (users.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+      return false;
+    }
+    if (deadlineNanos != deadline) {
+      release();
+      return false;
+    }
+    return true;
+  }
+
+  private static synchronized @Nullable KernelTimer findOrArm(long deadlineNanos) {
     KernelTimer timer = ARMED.get(deadlineNanos);
-    if (timer == null) {
+    if (timer == null || !timer.join(deadlineNanos)) {
       timer = IDLE.isEmpty() ? create() : IDLE.pop();
       if (timer == null) {
         return null;
       }
-      timer.arm(deadlineNanos);
+      if (!timer.arm(deadlineNanos)) {
+        IDLE.push(timer);
+        return null;
+      }
+      timer.users.set(1);
       ARMED.put(deadlineNanos, timer);
     }
-    timer.users++;
+    latest = timer;
     return timer;
   }
 
@@ -100,20 +127,25 @@ final class KernelTimer {
    * The kernel's clock is read first and the time is absolute, so a pause anywhere in here can only
    * bring the end forward.
    */
-  private void arm(long deadline) {
+  private boolean arm(long deadline) {
     check(Libc.clock_gettime(CLOCK_BOOTTIME, address + IT_VALUE));
-    long remaining = Math.max(0, deadline - HolderClock.nanos());
+    long remaining = deadline - HolderClock.nanos();
+    if (remaining <= 0) {
+      return false;
+    }
     long expiry = times.getLong(IT_VALUE) * SECOND + times.getLong(IT_VALUE + 8) + remaining;
     times.putLong(IT_VALUE, expiry / SECOND).putLong(IT_VALUE + 8, expiry % SECOND);
     check(Libc.timer_settime(id, TIMER_ABSTIME, address, 0));
     deadlineNanos = deadline;
+    // After a pause just here the signal is on its way, and a write could still get ahead of it.
+    return deadline - HolderClock.nanos() > 0;
   }
 
   void release() {
-    synchronized (KernelTimer.class) {
-      if (--users == 0) {
+    if (users.decrementAndGet() == 0) {
+      synchronized (KernelTimer.class) {
         check(Libc.timer_settime(id, 0, address + ITIMERSPEC_BYTES, 0));
-        ARMED.remove(deadlineNanos);
+        ARMED.remove(deadlineNanos, this);
         IDLE.push(this);
       }
     }
