@@ -9,8 +9,13 @@ import dev.pmesh.policy.Label;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.apache.kafka.common.serialization.BytesDeserializer;
 import org.apache.kafka.common.serialization.Deserializer;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +25,21 @@ final class Delivery<K, V> implements AutoCloseable {
   /** So many denied records may wait behind a batch that is not yet full. */
   private static final int MAX_DENIED = 10_000;
 
+  /** Kafka's own, which keep nothing and cannot fail. They are not the application's code. */
+  private static final Set<Class<?>> INERT =
+      Set.of(
+          ByteArrayDeserializer.class,
+          ByteBufferDeserializer.class,
+          BytesDeserializer.class,
+          StringDeserializer.class);
+
   private final Gate gate;
   private final Backlog backlog;
   private final Lanes lanes;
   private final Batching batching;
   private final Deserializer<K> keys;
   private final Deserializer<V> values;
+  private final boolean inertDeserializers;
   private final Handler<List<ConsumerRecord<K, V>>> handler;
   private final @Nullable Parking parking;
   private final List<Fetched> batch = new ArrayList<>();
@@ -48,6 +62,7 @@ final class Delivery<K, V> implements AutoCloseable {
     this.batching = batching;
     this.keys = keys;
     this.values = values;
+    this.inertDeserializers = INERT.contains(keys.getClass()) && INERT.contains(values.getClass());
     this.handler = handler;
     this.parking = parking;
   }
@@ -101,10 +116,9 @@ final class Delivery<K, V> implements AutoCloseable {
         backlog.settle(record, record.denial);
       } else {
         Label wider = joined.join(Objects.requireNonNull(record.label));
-        if (!batch.isEmpty() && !backlog.admits(wider)) {
+        if (!wider.equals(joined) && !batch.isEmpty() && !backlog.admits(wider)) {
           break;
         }
-
         joined = wider;
         batch.add(record);
       }
@@ -113,7 +127,7 @@ final class Delivery<K, V> implements AutoCloseable {
         break;
       }
     }
-    if (isCurrent() && run(joined)) {
+    if ((inertDeserializers || isCurrent()) && run(joined)) {
       singles = Math.max(0, singles - 1);
       backlog.finish(passed);
       if (batching.commitEach()) {
@@ -153,7 +167,7 @@ final class Delivery<K, V> implements AutoCloseable {
       records.add(deserialize(record.raw));
     }
     try (Transaction transaction = Transaction.begin(lanes)) {
-      // Asked before the deserializers saw the records, and again now, since they take time.
+      // Also if it was asked before the deserializers saw the records, since they take time.
       if (!isCurrent()) {
         return false;
       }

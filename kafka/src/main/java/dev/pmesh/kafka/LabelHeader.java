@@ -1,6 +1,5 @@
 package dev.pmesh.kafka;
 
-import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
@@ -8,7 +7,6 @@ import dev.pmesh.enforcer.Seal;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.LabelFormatException;
 import dev.pmesh.policy.Policy;
-import java.util.Arrays;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
@@ -40,8 +38,10 @@ final class LabelHeader {
     }
     int marked = FORMAT_2 | policy.meaning(label);
     byte[] meaning = {(byte) (marked >> 16), (byte) (marked >> 8), (byte) marked};
-    byte[] seal = Seal.seal(label, meaning, topic.nameBytes, record.key(), record.value());
-    record.headers().add(NAME, Bytes.concat(meaning, seal));
+    byte[] header =
+        Seal.seal(MEANING_BYTES, label, meaning, topic.nameBytes, record.key(), record.value());
+    System.arraycopy(meaning, 0, header, 0, MEANING_BYTES);
+    record.headers().add(NAME, header);
   }
 
   static boolean isOn(ConsumerRecord<byte[], byte[]> record) {
@@ -55,7 +55,11 @@ final class LabelHeader {
    * @throws RefusedException if the label is newer than the policy held
    */
   static @Nullable Label take(
-      ConsumerRecord<byte[], byte[]> record, Topic topic, Gate gate, Policy policy) {
+      ConsumerRecord<byte[], byte[]> record,
+      Topic topic,
+      Gate gate,
+      Policy policy,
+      KnownLabels known) {
     byte[] sealed = null;
     int copies = 0;
     for (Header header : record.headers()) {
@@ -70,7 +74,7 @@ final class LabelHeader {
     try {
       Label label =
           sealed.length > MEANING_BYTES && sealed[0] < 0
-              ? open(sealed, record, topic, gate, policy)
+              ? open(sealed, record, topic, gate, policy, known)
               : Seal.open(sealed, topic.nameBytes, record.key(), record.value());
       record.headers().remove(NAME);
       return label;
@@ -80,15 +84,29 @@ final class LabelHeader {
   }
 
   private static Label open(
-      byte[] header, ConsumerRecord<byte[], byte[]> record, Topic topic, Gate gate, Policy policy) {
-    byte[] meaning = Arrays.copyOf(header, MEANING_BYTES);
-    byte[] seal = Arrays.copyOfRange(header, MEANING_BYTES, header.length);
-    Label label = Seal.open(seal, meaning, topic.nameBytes, record.key(), record.value());
+      byte[] header,
+      ConsumerRecord<byte[], byte[]> record,
+      Topic topic,
+      Gate gate,
+      Policy policy,
+      KnownLabels known) {
+    byte[] meaning = {header[0], header[1], header[2]};
+    Seal.verify(MEANING_BYTES, header, meaning, topic.nameBytes, record.key(), record.value());
+    int end = header.length - Seal.CHECKSUM_BYTES;
+    Label label = known.get(header, end, policy);
+    if (label == null) {
+      label = decode(header, end, gate, policy);
+      known.put(header, end, policy, label);
+    }
+    return label;
+  }
 
+  private static Label decode(byte[] header, int end, Gate gate, Policy policy) {
+    Label label = Label.decode(header, MEANING_BYTES, end - MEANING_BYTES);
     if (!policy.knows(label)) {
       throw gate.refuse(RefusedException.Reason.STALE_POLICY).await();
     }
-    int marked = Ints.fromBytes((byte) 0, meaning[0], meaning[1], meaning[2]);
+    int marked = Ints.fromBytes((byte) 0, header[0], header[1], header[2]);
     if (!policy.keepsMeaning(label, marked & ~FORMAT_2)) {
       throw new LabelFormatException("the label's ids have been given to other names");
     }

@@ -1,5 +1,6 @@
 package dev.pmesh.kafka;
 
+import static dev.pmesh.kafka.SharedBroker.READ;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,7 +21,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Deserializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConsumerTest extends KafkaScenario {
   private static final Duration NEVER = Duration.ofHours(1);
@@ -74,6 +78,31 @@ class ConsumerTest extends KafkaScenario {
     AuditEvent event = mesh.audit(blocked.get(0).auditId()).orElseThrow();
     assertThat(event.reference()).isEqualTo(events + "-0@1");
     assertThat(event.label()).isEqualTo(mesh.label(RELIGION));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTighteningDuringOneRecordStopsTheNext(boolean ownDeserializer) {
+    List<String> deserialized = new CopyOnWriteArrayList<>();
+    Deserializer<String> own =
+        (topic, bytes) -> {
+          deserialized.add(READ.deserialize(topic, bytes));
+          return READ.deserialize(topic, bytes);
+        };
+    emitMixed();
+    closing(
+        kafka("matchmaking")
+            .consumer(group("matchmaking", events), READ, ownDeserializer ? own : READ)
+            .topics(events)
+            .settings(QUICK)
+            .start(
+                record -> {
+                  mesh.apply(POLICY.replace("allow: [matchmaking]", "allow: [training]"));
+                  seen.add(record.value());
+                }));
+    expect(seen, "a", "b");
+    assertThat(deserialized).doesNotContain("faith");
+    assertThat(auditedRules()).containsExactly("categories/religion");
   }
 
   @Test
