@@ -55,11 +55,7 @@ final class LabelHeader {
    * @throws RefusedException if the label is newer than the policy held
    */
   static @Nullable Label take(
-      ConsumerRecord<byte[], byte[]> record,
-      Topic topic,
-      Gate gate,
-      Policy policy,
-      KnownLabels known) {
+      ConsumerRecord<byte[], byte[]> record, Topic topic, Gate gate, Policy policy) {
     byte[] sealed = null;
     int copies = 0;
     for (Header header : record.headers()) {
@@ -74,7 +70,7 @@ final class LabelHeader {
     try {
       Label label =
           sealed.length > MEANING_BYTES && sealed[0] < 0
-              ? open(sealed, record, topic, gate, policy, known)
+              ? open(sealed, record, topic, gate, policy)
               : Seal.open(sealed, topic.nameBytes, record.key(), record.value());
       record.headers().remove(NAME);
       return label;
@@ -84,24 +80,10 @@ final class LabelHeader {
   }
 
   private static Label open(
-      byte[] header,
-      ConsumerRecord<byte[], byte[]> record,
-      Topic topic,
-      Gate gate,
-      Policy policy,
-      KnownLabels known) {
+      byte[] header, ConsumerRecord<byte[], byte[]> record, Topic topic, Gate gate, Policy policy) {
     byte[] meaning = {header[0], header[1], header[2]};
     Seal.verify(MEANING_BYTES, header, meaning, topic.nameBytes, record.key(), record.value());
     int end = header.length - Seal.CHECKSUM_BYTES;
-    Label label = known.get(header, end, policy);
-    if (label == null) {
-      label = decode(header, end, gate, policy);
-      known.put(header, end, policy, label);
-    }
-    return label;
-  }
-
-  private static Label decode(byte[] header, int end, Gate gate, Policy policy) {
     Label label = Label.decode(header, MEANING_BYTES, end - MEANING_BYTES);
     if (!policy.knows(label)) {
       throw gate.refuse(RefusedException.Reason.STALE_POLICY).await();

@@ -18,7 +18,7 @@ final class LabelReader implements AutoCloseable {
   private final Gate gate;
   private final Map<String, Object> adminSettings;
   private final Map<String, TopicDecisions> decisions = new HashMap<>();
-  private final KnownLabels known = new KnownLabels();
+
   private @Nullable Admin admin;
 
   LabelReader(Gate gate, Map<String, Object> adminSettings) {
@@ -29,7 +29,7 @@ final class LabelReader implements AutoCloseable {
 
   /** The record's own label, or the one assumed before a cut-over; null if there is neither. */
   @Nullable Label read(Topic topic, ConsumerRecord<byte[], byte[]> record, Policy policy) {
-    Label own = LabelHeader.take(record, topic, gate, policy, known);
+    Label own = LabelHeader.take(record, topic, gate, policy);
     if (own != null || LabelHeader.isOn(record)) {
       return own;
     }
@@ -62,15 +62,15 @@ final class LabelReader implements AutoCloseable {
   }
 
   TopicDecisions decisions(String topic) {
-    TopicDecisions decided = decisions.get(topic);
-    if (decided == null) {
+    TopicDecisions known = decisions.get(topic);
+    if (known == null) {
       if (admin == null) {
         admin = Admin.create(adminSettings);
       }
-      decided = TopicDecisions.read(gate.registry(), Calls.topicId(admin, topic));
-      decisions.put(topic, decided);
+      known = TopicDecisions.read(gate.registry(), Calls.topicId(admin, topic));
+      decisions.put(topic, known);
     }
-    return decided;
+    return known;
   }
 
   /** Call after each poll: decisions must be newer than the records that they are applied to. */

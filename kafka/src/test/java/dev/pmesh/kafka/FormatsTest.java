@@ -40,7 +40,7 @@ class FormatsTest {
 
   @AutoClose private final TestMesh mesh = TestMesh.start(KafkaScenario.POLICY);
   private final Topic topic = topic("t-events");
-  private final KnownLabels known = new KnownLabels();
+
   private final SplittableRandom random = new SplittableRandom(1);
 
   private Topic topic(String name) {
@@ -50,7 +50,7 @@ class FormatsTest {
   private Label read(Topic topic, byte[] header, byte[] key, byte[] value) {
     ConsumerRecord<byte[], byte[]> record = new ConsumerRecord<>(topic.name, 0, 0, key, value);
     record.headers().add("pm", header);
-    return LabelHeader.take(record, topic, mesh.enforcer("ads").gate(), mesh.policy(), known);
+    return LabelHeader.take(record, topic, mesh.enforcer("ads").gate(), mesh.policy());
   }
 
   private byte[] write(Label label, byte[] key, byte[] value) {
