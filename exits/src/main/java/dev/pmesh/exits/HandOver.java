@@ -1,6 +1,5 @@
 package dev.pmesh.exits;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
@@ -11,8 +10,6 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.HolderClock;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -45,17 +42,9 @@ public final class HandOver implements AutoCloseable {
       log.warn("No kernel timer on this system: a frozen process may write after a tightening");
     }
     Future<?> unused =
-        Executors.newSingleThreadScheduledExecutor(daemons("pmesh-hand-overs").build())
-            .scheduleWithFixedDelay(
-                () -> OPEN.forEach(HandOver::watch),
-                WATCH_MILLIS,
-                WATCH_MILLIS,
-                TimeUnit.MILLISECONDS);
+        Watchdog.THREAD.scheduleWithFixedDelay(
+            () -> OPEN.forEach(HandOver::watch), WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
   }
-
-  /** An abort may wait for the write that it stops, which must not hold up the watchdog. */
-  private static final Executor ABORTS =
-      Executors.newCachedThreadPool(daemons("pmesh-abort-%d").build());
 
   private final Gate gate;
   private final Target target;
@@ -179,7 +168,7 @@ public final class HandOver implements AutoCloseable {
     } else if (!transfer.renew() || setTimer() != null) {
       Denial again = gate.trySend(zone, transfer.label(), target);
       denial = again != null ? again : gate.refuse(RefusedException.Reason.NO_LEASE);
-      ABORTS.execute(() -> abort.accept(this));
+      Watchdog.ABORTS.execute(() -> abort.accept(this));
     }
   }
 
@@ -204,9 +193,5 @@ public final class HandOver implements AutoCloseable {
   @Override
   public boolean equals(@Nullable Object other) {
     return this == other;
-  }
-
-  private static ThreadFactoryBuilder daemons(String name) {
-    return new ThreadFactoryBuilder().setNameFormat(name).setDaemon(true);
   }
 }

@@ -10,6 +10,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * it also ends a process that is stopped, swapped out or stuck in a garbage collection.
  *
  * <p>Hand-overs under the same lease have the same deadline, and share a timer. So only the first
- * to begin and the last to end make a system call.
+ * to begin and the last to end make a system call. A lone writer would make two for each record, so
+ * a timer that is used without a break stays armed until that stops. Such a writer is in a
+ * hand-over for much of its time anyway.
  */
 final class KernelTimer {
   /** Whether this system has such timers. */
@@ -37,12 +41,20 @@ final class KernelTimer {
   private static final int ITIMERSPEC_BYTES = 32;
   private static final int IT_VALUE = 16;
 
+  private static final long TICK_NANOS = 2_000_000;
+
+  /** One use in 10 microseconds, of which arming, writing and disarming take about four. */
+  private static final int BUSY_USES_A_TICK = 200;
+
   // These, and the setting of each timer, are guarded by the class.
   private static final Deque<KernelTimer> IDLE = new ArrayDeque<>();
   private static final Map<Long, KernelTimer> ARMED = new HashMap<>();
 
   /** Where most hand-overs find their timer, without a lock. */
   private static volatile @Nullable KernelTimer latest;
+
+  private static long tickStartNanos = System.nanoTime();
+  private static int armsInTick;
 
   private final long id;
 
@@ -54,6 +66,9 @@ final class KernelTimer {
 
   /** Set before the first user is counted, and kept until the last has gone. */
   private long deadlineNanos;
+
+  /** Counted without a lock. A miscount ends the lingering a tick early or late. */
+  private int joinsInTick;
 
   private KernelTimer(long id, long address) {
     this.id = id;
@@ -80,6 +95,7 @@ final class KernelTimer {
       release();
       return false;
     }
+    joinsInTick++;
     return true;
   }
 
@@ -96,9 +112,37 @@ final class KernelTimer {
       }
       timer.users.set(1);
       ARMED.put(deadlineNanos, timer);
+      if (busy()) {
+        timer.linger();
+      }
     }
     latest = timer;
     return timer;
+  }
+
+  private static boolean busy() {
+    long now = System.nanoTime();
+    if (now - tickStartNanos > TICK_NANOS) {
+      tickStartNanos = now;
+      armsInTick = 0;
+    }
+    return ++armsInTick == BUSY_USES_A_TICK;
+  }
+
+  /** Counts as a user for one more tick. Only a user may call it. */
+  private void linger() {
+    joinsInTick = 0;
+    users.incrementAndGet();
+    Future<?> unused =
+        Watchdog.THREAD.schedule(
+            () -> {
+              if (joinsInTick >= BUSY_USES_A_TICK) {
+                linger();
+              }
+              release();
+            },
+            TICK_NANOS,
+            TimeUnit.NANOSECONDS);
   }
 
   /** Loads the native code. That is slow, and must not come between a check and its timer. */

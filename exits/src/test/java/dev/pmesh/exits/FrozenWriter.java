@@ -41,6 +41,12 @@ public final class FrozenWriter {
       sink.writeLine(Pipe.PADDING + "faith" + Pipe.END);
       neighbour.interrupt();
       neighbour.join();
+      // So many that their timer stays armed between them. It must not stay so for good.
+      try (FileSink burst = FileSink.open(mesh.enforcer("writer"), "export", other)) {
+        for (int i = 0; i < 200_000; i++) {
+          burst.writeLine("");
+        }
+      }
       Files.createFile(Path.of(args[1]));
       Thread.sleep(Duration.ofMinutes(2).toMillis());
     }
