@@ -43,6 +43,12 @@ public class InFlightBenchmark {
   private final Target sink = gate.target("matches");
   private final Zone zone = gate.open(mesh.label("religion"), "benchmark", null);
 
+  /** Half of the lease clock. It is not safe alone, as it stands still in a suspended host. */
+  @Benchmark
+  public long monotonicClock() {
+    return System.nanoTime();
+  }
+
   /** The floor of every check. */
   @Benchmark
   public long leaseClock() {
@@ -73,9 +79,10 @@ public class InFlightBenchmark {
   /** One thread's own handle. */
   @State(Scope.Thread)
   public static class Handle {
-    Transfer transfer;
+    @SuppressWarnings("NullAway.Init") // JMH calls open first.
+ Transfer transfer;
 
-    @Setup
+ @Setup
     public void open(InFlightBenchmark shared) {
       transfer = shared.gate.begin(shared.zone, shared.sink);
     }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -16,15 +17,15 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Compares two closed-loop loads in short alternating slices, so that a busy machine slows both
- * alike. Client and server share the process, and the CPU time is that of both.
+ * Compares closed-loop loads with a plain one in short slices, in turn, so that a busy machine
+ * slows all alike. Client and server share the process, and the CPU time is that of both.
  */
 final class Duel {
   private static final OperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final int WARM_UP_PAIRS = 75;
-  private static final int PAIRS = 40;
+  private static final int WARM_UP_SLICES = 5 * Integer.getInteger("warmup", 30);
+  private static final int SLICES = 5 * Integer.getInteger("seconds", 30);
 
   private Duel() {}
 
@@ -41,6 +42,12 @@ final class Duel {
   }
 
   private record Slice(double perSecond, double cpuMicros) {}
+
+  private record Runner(String name, Load load, List<Slice> slices) {
+    Runner(String name, Load load) {
+      this(name, load, new ArrayList<>());
+    }
+  }
 
   static Load onThreads(ExecutorService pool, int threads, Operation operation) {
     return deadline -> {
@@ -60,28 +67,35 @@ final class Duel {
     };
   }
 
-  static void run(String name, Load plain, Load guarded) throws Exception {
-    List<Slice> without = new ArrayList<>();
-    List<Slice> with = new ArrayList<>();
-    for (int pair = -WARM_UP_PAIRS; pair < PAIRS; pair++) {
-      Slice first = slice(pair % 2 == 0 ? plain : guarded);
-      Slice second = slice(pair % 2 == 0 ? guarded : plain);
-      if (pair >= 0) {
-        without.add(pair % 2 == 0 ? first : second);
-        with.add(pair % 2 == 0 ? second : first);
+  static void run(String name, Load plain, Map<String, Load> rivals) throws Exception {
+    List<Runner> runners = new ArrayList<>(List.of(new Runner("plain", plain)));
+    rivals.forEach((rival, load) -> runners.add(new Runner(rival, load)));
+    List<Runner> order = new ArrayList<>(runners);
+    Random random = new Random(1);
+    for (int round = -WARM_UP_SLICES / order.size(); round < SLICES / order.size(); round++) {
+      Collections.shuffle(order, random);
+      for (Runner runner : order) {
+        Slice slice = slice(runner.load());
+        if (round >= 0) {
+          runner.slices().add(slice);
+        }
       }
     }
+    for (Runner runner : runners) {
+      report(name + ", " + runner.name(), runner.slices(), runners.get(0).slices());
+    }
+  }
+
+  private static void report(String name, List<Slice> with, List<Slice> without) {
     double[] ratios =
-        IntStream.range(0, PAIRS)
+        IntStream.range(0, with.size())
             .mapToDouble(i -> with.get(i).perSecond() / without.get(i).perSecond())
             .toArray();
     Map<Integer, Double> ratio = Quantiles.quartiles().indexes(1, 2, 3).compute(ratios);
     System.out.printf(
         Locale.ROOT,
-        "%-32s plain %,8.0f/s %6.1f us CPU   guarded %,8.0f/s %6.1f us CPU   ratio %.2f (quartiles %.2f to %.2f)%n",
+        "%-36s %,9.0f/s %6.1f us CPU  %.2f of plain (quartiles %.2f to %.2f)%n",
         name,
-        median(without, Slice::perSecond),
-        median(without, Slice::cpuMicros),
         median(with, Slice::perSecond),
         median(with, Slice::cpuMicros),
         ratio.get(2),

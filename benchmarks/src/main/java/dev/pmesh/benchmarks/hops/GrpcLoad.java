@@ -1,6 +1,9 @@
 package dev.pmesh.benchmarks.hops;
 
+import java.util.concurrent.Future;
 import com.google.common.base.Preconditions;
+import com.google.common.collect.ImmutableMap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.pmesh.enforcer.Enforcer;
@@ -21,6 +24,12 @@ import io.grpc.Server;
 import io.grpc.ServerBuilder;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollServerSocketChannel;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollSocketChannel;
 import io.grpc.protobuf.ProtoUtils;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCalls;
@@ -35,7 +44,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Unary protobuf echoes, 32 at a time on one connection. Both sides run on their event loops, which
- * is gRPC at its fastest and so shows the guard's share at its largest.
+ * is gRPC at its fastest and so shows the guard's share at its largest. All variants have the same
+ * two loops, since where the kernel puts a pair of threads changes the cost of their copies.
  */
 final class GrpcLoad implements Duel.Load {
   private static final int IN_FLIGHT = 32;
@@ -61,8 +71,11 @@ final class GrpcLoad implements Duel.Load {
     Enforcer client = mesh.enforcer("client");
     Enforcer server = mesh.enforcer("server");
     InetSocketAddress loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    Server plain = start(GrpcTls.server(loopback, server.credentials()));
-    Server guarded = start(MeshGrpc.server(server, loopback));
+    EventLoopGroup callers = eventLoop();
+    EventLoopGroup handlers = eventLoop();
+    Server plain = start(serveOn(handlers, GrpcTls.server(loopback, server.credentials())));
+    Server guarded =
+        start(MeshGrpc.server(server, loopback).transport(netty -> serveOn(handlers, netty)));
     Credentials legacy = mesh.credentials(Role.PLAIN, "legacy");
     List<ManagedChannel> channels =
         Stream.of(
@@ -70,19 +83,39 @@ final class GrpcLoad implements Duel.Load {
                 Fleet.channelBuilder(legacy, "server", address(plain)),
                 MeshGrpc.channelBuilder(client, "server", address(guarded)),
                 Fleet.channelBuilder(legacy, "server", address(guarded)))
+            .map(builder -> builder.eventLoopGroup(callers).channelType(EpollSocketChannel.class))
             .map(builder -> builder.directExecutor().build())
             .toList();
     try {
-      Duel.Load baseline = new GrpcLoad(channels.get(0), message, null);
-      String size = message.length + " B";
-      Duel.run("gRPC echo, " + size, baseline, new GrpcLoad(channels.get(2), message, client));
-      Duel.run("  to a plain caller", baseline, new GrpcLoad(channels.get(3), message, null));
-      Duel.run("  noise: plain twice", baseline, new GrpcLoad(channels.get(1), message, null));
+      Duel.run(
+          "gRPC " + message.length + " B",
+          new GrpcLoad(channels.get(0), message, null),
+          ImmutableMap.of(
+              "plain again",
+              new GrpcLoad(channels.get(1), message, null),
+              "guarded",
+              new GrpcLoad(channels.get(2), message, client),
+              "to a plain caller",
+              new GrpcLoad(channels.get(3), message, null)));
     } finally {
       channels.forEach(ManagedChannel::shutdownNow);
       plain.shutdownNow();
       guarded.shutdownNow();
+      Future<?> unused = callers.shutdownGracefully();
+ unused = handlers.shutdownGracefully();
     }
+  }
+
+  private static EventLoopGroup eventLoop() {
+    return new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+  }
+
+  @CanIgnoreReturnValue
+  private static NettyServerBuilder serveOn(EventLoopGroup loop, NettyServerBuilder builder) {
+    return builder
+        .bossEventLoopGroup(loop)
+        .workerEventLoopGroup(loop)
+        .channelType(EpollServerSocketChannel.class);
   }
 
   private static Server start(ServerBuilder<?> builder) throws IOException {

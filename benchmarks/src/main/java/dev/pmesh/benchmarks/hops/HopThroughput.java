@@ -1,6 +1,7 @@
 package dev.pmesh.benchmarks.hops;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.pmesh.enforcer.Enforcer;
@@ -29,6 +30,7 @@ import java.util.concurrent.Executors;
 /**
  * Guarded gRPC, HTTP and file writes against their plain counterparts, with the same TLS and
  * threads. Arguments: {@code grpc}, {@code http} or {@code file}, then the message sizes in bytes.
+ * The properties {@code warmup} and {@code seconds} set how long each comparison takes.
  */
 public final class HopThroughput {
   private static final String POLICY =
@@ -83,19 +85,26 @@ public final class HopThroughput {
     try (WebServer plain = new WebServer(dir, server.credentials(), none -> {}, echo);
         WebServer guarded =
             new WebServer(dir, server.credentials(), new MeshFilter(server)::register, echo)) {
-      HttpClient plainClient =
-          HttpClient.newBuilder().sslContext(client.credentials().sslContext(peer -> true)).build();
-      Duel.Operation plainPost = post(plainClient, plain.uri("/echo"), message);
       Duel.Operation guardedPost =
           post(
               MeshHttpClient.newBuilder(client).service("server", guarded.uri("/")).build(),
               guarded.uri("/echo"),
               message);
       Duel.run(
-          "HTTP echo, " + message.length + " B",
-          Duel.onThreads(pool, 4, plainPost),
-          Duel.onThreads(pool, 4, inRequest(client, guardedPost)));
+          "HTTP " + message.length + " B",
+          Duel.onThreads(pool, 4, post(plainClient(client), plain.uri("/echo"), message)),
+          ImmutableMap.of(
+              "plain again",
+              Duel.onThreads(pool, 4, post(plainClient(client), plain.uri("/echo"), message)),
+              "guarded",
+              Duel.onThreads(pool, 4, inRequest(client, guardedPost))));
     }
+  }
+
+  private static HttpClient plainClient(Enforcer client) {
+    return HttpClient.newBuilder()
+        .sslContext(client.credentials().sslContext(peer -> true))
+        .build();
   }
 
   private static Duel.Operation post(HttpClient client, URI uri, byte[] message) {
@@ -120,9 +129,13 @@ public final class HopThroughput {
         Duel.Load guarded =
             Duel.onThreads(pool, threads, scope.zone().wrap(() -> sink.write(record))::run);
         Duel.run(
-            "file, " + record.length + " B, " + threads + " threads",
+            "file " + record.length + " B, " + threads + " threads",
             counted(plain, channel, record.length),
-            counted(guarded, channel, record.length));
+            ImmutableMap.of(
+                "plain again",
+                counted(plain, channel, record.length),
+                "guarded",
+                counted(guarded, channel, record.length)));
       }
     }
   }

@@ -4,30 +4,42 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Counts records and adds up their numbers. For one thread at a time. */
 final class Meter {
   private static final OperatingSystemMXBean OS =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-  /** One timed run. The CPU is that of the client's whole process. */
+  /** One timed run. */
   record Result(double recordsPerSecond, double cpuNanosPerRecord) {}
 
   private final int expected;
+  private final LongSupplier cpuNanos;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private int count;
   private long sum;
   private long startNanos;
   private long startCpuNanos;
 
-  Meter(int expected) {
+  private Meter(int expected, LongSupplier cpuNanos) {
     this.expected = expected;
+    this.cpuNanos = cpuNanos;
+  }
+
+  static Meter ofProcess(int expected) {
+    return new Meter(expected, OS::getProcessCpuTime);
+  }
+
+  /** Takes the CPU time of the thread that counts, which is where a consumer does all its work. */
+  static Meter ofThread(int expected) {
+    return new Meter(expected, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
   }
 
   /** Starts the clock now, and not at the first record. */
   void start() {
     startNanos = System.nanoTime();
-    startCpuNanos = OS.getProcessCpuTime();
+    startCpuNanos = cpuNanos.getAsLong();
   }
 
   /** The records of a run are numbered from 0, and each must be counted once. */
@@ -43,7 +55,7 @@ final class Meter {
       result.complete(
           new Result(
               expected * 1e9 / (System.nanoTime() - startNanos),
-              (OS.getProcessCpuTime() - startCpuNanos) / (double) expected));
+              (cpuNanos.getAsLong() - startCpuNanos) / (double) expected));
     } else {
       fail(new IllegalStateException("records were lost or doubled"));
     }

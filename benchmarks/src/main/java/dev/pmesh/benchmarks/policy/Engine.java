@@ -24,14 +24,11 @@ import dev.cel.runtime.CelRuntime;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.policy.Destination;
-import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.testkit.TestMesh;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Callable;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,65 +39,56 @@ import org.casbin.jcasbin.model.Model;
 import org.casbin.jcasbin.util.function.CustomFunction;
 
 /**
- * Engines that decide whether all of a label's categories may go to the receiver. Each gets its
- * label already joined and in its own form, so that only the decision is timed.
+ * Engines that decide whether all of a label's categories may go to the receiver. Each has its
+ * label in the form that it decides quickest.
  */
 public enum Engine {
   /** The whole check of a real enforcer: lease clock, mask and flow counter. */
   PMESH {
     @Override
-    Function<List<String>, Callable<Boolean>> prepare(TestMesh mesh) {
+    Decider<?> prepare(TestMesh mesh) {
       Gate gate = mesh.enforcer(Scenario.RECEIVER).gate();
       Target self = gate.self();
-      return names -> {
-        Label label = mesh.policy().label(names);
-        return () -> gate.tryCheck(label, self, Scenario.SENDER, "") == null;
-      };
+      return Decider.ofLabels(
+          mesh.policy(), label -> gate.tryCheck(label, self, Scenario.SENDER, "") == null);
     }
   },
 
   /** Only the policy's part of that check, which is all that the other engines do. */
   PMESH_MASK {
     @Override
-    Function<List<String>, Callable<Boolean>> prepare(TestMesh mesh) {
+    Decider<?> prepare(TestMesh mesh) {
       Destination destination = mesh.policy().destination(Scenario.RECEIVER);
-      return names -> {
-        Label label = mesh.policy().label(names);
-        return () -> destination.check(label) == Verdict.ALLOW;
-      };
+      return Decider.ofLabels(mesh.policy(), label -> destination.check(label) == Verdict.ALLOW);
     }
   },
 
+  /** Bare names, not validated first. Quotes or alternatives cost it up to three times as much. */
   ACCUMULO {
     @Override
-    Function<List<String>, Callable<Boolean>> prepare(TestMesh mesh) {
+    Decider<?> prepare(TestMesh mesh) {
       AccessEvaluator evaluator = Access.builder().build().newEvaluator(Scenario.permittedNames());
-      return names -> {
-        String expression = String.join("&", names);
-        return () -> evaluator.canAccess(expression);
-      };
+      return Decider.<String>ofText(text -> text, evaluator::canAccess);
     }
   },
 
   /** Its best case: the whole label is one request, and every timed call hits its cache. */
   JCASBIN {
     @Override
-    Function<List<String>, Callable<Boolean>> prepare(TestMesh mesh) {
+    Decider<?> prepare(TestMesh mesh) {
       var enforcer = new CachedEnforcer(Model.newModelFromString(CASBIN_MODEL));
       enforcer.enableLog(false);
       enforcer.addFunction("allPermitted", new AllPermitted());
       enforcer.addPolicy(Scenario.RECEIVER);
-      return names -> {
-        String label = String.join("&", names);
-        return () -> enforcer.enforce(label, Scenario.RECEIVER);
-      };
+      return Decider.<String>ofText(
+          text -> text, label -> enforcer.enforce(label, Scenario.RECEIVER));
     }
   },
 
   /** A function looks the category up, which is far quicker in CEL than a map variable. */
   CEL {
     @Override
-    Function<List<String>, Callable<Boolean>> prepare(TestMesh mesh) throws Exception {
+    Decider<?> prepare(TestMesh mesh) throws Exception {
       ImmutableSet<String> permitted = ImmutableSet.copyOf(Scenario.permittedNames());
       Cel cel =
           CelFactory.plannerCelBuilder()
@@ -116,17 +104,15 @@ public enum Engine {
               .build();
       CelRuntime.Program program =
           cel.createProgram(cel.compile("label.all(c, permitted(c))").getAst());
-      return names -> {
-        Map<String, Object> input = Map.of("label", names);
-        return () -> (Boolean) program.eval(input);
-      };
+      return Decider.<Map<String, Object>>ofText(
+          text -> Map.of("label", Decider.names(text)), input -> (Boolean) program.eval(input));
     }
   },
 
   /** Through JNI, with its parsed policy cached. */
   CEDAR {
     @Override
-    Function<List<String>, Callable<Boolean>> prepare(TestMesh mesh) throws Exception {
+    Decider<?> prepare(TestMesh mesh) throws Exception {
       String barred = barred().collect(Collectors.joining("\",\"", "[\"", "\"]"));
       PolicySet policies =
           PolicySet.parsePolicies(
@@ -137,18 +123,19 @@ public enum Engine {
       var engine = new BasicAuthorizationEngine();
       EntityUID service = EntityUID.parse("Service::\"ads\"").orElseThrow();
       EntityUID action = EntityUID.parse("Action::\"receive\"").orElseThrow();
-      return names -> {
-        var label = new CedarList(names.stream().<Value>map(PrimString::new).toList());
-        var request =
-            new AuthorizationRequest(
+      return Decider.<AuthorizationRequest>ofText(
+          text -> {
+            var label =
+                new CedarList(Decider.names(text).stream().<Value>map(PrimString::new).toList());
+            return new AuthorizationRequest(
                 service, action, service, Map.<String, Value>of("label", label));
-        return () ->
-            engine
-                .isAuthorized(request, policies, Set.<Entity>of())
-                .success
-                .orElseThrow()
-                .isAllowed();
-      };
+          },
+          request ->
+              engine
+                  .isAuthorized(request, policies, Set.<Entity>of())
+                  .success
+                  .orElseThrow()
+                  .isAllowed());
     }
   };
 
@@ -164,8 +151,7 @@ public enum Engine {
       m = r.to == p.to && allPermitted(r.label)
       """;
 
-  /** Sets the engine up, and gives a way to turn a label into a decision that can be repeated. */
-  abstract Function<List<String>, Callable<Boolean>> prepare(TestMesh mesh) throws Exception;
+  abstract Decider<?> prepare(TestMesh mesh) throws Exception;
 
   private static Stream<String> barred() {
     return IntStream.range(0, Scenario.CATEGORIES)
@@ -183,8 +169,8 @@ public enum Engine {
 
     @Override
     public AviatorObject call(Map<String, Object> environment, AviatorObject label) {
-      String[] names = FunctionUtils.getStringValue(label, environment).split("&", -1);
-      return AviatorBoolean.valueOf(permitted.containsAll(List.of(names)));
+      List<String> names = Decider.names(FunctionUtils.getStringValue(label, environment));
+      return AviatorBoolean.valueOf(permitted.containsAll(names));
     }
   }
 }

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.function.Function;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.Param;
 import org.openjdk.jmh.annotations.Setup;
@@ -22,6 +21,10 @@ public class PeersBenchmark extends Timing {
   @Param({"2", "40"})
   public int categories;
 
+  /** Whether the label arrives as bytes, as at a receiver, or is held already, as at a sender. */
+  @Param({"false", "true"})
+  public boolean fromBytes;
+
   private final List<Callable<Boolean>> decisions = new ArrayList<>();
   private final TestMesh mesh = TestMesh.start(Scenario.policy());
 
@@ -32,11 +35,11 @@ public class PeersBenchmark extends Timing {
 
   @Setup
   public void agree() throws Exception {
-    Function<List<String>, Callable<Boolean>> prepare = engine.prepare(mesh);
+    Decider<?> decider = engine.prepare(mesh);
     var random = new SplittableRandom(1);
     for (int i = 0; i < 256; i++) {
-      Scenario.require(!prepare.apply(Scenario.blocked(random, categories)).call());
-      decisions.add(prepare.apply(Scenario.allowed(random, categories)));
+      Scenario.require(!decider.on(Scenario.blocked(random, categories), fromBytes).call());
+      decisions.add(decider.on(Scenario.allowed(random, categories), fromBytes));
     }
   }
 
