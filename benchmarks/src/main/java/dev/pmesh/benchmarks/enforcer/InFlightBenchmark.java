@@ -80,9 +80,9 @@ public class InFlightBenchmark {
   @State(Scope.Thread)
   public static class Handle {
     @SuppressWarnings("NullAway.Init") // JMH calls open first.
- Transfer transfer;
+    Transfer transfer;
 
- @Setup
+    @Setup
     public void open(InFlightBenchmark shared) {
       transfer = shared.gate.begin(shared.zone, shared.sink);
     }

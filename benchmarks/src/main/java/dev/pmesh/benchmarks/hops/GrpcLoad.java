@@ -1,6 +1,5 @@
 package dev.pmesh.benchmarks.hops;
 
-import java.util.concurrent.Future;
 import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableMap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -39,6 +38,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +102,7 @@ final class GrpcLoad implements Duel.Load {
       plain.shutdownNow();
       guarded.shutdownNow();
       Future<?> unused = callers.shutdownGracefully();
- unused = handlers.shutdownGracefully();
+      unused = handlers.shutdownGracefully();
     }
   }
 
