@@ -31,7 +31,7 @@ record Launches(Topology topology, ClusterFolder folder) {
       args.add("--cell=cell" + node.group());
       args.add("--wardens=" + members(topology.group(Kind.CONTROL, node.group())));
     }
-    List<String> archive = ClassArchive.options(folder.nodeDir(node).resolve("jvm"));
+    List<String> archive = ClassArchive.options(folder.nodeDir(node));
     return Jvm.launch(
         node.name(),
         folder.nodeDir(node),

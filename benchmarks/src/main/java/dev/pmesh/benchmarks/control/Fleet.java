@@ -203,13 +203,14 @@ final class Fleet implements AutoCloseable {
 
   private Child node(String name, List<String> more) {
     String folder = credentials(Role.CONTROL, name).dir().toString();
+    Path home = dir.resolve(name);
     Stream<String> own =
-        Stream.of("--name", name, "--dir", dir.resolve(name).toString(), "--credentials", folder);
-    List<String> archive = ClassArchive.options(dir.resolve(name).resolve("jvm"));
+        Stream.of("--name", name, "--dir", home.toString(), "--credentials", folder);
+    List<String> archive = ClassArchive.options(home);
     return Child.start(
         Jvm.launch(
             name,
-            dir,
+            home,
             1536,
             Stream.concat(COLLECTOR.stream(), archive.stream()).toList(),
             ControlMain.class.getName(),
