@@ -27,6 +27,9 @@ record Consumers(Enforcer enforcer, String bootstrap, int records) {
   private static final ByteArrayDeserializer BYTES = new ByteArrayDeserializer();
   private static final int RECORDS_A_POLL = 500;
 
+  /** Closing a consumer waits for its last fetch. */
+  private static final Map<String, Object> SHORT_FETCH = Map.of("fetch.max.wait.ms", 10);
+
   enum Client {
     PLAIN,
     BY_RECORD,
@@ -88,6 +91,7 @@ record Consumers(Enforcer enforcer, String bootstrap, int records) {
         };
     if (client == Client.PLAIN) {
       var settings = KafkaSettings.consumer(enforcer.credentials(), bootstrap, group);
+      settings.putAll(SHORT_FETCH);
       try (var consumer = new KafkaConsumer<>(settings, BYTES, values)) {
         consumer.subscribe(List.of(topic));
         AtomicBoolean committing = new AtomicBoolean();
@@ -101,7 +105,10 @@ record Consumers(Enforcer enforcer, String bootstrap, int records) {
       }
     }
     ConsumerBuilder<byte[], V> builder =
-        new GuardedKafka(enforcer, bootstrap).consumer(group, BYTES, values).topics(topic);
+        new GuardedKafka(enforcer, bootstrap)
+            .consumer(group, BYTES, values)
+            .topics(topic)
+            .settings(SHORT_FETCH);
     try (GuardedConsumer consumer =
         client == Client.BY_BATCH
             ? builder.startBatches(RECORDS_A_POLL, Duration.ZERO, batch -> batch.forEach(handler))

@@ -36,7 +36,7 @@ import java.util.stream.Stream;
  * Guarded against plain Kafka clients, flat out, on three flushing brokers with mutual TLS. The
  * variants take turns in one process, and plain runs twice to show the noise. Arguments: the number
  * of producers' rounds, that of consumers' rounds, and the sizes of values. Consumers read all that
- * was written.
+ * was written. Give it five cores or more: with fewer, slow brokers hide the clients' cost.
  */
 public final class KafkaThroughput {
   private static final int CATEGORIES = 60;
