@@ -28,6 +28,24 @@ import org.postgresql.jdbc.PgResultSet;
 
 class JdbcSurfaceTest extends OnDatabase {
   @Test
+  void tellsAPoolItsIsolationWithoutTheServer() throws SQLException {
+    Connection connection = site.connection("ads");
+    connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    Site.run(connection, "BEGIN ISOLATION LEVEL SERIALIZABLE");
+    assertThat(connection.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_SERIALIZABLE);
+    Site.run(connection, "ROLLBACK");
+    assertThat(connection.getTransactionIsolation())
+        .isEqualTo(Connection.TRANSACTION_REPEATABLE_READ);
+
+    try (Connection fresh = site.source("ads").getConnection()) {
+      site.admin(
+          "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity"
+              + " WHERE datname = current_database() AND usename = 'service:ads'");
+      assertThat(fresh.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
+    }
+  }
+
+  @Test
   void worksUnderHikari() throws SQLException {
     HikariConfig config = new HikariConfig();
     config.setDataSource(site.source("ads"));

@@ -1,7 +1,6 @@
 package dev.pmesh.query;
 
 import com.zaxxer.hikari.HikariConfig;
-import com.zaxxer.hikari.HikariDataSource;
 import javax.sql.DataSource;
 
 final class Pools {
@@ -10,7 +9,7 @@ final class Pools {
   private Pools() {}
 
   /** A pool that opens connections as they are needed, and may start before the server does. */
-  static HikariDataSource of(String name, DataSource source, int size) {
+  static HikariConfig settings(String name, DataSource source, int size) {
     HikariConfig config = new HikariConfig();
     config.setPoolName(name);
     config.setDataSource(source);
@@ -18,6 +17,8 @@ final class Pools {
     config.setMinimumIdle(1);
     config.setConnectionTimeout(WAIT_MILLIS);
     config.setInitializationFailTimeout(-1);
-    return new HikariDataSource(config);
+    // HikariCP otherwise asks its first connection, and if that breaks meanwhile, never opens one.
+    config.setTransactionIsolation("TRANSACTION_READ_COMMITTED");
+    return config;
   }
 }

@@ -1,5 +1,6 @@
 package dev.pmesh.query;
 
+import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Enforcer;
@@ -60,7 +61,10 @@ public final class QueryClient implements AutoCloseable {
     this.gate = enforcer.gate();
     this.target = gate.target(service);
     this.engine = new Peer(gate, service, false);
-    this.pool = Pools.of(service, source, CONNECTIONS);
+    HikariConfig settings = Pools.settings(service, source, CONNECTIONS);
+    // The source's options may ask for another level than the pool sets.
+    settings.setConnectionInitSql("RESET default_transaction_isolation");
+    this.pool = new HikariDataSource(settings);
   }
 
   /** A client of the nodes at these addresses, which must hold the certificate of the service. */

@@ -51,7 +51,7 @@ public final class QueryEngine implements AutoCloseable {
     warehouse.setBinaryTransferDisable("point,box");
     warehouse.setMaxResultBuffer(Long.toString(portionLimit(connections)));
     guard = new GuardedDataSource(enforcer, warehouse);
-    pool = Pools.of("warehouse", guard, connections);
+    pool = new HikariDataSource(Pools.settings("warehouse", guard, connections));
     sessions = new Sessions(enforcer.gate(), pool);
     SSLContext tls = enforcer.credentials().sslContext(anyone -> true);
     bound =

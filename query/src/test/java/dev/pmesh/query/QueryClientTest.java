@@ -3,6 +3,7 @@ package dev.pmesh.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
@@ -10,11 +11,14 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.query.wire.Labels;
+import java.lang.reflect.InvocationTargetException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.postgresql.ds.PGSimpleDataSource;
 
 class QueryClientTest extends OnEngine {
   @Test
@@ -101,6 +105,44 @@ class QueryClientTest extends OnEngine {
             QueryClient.dataSource("app", addresses(), mesh.credentials(Role.SERVICE, "targeter"))
                 ::getConnection)
         .hasMessageContaining("SSL");
+  }
+
+  @Test
+  void connectsAgainThoughItsFirstConnectionWasLostWhileThePoolSetItUp() throws SQLException {
+    List<Connection> opened = new CopyOnWriteArrayList<>();
+    PGSimpleDataSource source =
+        new PGSimpleDataSource() {
+          @Override
+          public Connection getConnection() throws SQLException {
+            Connection connection = super.getConnection();
+            opened.add(connection);
+            return opened.size() == 1 ? lostWhenAskedForIsolation(connection) : connection;
+          }
+        };
+    source.setUrl(source(Role.SERVICE, "app").getUrl());
+    source.setUser("app");
+    source.setOptions("-c default_transaction_isolation=serializable");
+    try (QueryClient app = new QueryClient(mesh.enforcer("app"), "query", source);
+        Scope scope = enter("app")) {
+      assertThat(app.query("SELECT 7", row -> row.getInt(1))).containsExactly(7);
+      assertThat(opened.get(1).getTransactionIsolation())
+          .isEqualTo(Connection.TRANSACTION_SERIALIZABLE);
+    }
+  }
+
+  private static Connection lostWhenAskedForIsolation(Connection connection) {
+    return Reflection.newProxy(
+        Connection.class,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("getTransactionIsolation")) {
+            connection.close();
+          }
+          try {
+            return method.invoke(connection, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+          }
+        });
   }
 
   private static QueryClient client(String service) {

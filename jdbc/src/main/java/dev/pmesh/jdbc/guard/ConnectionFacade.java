@@ -19,10 +19,19 @@ final class ConnectionFacade extends Facade {
   private final Session session;
   private final Connection physical;
   private @Nullable String timeZone;
+  private int isolation;
 
-  ConnectionFacade(Session session, Connection physical) {
+  /** Takes the server's name for the level at which the connection's transactions start. */
+  ConnectionFacade(Session session, Connection physical, String isolation) {
     this.session = session;
     this.physical = physical;
+    noteIsolation(
+        switch (isolation) {
+          case "serializable" -> Connection.TRANSACTION_SERIALIZABLE;
+          case "repeatable read" -> Connection.TRANSACTION_REPEATABLE_READ;
+          case "read uncommitted" -> Connection.TRANSACTION_READ_UNCOMMITTED;
+          default -> Connection.TRANSACTION_READ_COMMITTED;
+        });
   }
 
   Connection proxy() {
@@ -60,8 +69,12 @@ final class ConnectionFacade extends Facade {
       }
       case "setTransactionIsolation" -> {
         forward(physical, method, arguments);
-        boolean serializable = arguments[0].equals(Connection.TRANSACTION_SERIALIZABLE);
-        session.transaction().conflicts().setSerializableByDefault(serializable);
+        noteIsolation((Integer) arguments[0]);
+      }
+      // HikariCP asks its first connection, and never opens another if that one breaks meanwhile.
+      case "getTransactionIsolation" -> {
+        boolean known = session.transaction().isUntouched() && !physical.isClosed();
+        return known ? isolation : physical.getTransactionIsolation();
       }
       // A pool asks these around every loan.
       case "isClosed" -> {
@@ -102,7 +115,6 @@ final class ConnectionFacade extends Facade {
           "isReadOnly",
           "getCatalog",
           "setCatalog",
-          "getTransactionIsolation",
           "getHoldability",
           "setHoldability",
           "getNetworkTimeout",
@@ -114,6 +126,12 @@ final class ConnectionFacade extends Facade {
       default -> throw unsupported("Connection." + method.getName());
     }
     return null;
+  }
+
+  private void noteIsolation(int level) {
+    isolation = level;
+    boolean serializable = level == Connection.TRANSACTION_SERIALIZABLE;
+    session.transaction().conflicts().setSerializableByDefault(serializable);
   }
 
   private void setTimeZone(String name) throws SQLException {

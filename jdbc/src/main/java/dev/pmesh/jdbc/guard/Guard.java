@@ -50,9 +50,7 @@ public final class Guard {
       physical.setAutoCommit(true);
       String isolation = Queries.run(physical, SETTINGS).get(0);
       physical.setAutoCommit(autoCommit);
-      Session session = new Session(this, physical);
-      session.transaction().conflicts().setSerializableByDefault(isolation.equals("serializable"));
-      return new ConnectionFacade(session, physical).proxy();
+      return new ConnectionFacade(new Session(this, physical), physical, isolation).proxy();
     } catch (SQLException e) {
       physical.close();
       throw e;
