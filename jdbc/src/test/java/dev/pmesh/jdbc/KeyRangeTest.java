@@ -92,6 +92,14 @@ class KeyRangeTest extends OnDatabase {
     }
   }
 
+  @Test
+  void aLiteralOfADomainOverAFloatTellsOfBothKeys() throws SQLException {
+    twoKeysThatRoundAlike();
+    site.admin("CREATE DOMAIN ratio AS float8; ALTER TABLE notes ADD share ratio");
+    String query = "SELECT id FROM notes WHERE n = 0 AND id = ratio '9007199254740992'";
+    assertBlocked(() -> site.ask("ads", query));
+  }
+
   private void twoKeysThatRoundAlike() throws SQLException {
     site.write("INSERT INTO notes VALUES (9007199254740992, '', 0)");
     site.write("INSERT INTO notes VALUES (9007199254740993, '', 1)", "religion");

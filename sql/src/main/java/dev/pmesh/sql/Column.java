@@ -1,5 +1,7 @@
 package dev.pmesh.sql;
 
+import dev.pmesh.sql.syntax.TypeName;
+
 /**
  * A column that statements may name.
  *
@@ -18,7 +20,8 @@ public record Column(String name, String type, boolean exact) {
 
   /**
    * Whether one value of another type can equal several of this column's. A float rounds, a {@code
-   * char} ignores trailing spaces, and two local times can be one instant.
+   * char} ignores trailing spaces, and two local times can be one instant. A name that is not a
+   * built-in type's own may be a domain over one of these, or another spelling.
    */
   public boolean isBlurredBy(String other) {
     return switch (other) {
@@ -27,7 +30,7 @@ public record Column(String name, String type, boolean exact) {
       case "bpchar", "char", "character" ->
           !type.equals("text") && !type.equals("bpchar") && !type.startsWith("character(");
       case "timestamptz", "timestamp with time zone" -> !type.endsWith(" with time zone");
-      default -> false;
+      default -> !TypeName.isBuiltIn(other);
     };
   }
 }

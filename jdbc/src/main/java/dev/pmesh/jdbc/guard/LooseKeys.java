@@ -7,17 +7,13 @@ import java.sql.Types;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PGTimestamp;
 import org.postgresql.util.PGobject;
 
 /** Finds a parameter that stands for one key, but whose type can make it equal several. */
 final class LooseKeys {
-  private static final String UNKNOWN = "unknown";
-  private static final Set<String> EXACT =
-      Set.of("uuid", "text", "varchar", "int2", "int4", "int8", "numeric", "inet", "jsonb");
-
   private final List<Use> uses = new ArrayList<>();
 
   /** It is alone if it is all that an integer column is compared with. */
@@ -47,7 +43,7 @@ final class LooseKeys {
     for (Use use : uses) {
       String type = parameters.declaredType(use.parameter);
       if (type != null
-          && (type.equals(UNKNOWN) || use.column.isBlurredBy(type))
+          && use.column.isBlurredBy(type)
           && !(use.alone && parameters.isSmallDouble(use.parameter))) {
         return true;
       }
@@ -60,8 +56,7 @@ final class LooseKeys {
     Object value = arguments[1];
     Object code = setter.equals("setNull") ? value : arguments.length > 2 ? arguments[2] : null;
     if (value instanceof PGobject typed) {
-      // Any other name may be a domain over a float or a char, or another spelling of one.
-      return typed.getType() != null && EXACT.contains(typed.getType()) ? null : UNKNOWN;
+      return Objects.requireNonNullElse(typed.getType(), "");
     }
     if (code instanceof Integer type && (setter.equals("setObject") || setter.equals("setNull"))) {
       if (type != Types.OTHER && type != Types.TIMESTAMP) {

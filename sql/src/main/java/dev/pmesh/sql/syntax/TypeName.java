@@ -62,7 +62,12 @@ public record TypeName(String name, boolean builtIn, int end) {
       at = tokens.partner(at) + 1;
     }
     boolean inCatalog = parts.size() == 1 || parts.get(0).equals("pg_catalog");
-    return new TypeName(name, inCatalog && BUILT_IN.contains(name), at);
+    return new TypeName(name, inCatalog && isBuiltIn(name), at);
+  }
+
+  /** Whether this is a built-in data type's own name, such as {@code int4}. */
+  public static boolean isBuiltIn(String name) {
+    return BUILT_IN.contains(name);
   }
 
   /** Skips {@code DAY} or {@code DAY TO SECOND (3)}. */

@@ -138,9 +138,11 @@ final class Conditions {
         // Another column's domain may stand for any type.
         boolean foreign =
             !type.builtIn()
-                && (tokens.is(i - 1, "::") || tokens.is(i - 1, "as"))
+                && (tokens.is(i - 1, "::")
+                    || tokens.is(i - 1, "as")
+                    || tokens.get(type.end()).type() == Token.Type.STRING)
                 && !type.name().equals(Trace.typeName(column));
-        if (foreign || column.isBlurredBy(type.name())) {
+        if (foreign || (type.builtIn() && column.isBlurredBy(type.name()))) {
           return true;
         }
       }
