@@ -18,6 +18,19 @@ public interface Rewrite {
     return null;
   }
 
+  /** What stands for one of the caller's parameters. */
+  default Sql parameter(int number) {
+    return Sql.of("?", number);
+  }
+
+  /**
+   * An item for the FROM clause of a {@linkplain Write#flat flat} write, which is then made for
+   * each of the item's rows.
+   */
+  default @Nullable Sql entries() {
+    return null;
+  }
+
   /** Added to every row that an INSERT offers. */
   default List<Assignment> inserted() {
     return List.of();

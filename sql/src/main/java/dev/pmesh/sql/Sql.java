@@ -19,6 +19,15 @@ public record Sql(String text, List<Integer> parameters) {
     return new Sql(text, List.of(parameters));
   }
 
+  /** Joins pieces, each of which is an {@code Sql} or a {@code String} with no parameters. */
+  public static Sql concat(Object... pieces) {
+    Builder sql = builder();
+    for (Object piece : pieces) {
+      sql.add(piece instanceof Sql nested ? nested : of((String) piece));
+    }
+    return sql.build();
+  }
+
   public static String quote(String identifier) {
     return '"' + identifier.replace("\"", "\"\"") + '"';
   }

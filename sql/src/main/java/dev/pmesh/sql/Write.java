@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param conflictOnKey whether ON CONFLICT names exactly the primary key
  * @param conflictFilter whether DO UPDATE has a WHERE clause
  * @param returning whether the statement has a RETURNING list of its own
+ * @param flat whether it has no query or other table, inserts one row at most, and has parameters
+ *     only where {@link Rewrite#entries} would be in scope
  */
 public record Write(
     Relation table,
@@ -24,7 +26,8 @@ public record Write(
     OnConflict onConflict,
     boolean conflictOnKey,
     boolean conflictFilter,
-    boolean returning) {
+    boolean returning,
+    boolean flat) {
 
   public enum OnConflict {
     FAIL,

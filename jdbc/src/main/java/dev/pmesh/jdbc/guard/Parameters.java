@@ -30,7 +30,12 @@ final class Parameters {
   }
 
   /** The label is that of the zone that set it, which need not be the one that executes. */
-  private record Value(Binder binder, @Nullable Object plain, @Nullable String type, Label label) {}
+  private record Value(
+      Binder binder,
+      @Nullable Object plain,
+      @Nullable String type,
+      @Nullable ArrayType arrayType,
+      Label label) {}
 
   Parameters() {
     this(new Value[4]);
@@ -57,10 +62,12 @@ final class Parameters {
     if (number > values.length) {
       values = Arrays.copyOf(values, Math.max(number, 2 * values.length));
     }
+    Binder binder = binder(setter, arguments);
     Object plain =
         setter.getName().equals("setNull") || isCutShort(arguments) ? null : arguments[1];
     String type = LooseKeys.declaredType(setter.getName(), arguments);
-    values[number - 1] = new Value(binder(setter, arguments), plain, type, zoneLabel());
+    values[number - 1] =
+        new Value(binder, plain, type, ArrayType.of(setter.getName(), arguments), zoneLabel());
   }
 
   /** Whether the driver is asked for a type or a scale that may not hold an integer whole. */
@@ -104,6 +111,17 @@ final class Parameters {
         : null;
   }
 
+  /** Null if a parameter is not set, or no array would give it the type that the driver does. */
+  @Nullable ArrayType arrayType(int number) {
+    Value value = find(number);
+    return value == null ? null : value.arrayType;
+  }
+
+  @Nullable Object plain(int number) {
+    Value value = find(number);
+    return value == null ? null : value.plain;
+  }
+
   /** See {@link LooseKeys#declaredType}. */
   @Nullable String declaredType(int number) {
     Value value = find(number);
@@ -128,7 +146,7 @@ final class Parameters {
     }
   }
 
-  /** The usual setters are called without reflection. */
+  /** Puts copies in place of mutable arguments. The usual setters are called without reflection. */
   private static Binder binder(Method setter, Object[] arguments) throws SQLException {
     Object value = arguments[1];
     return switch (setter.getName()) {
@@ -137,6 +155,7 @@ final class Parameters {
       case "setString" -> (statement, position) -> statement.setString(position, (String) value);
       case "setBytes" -> {
         byte[] copy = value == null ? null : ((byte[]) value).clone();
+        arguments[1] = copy;
         yield (statement, position) -> statement.setBytes(position, copy);
       }
       default -> reflective(setter, arguments);

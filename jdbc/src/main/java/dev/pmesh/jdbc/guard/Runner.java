@@ -13,6 +13,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /** Runs the driver's statements on behalf of one of the caller's, with that one's settings. */
 final class Runner {
@@ -50,6 +52,12 @@ final class Runner {
   /** Whether the caller wants rows in portions, which the driver does only in a transaction. */
   boolean streams() throws SQLException {
     return fetchSize > 0 && !physical.getAutoCommit();
+  }
+
+  /** Whether the driver sends strings as {@code varchar}, and does not leave their type open. */
+  boolean typesStrings() throws SQLException {
+    BaseConnection driver = physical.unwrap(BaseConnection.class);
+    return driver.getStringVarcharFlag() && driver.getPreferQueryMode() != PreferQueryMode.SIMPLE;
   }
 
   /** The list of labels that a footprint's probe gives. */

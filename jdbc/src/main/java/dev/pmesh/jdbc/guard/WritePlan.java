@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An INSERT, UPDATE or DELETE, rewritten to keep labels and tombstones in the same statement. It
@@ -36,6 +37,7 @@ final class WritePlan implements Plan {
   private final Analysis analysis;
   private final Write write;
   private final Footprint footprint;
+  private final String stamp;
   private final Input whole;
   private final int target;
   private final boolean rowLocal;
@@ -44,6 +46,7 @@ final class WritePlan implements Plan {
   private final List<Supplier<Sql>> labelled;
   private final Supplier<Sql> batched;
   private final Supplier<Sql> probed;
+  private final Supplier<Combination> combination;
   private volatile long classifiedInVersion = -1;
 
   /**
@@ -56,6 +59,7 @@ final class WritePlan implements Plan {
     this.analysis = analysis;
     this.write = Objects.requireNonNull(analysis.write());
     this.footprint = footprint;
+    this.stamp = stamp;
     this.whole = whole;
     this.target = target;
     boolean inserts = analysis.kind() == Kind.INSERT;
@@ -77,17 +81,19 @@ final class WritePlan implements Plan {
     labelled =
         IntStream.range(0, 4)
             .<Supplier<Sql>>mapToObj(
-                i -> Suppliers.memoize(() -> render(stamp, i >= 2, i % 2 == 1, "")))
+                i -> Suppliers.memoize(() -> render(i >= 2, i % 2 == 1, "", Rewrite.NONE)))
             .toList();
     // The driver pipelines a batch only if its results have a fixed size, as this type has.
-    batched = Suppliers.memoize(() -> render(stamp, false, false, "::name"));
+    batched = Suppliers.memoize(() -> render(false, false, "::name", Rewrite.NONE));
+    combination = Suppliers.memoize(() -> new Combination(this));
     probed =
         Suppliers.memoize(
             () ->
                 thenProbe(
                     write.returning()
                         ? labelled(false, false)
-                        : sql("WITH w AS (", labelled(false, false), ") SELECT count(*) FROM w")));
+                        : Sql.concat(
+                            "WITH w AS (", labelled(false, false), ") SELECT count(*) FROM w")));
   }
 
   @Override
@@ -157,7 +163,11 @@ final class WritePlan implements Plan {
     return probed.get();
   }
 
-  private boolean deletes() {
+  Combination combination() {
+    return combination.get();
+  }
+
+  boolean deletes() {
     return analysis.kind() == Kind.DELETE;
   }
 
@@ -165,18 +175,30 @@ final class WritePlan implements Plan {
     return analysis.kind() == Kind.UPDATE || write.onConflict() == OnConflict.DO_UPDATE;
   }
 
-  private Sql render(String stamp, boolean late, boolean capped, String cast) {
+  /** The statement, with the parameters and the entries that {@code source} gives. */
+  Sql render(boolean late, boolean capped, String cast, Rewrite source) {
     String own = write.alias() + "." + StoredLabel.COLUMN;
     Sql given = analysis.kind() == Kind.INSERT ? EXCLUDED : LABEL;
-    Sql raised = sql("pmesh.joined(" + own + ", ", given, ")");
-    Sql buried = sql("pmesh.bury(" + table().id() + ", ", slot(), ", ", raised, ")");
-    Sql deadline = late ? sql("pmesh.before(", DEADLINE, "), ") : sql();
-    Sql ceiling = capped ? sql("pmesh.within(" + own + ", ", CEILING, "), ") : sql();
+    Sql raised = Sql.concat("pmesh.joined(" + own + ", ", given, ")");
+    Sql buried = Sql.concat("pmesh.bury(" + table().id() + ", ", slot(), ", ", raised, ")");
+    Sql deadline = late ? Sql.concat("pmesh.before(", DEADLINE, "), ") : Sql.concat();
+    Sql ceiling = capped ? Sql.concat("pmesh.within(" + own + ", ", CEILING, "), ") : Sql.concat();
     Sql label = deletes() ? buried : revived(own, capped ? CEILING : Sql.of("NULL"));
     Sql result =
-        sql("coalesce(" + Footprint.stampCheck(stamp) + ", ", deadline, ceiling, label, ")" + cast);
+        Sql.concat(
+            "coalesce(" + Footprint.stampCheck(stamp) + ", ", deadline, ceiling, label, ")" + cast);
     return analysis.render(
         new Rewrite() {
+          @Override
+          public Sql parameter(int number) {
+            return source.parameter(number);
+          }
+
+          @Override
+          public @Nullable Sql entries() {
+            return source.entries();
+          }
+
           @Override
           public List<Assignment> inserted() {
             return List.of(new Assignment(StoredLabel.COLUMN, LABEL));
@@ -202,12 +224,13 @@ final class WritePlan implements Plan {
       return Sql.of(own);
     }
     String rest = ", " + write.alias() + ".ctid, " + own + ", ";
-    Sql revived = sql("pmesh.revive(" + table().id() + ", ", slot(), rest, ceiling, ")");
+    Sql revived = Sql.concat("pmesh.revive(" + table().id() + ", ", slot(), rest, ceiling, ")");
     if (write.onConflict() != OnConflict.DO_UPDATE || write.changesKey()) {
       return revived;
     }
     // An upsert leaves its lock on the rows that it updates, and those have no tombstone to take.
-    return sql("CASE WHEN " + write.alias() + ".xmax = 0 THEN ", revived, " ELSE " + own + " END");
+    return Sql.concat(
+        "CASE WHEN " + write.alias() + ".xmax = 0 THEN ", revived, " ELSE " + own + " END");
   }
 
   private Sql slot() {
@@ -215,13 +238,5 @@ final class WritePlan implements Plan {
     return table()
         .slot()
         .of(Sql.of(key.isEmpty() ? "" : write.alias() + "." + Sql.quote(key.get(0))));
-  }
-
-  private static Sql sql(Object... pieces) {
-    Sql.Builder sql = Sql.builder();
-    for (Object piece : pieces) {
-      sql.add(piece instanceof Sql nested ? nested : Sql.of((String) piece));
-    }
-    return sql.build();
   }
 }

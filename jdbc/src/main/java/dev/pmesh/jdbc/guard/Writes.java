@@ -11,6 +11,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +24,18 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   /** Comparing against a longer one would cost more than the round trip that it saves. */
   private static final int MAX_CEILING_LENGTH = 400;
 
+  /** A statement that stops itself at a deadline, and at a label above a ceiling. */
+  private interface Capped {
+    Outcome run(Double deadline, @Nullable String ceiling) throws SQLException;
+  }
+
   Outcome run(Parameters parameters) throws SQLException {
     Transaction transaction = session.transaction();
     Label label = prepare(plan.isRowLocal() ? Label.PUBLIC : influence(parameters));
     if (plan.isSelfLabelled() && transaction.isAbsent()) {
-      Outcome outcome = autoCommitted(parameters, label);
+      Outcome outcome =
+          autoCommitted(
+              label, (deadline, ceiling) -> selfLabelled(parameters, label, deadline, ceiling));
       if (outcome != null) {
         return outcome;
       }
@@ -44,6 +52,11 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   /** For a self-labelled plan without RETURNING. All entries are written under one label. */
   long[] runBatch(List<Parameters> entries) throws SQLException {
     Label label = prepare(Label.PUBLIC);
+    if (session.transaction().isAbsent() && combined(entries, label)) {
+      long[] ones = new long[entries.size()];
+      Arrays.fill(ones, 1);
+      return ones;
+    }
     return session
         .transaction()
         .atomically(
@@ -57,6 +70,35 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
               }
               return counts;
             });
+  }
+
+  /** Writes one row for each entry and commits, in one statement. If false, nothing has changed. */
+  private boolean combined(List<Parameters> entries, Label label) throws SQLException {
+    Combination combination = plan.combination();
+    Entries arrays = combination.entries(entries, runner.typesStrings());
+    if (arrays == null) {
+      return false;
+    }
+    Capped write =
+        (deadline, ceiling) -> {
+          Sql sql = combination.sql(arrays.types(), !deadline.isInfinite(), ceiling != null);
+          Object[] own = arrays.after(StoredLabel.text(label), deadline, ceiling, entries.size());
+          String written = Runner.text(runner.run(sql, entries.get(0), own).getResultSet());
+          if (!plan.isBlind()) {
+            RowLabels labels = new RowLabels(plan.footprint()).addList(written);
+            plan.table().covered(labels.get(plan.target()).label());
+            clearance(labels).deliver();
+          }
+          return Outcome.count(entries.size());
+        };
+    try {
+      return autoCommitted(label, write) != null;
+    } catch (SQLException e) {
+      if (!combination.givesWayAfter(e)) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private void deliverCounts(List<Parameters> entries, long[] counts, List<String> written)
@@ -106,7 +148,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
    * Writes and commits in one round trip. That needs the result to be allowed whichever row it
    * meets, so the statement stops itself at a label above those known to be. Null if it cannot.
    */
-  private @Nullable Outcome autoCommitted(Parameters parameters, Label label) throws SQLException {
+  private @Nullable Outcome autoCommitted(Label label, Capped write) throws SQLException {
     Policy policy = gate().policy();
     String ceiling = null;
     boolean carried =
@@ -120,9 +162,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     String limit = ceiling;
     try {
       return Deadline.within(
-          session,
-          Map.of(plan.whole().store(), label),
-          deadline -> selfLabelled(parameters, label, deadline, limit));
+          session, Map.of(plan.whole().store(), label), deadline -> write.run(deadline, limit));
     } catch (SQLException e) {
       if (Stop.of(e) != Stop.ABOVE_CEILING) {
         throw e;

@@ -81,7 +81,7 @@ public final class Template {
     if (piece != null) {
       piece.print(rewrite, out);
     } else if (token.type() == Token.Type.PARAMETER) {
-      out.add(Sql.of("?", Integer.valueOf(token.text())));
+      out.add(rewrite.parameter(Integer.parseInt(token.text())));
     } else {
       out.add(token.sql());
     }

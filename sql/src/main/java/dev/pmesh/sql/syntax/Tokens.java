@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The tokens of one statement, with its brackets paired. Indexes past either end are harmless. */
 public final class Tokens {
@@ -93,6 +94,11 @@ public final class Tokens {
       at = partner(find(new Span(as, size()), "(")) + 1;
     }
     return at;
+  }
+
+  public boolean hasParameter(Span span) {
+    return IntStream.range(span.from(), span.to())
+        .anyMatch(index -> get(index).type() == Token.Type.PARAMETER);
   }
 
   /** The highest number of a parameter. */

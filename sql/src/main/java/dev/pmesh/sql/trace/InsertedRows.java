@@ -24,15 +24,16 @@ import org.jspecify.annotations.Nullable;
  * The column list and the rows of an INSERT, with room in both for a guard's own columns.
  *
  * @param keys null unless all rows give their keys as literals and parameters
+ * @param single whether it is one row of VALUES that a SELECT could give as well
  */
-record InsertedRows(List<String> columns, @Nullable KeyRange keys) {
+record InsertedRows(List<String> columns, @Nullable KeyRange keys, boolean single) {
   static InsertedRows bind(Queries queries, Scope scope, Target target, int end) {
     Template template = queries.outline.template();
     Tokens tokens = template.tokens();
     int at = target.end();
     if (tokens.is(at, "default", "values") && at + 2 == end) {
       template.replace(new Span(at, end), InsertedRows::printDefaults);
-      return new InsertedRows(List.of(), null);
+      return new InsertedRows(List.of(), null, false);
     }
     int open = at;
     boolean listed =
@@ -66,8 +67,20 @@ record InsertedRows(List<String> columns, @Nullable KeyRange keys) {
       for (Span row : tokens.split(new Span(at + 1, end))) {
         template.append(row.to() - 2, InsertedRows::printValues);
       }
-      return new InsertedRows(
-          columns, keys(queries.outline, target, columns, (SqlCall) parsed.query()));
+      KeyRange keys = keys(queries.outline, target, columns, (SqlCall) parsed.query());
+      Span row = new Span(at + 2, end - 1);
+      boolean single =
+          tokens.partner(at + 1) == row.to() && tokens.find(row, "default") == row.to();
+      if (single) {
+        template.replace(
+            new Span(at, row.from()),
+            (rewrite, out) -> out.add(rewrite.entries() == null ? "VALUES (" : "SELECT"));
+        template.replace(
+            new Span(row.to(), end),
+            (rewrite, out) -> out.add(rewrite.entries() == null ? ")" : ""));
+        template.append(row.to(), Writes.entries("FROM "));
+      }
+      return new InsertedRows(columns, keys, single);
     }
     if (isPlainSelect(parsed.query()) && parsed.selectListEnd() > 0) {
       // Not through a subquery, where literals would become text before they meet their columns.
@@ -81,7 +94,7 @@ record InsertedRows(List<String> columns, @Nullable KeyRange keys) {
           });
       template.append(end - 1, (rewrite, out) -> out.add(") AS source"));
     }
-    return new InsertedRows(columns, null);
+    return new InsertedRows(columns, null, false);
   }
 
   private static boolean isPlainSelect(SqlNode query) {

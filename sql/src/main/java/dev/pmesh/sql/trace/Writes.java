@@ -74,6 +74,10 @@ final class Writes {
     if (where < end) {
       queries.where(expression(new Span(where + 1, end)), scope);
     }
+    boolean flat = others == where && isFlat(0);
+    if (flat) {
+      template.append(where - 1, Writes.entries(update ? " FROM " : " USING "));
+    }
     filter(use, where, end);
     return new Write(
         target.table(),
@@ -84,7 +88,8 @@ final class Writes {
         OnConflict.FAIL,
         false,
         false,
-        returning(end, scope));
+        returning(end, scope),
+        flat);
   }
 
   private Write insert(int from, int end) {
@@ -122,7 +127,22 @@ final class Writes {
         action,
         onKey,
         conflictFilter,
-        returning(end, scope));
+        returning(end, scope),
+        rows.single() && isFlat(1) && !tokens.hasParameter(new Span(conflict, tokens.size())));
+  }
+
+  /** Whether all clauses before RETURNING have only so many queries, and one row gives one row. */
+  private boolean isFlat(int ownQueries) {
+    return queries.trace.queries() == ownQueries && !queries.outline.regroupsRows();
+  }
+
+  static Template.Piece entries(String keyword) {
+    return (rewrite, out) -> {
+      Sql entries = rewrite.entries();
+      if (entries != null) {
+        out.add(keyword).add(entries);
+      }
+    };
   }
 
   /** Binds what ON CONFLICT names, and says whether that is the primary key. */
