@@ -123,6 +123,41 @@ class BatchTest extends OnDatabase {
   }
 
   @Test
+  void untypedValuesTakeTheTypeThatTheirPlaceCallsFor() throws SQLException {
+    site.create(
+        "CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE t_values (a bit(3), b char(2), c mood,"
+            + " d int[], e jsonb, f timestamp(0), g varchar(2), id uuid PRIMARY KEY)");
+    List<String> values =
+        List.of(
+            "101", "ab", "calm", "{1,NULL}", "{\"a\": \"\\\\\"}", "2020-01-02 03:04:05.6", "xy");
+    for (String write :
+        List.of(
+            "INSERT INTO t_values VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+            "UPDATE t_values SET a = ?, b = ?, c = ?, d = ?, e = ?, f = ?, g = ? WHERE id = ?")) {
+      untyped(write, values);
+      assertThat(lastWasCombined("app")).as(write).isTrue();
+      assertThat(site.admin("SELECT DISTINCT a, b, c, d, e, f, g FROM t_values"))
+          .containsExactly("101|ab|calm|{1,NULL}|{\"a\": \"\\\\\"}|2020-01-02 03:04:06|xy");
+    }
+    assertFails("22001", () -> untyped("UPDATE t_values SET g = ? WHERE id = ?", List.of("xyz")));
+  }
+
+  /** Two entries, with the same values and then a key of their own. */
+  private void untyped(String sql, List<String> values) throws SQLException {
+    try (Scope zone = site.enter("app");
+        PreparedStatement statement = site.connection("app").prepareStatement(sql)) {
+      for (int key = 1; key <= 2; key++) {
+        for (int i = 0; i < values.size(); i++) {
+          statement.setObject(i + 1, values.get(i), Types.OTHER);
+        }
+        statement.setObject(values.size() + 1, new UUID(0, key).toString(), Types.OTHER);
+        statement.addBatch();
+      }
+      assertThat(statement.executeBatch()).containsExactly(1, 1);
+    }
+  }
+
+  @Test
   void entriesOfDifferentTypesKeepTheirOwn() throws SQLException {
     String insert = "INSERT INTO notes (id, body) VALUES (?, ? / 2)";
     outcome("app", "clicks", insert, List.of(List.of(1, 3), List.of(2, 3.0)), true);

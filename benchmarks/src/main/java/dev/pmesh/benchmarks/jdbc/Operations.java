@@ -42,6 +42,7 @@ final class Operations {
     all.put("insert", (c, random) -> write(c, INSERT, appended::incrementAndGet));
     all.put("update-batch", (c, random) -> batch(c, UPDATE, random));
     all.put("upsert-batch", (c, random) -> batch(c, UPSERT, random));
+    all.put("batch-in-tx", Operations::batchInTransaction);
     for (int width : List.of(2, 20, 64, 130)) {
       String sql = join(width, tables, new SplittableRandom(width));
       all.put("join-" + width, (c, random) -> query(c, sql, width, random));
@@ -95,6 +96,13 @@ final class Operations {
       }
       verify(Arrays.stream(write.executeBatch()).sum() == BATCH);
     }
+  }
+
+  private static void batchInTransaction(Connection connection, SplittableRandom random)
+      throws SQLException {
+    connection.setAutoCommit(false);
+    batch(connection, UPDATE, random);
+    connection.commit();
   }
 
   private static void query(Connection connection, String sql, int width, SplittableRandom random)

@@ -14,13 +14,20 @@ enum ArrayType {
   VARCHAR(String.class),
   BYTEA(byte[].class),
   NUMERIC(String.class),
-  UUID(String.class);
+  UUID(String.class),
+  /** Text that the server reads in the type that its place in the statement calls for. */
+  UNTYPED(String.class);
 
   /** What the driver takes an array of. Values of another class go as their text. */
   final Class<?> element;
 
   ArrayType(Class<?> element) {
     this.element = element;
+  }
+
+  /** The name of the elements' type in SQL. */
+  String sent() {
+    return (this == UNTYPED ? VARCHAR : this).name();
   }
 
   /** The type of a setter's value, or null if it is none of these. */
@@ -34,7 +41,12 @@ enum ArrayType {
       case "setString" -> VARCHAR;
       case "setBytes" -> BYTEA;
       case "setBigDecimal" -> NUMERIC;
-      case "setObject" -> arguments.length == 2 ? ofValue(arguments[1]) : null;
+      case "setObject" -> {
+        if (arguments.length == 2) {
+          yield ofValue(arguments[1]);
+        }
+        yield arguments[1] instanceof String && arguments[2].equals(Types.OTHER) ? UNTYPED : null;
+      }
       case "setNull" -> arguments.length == 2 ? ofNull((Integer) arguments[1]) : null;
       default -> null;
     };
@@ -66,6 +78,7 @@ enum ArrayType {
       case Types.VARCHAR -> VARCHAR;
       case Types.BINARY, Types.VARBINARY -> BYTEA;
       case Types.NUMERIC, Types.DECIMAL -> NUMERIC;
+      case Types.OTHER -> UNTYPED;
       default -> null;
     };
   }

@@ -8,7 +8,9 @@ import dev.pmesh.sql.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,6 @@ final class Combination {
   private static final int BATCHES_TO_REST = 32;
 
   private final WritePlan plan;
-  private final @Nullable Sql lock;
   private final boolean possible;
   private volatile @Nullable Rendered last;
 
@@ -39,11 +40,12 @@ final class Combination {
 
   Combination(WritePlan plan) {
     this.plan = plan;
-    this.lock = plan.analysis().kind() == Kind.INSERT ? Sql.of("") : lock();
     Relation table = plan.write().table();
     this.possible =
         plan.write().flat()
-            && lock != null
+            && key().stream()
+                .map(Combination::value)
+                .allMatch(v -> v.text().equals("?") || v.parameters().isEmpty())
             && plan.analysis().parameterCount() > 0
             // A foreign key is checked at the end of a statement, and would find later entries.
             && !plan.table().neighbours().contains(List.of(table.schema(), table.name()));
@@ -59,9 +61,7 @@ final class Combination {
         possible && entries.size() > 1
             ? Entries.of(entries, plan.analysis().parameterCount())
             : null;
-    return arrays == null || (!typedStrings && arrays.types().contains(ArrayType.VARCHAR))
-        ? null
-        : arrays;
+    return arrays == null || (!typedStrings && arrays.hasStrings()) ? null : arrays;
   }
 
   /** Whether the entries must be written one by one to learn their counts or their own error. */
@@ -75,23 +75,27 @@ final class Combination {
    * Gives the joined label of the written rows. After {@link WritePlan}'s three parameters, it
    * takes the number of entries and their arrays.
    */
-  Sql sql(List<ArrayType> types, boolean deadline, boolean ceiling) {
-    Form form = new Form(types, deadline, ceiling);
+  Sql sql(Runner runner, Entries entries, boolean deadline, boolean ceiling) throws SQLException {
+    Form form = new Form(entries.types(), deadline, ceiling);
     Rendered known = last;
     if (known == null || !known.form.equals(form)) {
-      known = new Rendered(form, render(form));
+      known =
+          new Rendered(
+              form, render(form, entries.casts(runner, plan.analysis().render(Rewrite.NONE))));
       last = known;
     }
     return known.sql;
   }
 
-  private Sql render(Form form) {
-    Sql entries = from(form.types);
+  private Sql render(Form form, Map<Integer, String> casts) {
+    IntFunction<Sql> element =
+        number -> Sql.of("(" + ENTRY + ".p" + number + casts.getOrDefault(number, "") + ")");
+    Sql entries = from(form.types, lock(element));
     Rewrite source =
         new Rewrite() {
           @Override
           public Sql parameter(int number) {
-            return element(number);
+            return element.apply(number);
           }
 
           @Override
@@ -108,46 +112,50 @@ final class Combination {
         " ELSE pmesh.fail('21000') END FROM w");
   }
 
-  private Sql from(List<ArrayType> types) {
+  private static Sql from(List<ArrayType> types, Sql lock) {
     List<Sql> arrays = new ArrayList<>();
     List<String> names = new ArrayList<>();
     for (int number = 1; number <= types.size(); number++) {
       // The subquery hides an array's length from the planner, which then keeps one plan.
-      arrays.add(Sql.of("(SELECT ?::" + types.get(number - 1) + "[])", COUNT - number));
+      arrays.add(Sql.of("(SELECT ?::" + types.get(number - 1).sent() + "[])", COUNT - number));
       names.add("p" + number);
     }
     return Sql.builder()
         .add("(SELECT " + ENTRY + ".* FROM unnest(")
         .join(", ", arrays)
         .add(") " + ENTRY + " (" + String.join(", ", names) + ")")
-        .add(Objects.requireNonNull(lock))
+        .add(lock)
         .add(" OFFSET 0) " + ENTRY)
         .build();
   }
 
   /**
    * Locks each entry's row in turn. The join may take rows in any order, and callers rely on that
-   * of their entries to avoid deadlocks. Null if a key is computed from a parameter.
+   * of their entries to avoid deadlocks.
    */
-  private @Nullable Sql lock() {
+  private Sql lock(IntFunction<Sql> element) {
     List<KeyRange.Bound> key = new ArrayList<>();
-    KeyRange range = Objects.requireNonNull(plan.footprint().inputs().get(plan.target()).range());
-    for (KeyRange.Bound bound : range.bounds()) {
-      Sql value = ((KeyRange.OneOf) bound.values()).values().get(0);
-      if (value.text().equals("?")) {
-        value = element(value.parameters().get(0));
-      } else if (!value.parameters().isEmpty()) {
-        return null;
-      }
+    for (KeyRange.Bound bound : key()) {
+      Sql given = value(bound);
+      Sql value = given.parameters().isEmpty() ? given : element.apply(given.parameters().get(0));
       key.add(new KeyRange.Bound(bound.column(), new KeyRange.OneOf(List.of(value))));
     }
-    return Sql.concat(
-        ", LATERAL (SELECT FROM " + plan.write().table().sqlName() + " r WHERE ",
-        new KeyRange(key).predicate("r"),
-        plan.deletes() ? " FOR UPDATE) locked" : " FOR NO KEY UPDATE) locked");
+    return key.isEmpty()
+        ? Sql.of("")
+        : Sql.concat(
+            ", LATERAL (SELECT FROM " + plan.write().table().sqlName() + " r WHERE ",
+            new KeyRange(key).predicate("r"),
+            plan.deletes() ? " FOR UPDATE) locked" : " FOR NO KEY UPDATE) locked");
   }
 
-  private static Sql element(int parameter) {
-    return Sql.of(ENTRY + ".p" + parameter);
+  /** What names the row to lock. An insert needs none, as it takes its rows in their order. */
+  private List<KeyRange.Bound> key() {
+    return plan.analysis().kind() == Kind.INSERT
+        ? List.of()
+        : Objects.requireNonNull(plan.footprint().inputs().get(plan.target()).range()).bounds();
+  }
+
+  private static Sql value(KeyRange.Bound single) {
+    return ((KeyRange.OneOf) single.values()).values().get(0);
   }
 }

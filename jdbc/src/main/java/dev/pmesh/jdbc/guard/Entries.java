@@ -1,16 +1,25 @@
 package dev.pmesh.jdbc.guard;
 
 import com.google.common.collect.ObjectArrays;
+import dev.pmesh.sql.Sql;
+import java.sql.ParameterMetaData;
+import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A batch's values, as one array for each parameter. */
-record Entries(List<ArrayType> types, List<Object[]> arrays) {
+record Entries(Parameters first, List<ArrayType> types, List<Object[]> arrays) {
   /** The arrays are copied whole, by the driver and by the server. */
   private static final int MAX_BYTES = 4 << 20;
 
   private static final int BYTES_PER_VALUE = 12;
+
+  /** As the driver names a built-in type, or one of another schema. */
+  private static final Pattern TYPE = Pattern.compile("\\w+|\"\\w+\"\\.\"\\w+\"");
 
   /** Null if they are too large, or a parameter has no one type that an array can have. */
   static @Nullable Entries of(List<Parameters> entries, int parameters) {
@@ -34,12 +43,41 @@ record Entries(List<ArrayType> types, List<Object[]> arrays) {
       types.add(type);
       arrays.add(array);
     }
-    return new Entries(types, arrays);
+    return new Entries(entries.get(0), types, arrays);
+  }
+
+  boolean hasStrings() {
+    return types.contains(ArrayType.VARCHAR) || types.contains(ArrayType.UNTYPED);
+  }
+
+  /**
+   * For each untyped parameter, a cast to the type that the server gives it in a statement.
+   *
+   * @throws SQLException if there is no one such type
+   */
+  Map<Integer, String> casts(Runner runner, Sql statement) throws SQLException {
+    Map<Integer, String> casts = new HashMap<>();
+    if (types.contains(ArrayType.UNTYPED)) {
+      ParameterMetaData described = runner.describe(statement, first).getParameterMetaData();
+      for (int i = 0; i < statement.parameters().size(); i++) {
+        int number = statement.parameters().get(i);
+        if (types.get(number - 1) == ArrayType.UNTYPED) {
+          String type = described.getParameterTypeName(i + 1);
+          // In quotes, as a bare bit or char would mean a length of one.
+          String cast = "::" + (type.startsWith("\"") ? type : Sql.quote(type));
+          if (!TYPE.matcher(type).matches()
+              || !cast.equals(casts.computeIfAbsent(number, n -> cast))) {
+            throw new SQLException("a parameter has no one type", "42P08");
+          }
+        }
+      }
+    }
+    return casts;
   }
 
   /** The guard's own parameters: those given, and then the arrays. */
-  Object[] after(@Nullable Object... first) {
-    return ObjectArrays.concat(first, arrays.toArray(), Object.class);
+  Object[] after(@Nullable Object... own) {
+    return ObjectArrays.concat(own, arrays.toArray(), Object.class);
   }
 
   private static int length(@Nullable Object value) {

@@ -81,9 +81,9 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     }
     Capped write =
         (deadline, ceiling) -> {
-          Sql sql = combination.sql(arrays.types(), !deadline.isInfinite(), ceiling != null);
+          Sql sql = combination.sql(runner, arrays, !deadline.isInfinite(), ceiling != null);
           Object[] own = arrays.after(StoredLabel.text(label), deadline, ceiling, entries.size());
-          String written = Runner.text(runner.run(sql, entries.get(0), own).getResultSet());
+          String written = Runner.text(runner.run(sql, arrays.first(), own).getResultSet());
           if (!plan.isBlind()) {
             RowLabels labels = new RowLabels(plan.footprint()).addList(written);
             plan.table().covered(labels.get(plan.target()).label());
