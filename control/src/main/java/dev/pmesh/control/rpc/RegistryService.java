@@ -1,5 +1,6 @@
 package dev.pmesh.control.rpc;
 
+import dev.pmesh.protocol.HolderClock;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.RegistryGrpc;
 import dev.pmesh.protocol.wire.RegistryReply;
@@ -27,7 +28,7 @@ public final class RegistryService extends RegistryGrpc.RegistryImplBase {
   private final Semaphore calls = new Semaphore(MAX_CALLS);
 
   public RegistryService(Backend backend) {
-    this.backend = backend;
+    this.backend = new RecentReads(backend, HolderClock::nanos);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.link.RegistryClient;
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -39,6 +40,11 @@ public final class RemoteRegistry implements Registry {
   @Override
   public Optional<byte[]> get(String key) {
     return orRefuse(() -> client.get(key));
+  }
+
+  @Override
+  public Optional<byte[]> get(String key, Duration maxAge) {
+    return orRefuse(() -> client.get(key, maxAge));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer.spi;
 
 import dev.pmesh.policy.Label;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,14 @@ public interface Registry {
   Map<String, Label> labels(String prefix);
 
   Optional<byte[]> get(String key);
+
+  /**
+   * The one call that is not linearizable: it gives a value that the key had at most so long
+   * before. A fleet that polls a key in this way shares a few reads of the roots.
+   */
+  default Optional<byte[]> get(String key, Duration maxAge) {
+    return get(key);
+  }
 
   /**
    * Whether the roots were restored or rolled back, and this key's value has not been written

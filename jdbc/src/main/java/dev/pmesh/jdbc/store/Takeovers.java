@@ -23,14 +23,19 @@ import org.jspecify.annotations.Nullable;
  * An enforcer's lease on knowing which server is each database's primary.
  *
  * <p>One value in the control plane has a random number for each slot, and a takeover changes the
- * number in its database's slot. A number that was read counts for one term from when it was asked
- * for, and a new primary waits longer than that. So one call renews the lease for all databases.
+ * number in its database's slot. A number that was read counts for one term from the earliest time
+ * at which the roots can have given it, and a new primary waits longer than that. So one call
+ * renews the lease for all databases.
  */
 final class Takeovers {
   /** After this long, every guard has seen an announcement or has stopped. */
   static final Duration WAIT = Duration.ofMillis(4100);
 
   private static final long TERM_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** An answer may be this old, so that all who poll one control node share a read of the roots. */
+  private static final Duration MAX_AGE = Duration.ofMillis(250);
+
   private static final long POLL_MILLIS = 1500;
   private static final int IDLE_POLLS = 40;
   private static final String KEY = "sql/takeovers";
@@ -58,9 +63,9 @@ final class Takeovers {
   private int idlePolls;
 
   /** A restore may bring back old numbers, so the version that followed it is added to them. */
-  private record Reading(long sentNanos, ByteBuffer numbers, long version, long restoredIn) {
+  private record Reading(long sinceNanos, ByteBuffer numbers, long version, long restoredIn) {
     boolean isValid() {
-      return HolderClock.nanos() - sentNanos < TERM_NANOS;
+      return HolderClock.nanos() - sinceNanos < TERM_NANOS;
     }
   }
 
@@ -152,13 +157,13 @@ final class Takeovers {
   private void poll() {
     Reading last = reading;
     long version = policyVersion;
-    long sent = HolderClock.nanos();
+    long oldest = HolderClock.nanos() - MAX_AGE.toNanos();
     try {
-      ByteBuffer numbers = numbers(registry.get(KEY).orElse(null));
+      ByteBuffer numbers = numbers(registry.get(KEY, MAX_AGE).orElse(null));
       // A restore always ends in a new version of the policy.
       boolean restored = last != null && last.version != version && registry.mayBeOutdated(KEY);
       long restoredIn = restored ? version : last == null ? 0 : last.restoredIn;
-      note(new Reading(sent, numbers, version, restoredIn));
+      note(new Reading(oldest, numbers, version, restoredIn));
     } catch (SQLException e) {
       stop(new RefusedException(RefusedException.Reason.NO_CONTROL, e.toString()));
     } catch (RuntimeException e) {
@@ -168,7 +173,7 @@ final class Takeovers {
 
   private synchronized void note(Reading fresh) {
     Reading last = reading;
-    if (last == null || fresh.sentNanos - last.sentNanos > 0) {
+    if (last == null || fresh.sinceNanos - last.sinceNanos > 0) {
       reading = fresh;
       notifyAll();
     }

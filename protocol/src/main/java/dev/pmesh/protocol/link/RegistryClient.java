@@ -43,7 +43,14 @@ public final class RegistryClient {
   }
 
   public Optional<byte[]> get(String key) {
-    RegistryReply reply = call(request(key).setGet(Empty.getDefaultInstance()));
+    return get(key, Duration.ZERO);
+  }
+
+  /** A value that the key had at most so long before this call. */
+  public Optional<byte[]> get(String key, Duration maxAge) {
+    int millis = Math.toIntExact(maxAge.toMillis());
+    RegistryReply reply =
+        call(request(key).setGet(Empty.getDefaultInstance()).setMaxAgeMillis(millis));
     return reply.hasValue() ? Optional.of(reply.getValue().toByteArray()) : Optional.empty();
   }
 
