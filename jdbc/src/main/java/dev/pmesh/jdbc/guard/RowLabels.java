@@ -2,21 +2,16 @@ package dev.pmesh.jdbc.guard;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.StoredLabel;
+import java.nio.charset.StandardCharsets;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** For each input of a footprint, the joined label of the rows seen so far. */
 final class RowLabels {
-  private static final int MAX_SEEN = 64;
+  private static final int MAX_SEEN = 16;
 
   private final StoredLabel[] labels;
-  private @Nullable String last;
-  private @Nullable Set<String> seen;
 
   RowLabels(Footprint footprint) {
     labels = new StoredLabel[footprint.inputs().size()];
@@ -32,39 +27,42 @@ final class RowLabels {
   }
 
   /** Adds one label to each input, from a list with semicolons between. */
+  @CanIgnoreReturnValue
   RowLabels addList(String list) {
-    if (!list.equals(last) && isNew(list)) {
-      int from = 0;
-      for (int i = 0; i < labels.length; i++) {
-        int to = i == labels.length - 1 ? -1 : list.indexOf(';', from);
-        to = to < 0 ? list.length() : to;
-        add(i, StoredLabel.parse(list.substring(from, to)));
-        from = Math.min(to + 1, list.length());
-      }
+    int from = 0;
+    for (int i = 0; i < labels.length; i++) {
+      int to = i == labels.length - 1 ? -1 : list.indexOf(';', from);
+      to = to < 0 ? list.length() : to;
+      add(i, StoredLabel.parse(list.substring(from, to)));
+      from = Math.min(to + 1, list.length());
     }
-    last = list;
     return this;
-  }
-
-  /** The rows of a result mostly have a few lists between them. */
-  private boolean isNew(String list) {
-    if (last == null || labels.length == 1) {
-      return true;
-    }
-    if (seen == null) {
-      seen = new HashSet<>(List.of(last));
-    }
-    return seen.size() < MAX_SEEN ? seen.add(list) : !seen.contains(list);
   }
 
   /** Adds the list in a column of each row, counts the rows, and rewinds them. */
   int addLists(ResultSet rows, int column) throws SQLException {
+    // The rows mostly have a few lists between them, and the driver's bytes need no decoding.
+    byte[][] seen = new byte[MAX_SEEN][];
+    int distinct = 0;
     int count = 0;
     for (; rows.next(); count++) {
-      addList(rows.getString(column));
+      byte[] list = rows.getBytes(column);
+      if (!contains(seen, list)) {
+        seen[distinct++ % MAX_SEEN] = list;
+        addList(new String(list, StandardCharsets.UTF_8));
+      }
     }
     rows.beforeFirst();
     return count;
+  }
+
+  private static boolean contains(byte[][] seen, byte[] list) {
+    for (int i = 0; i < seen.length && seen[i] != null; i++) {
+      if (Arrays.equals(seen[i], list)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Adds the label in a column of each row to one input, counts the rows, and rewinds them. */

@@ -1,4 +1,5 @@
 -- All that the guard must know about some tables or views of one schema, in one round trip.
+-- The server itself goes by the flags relhas..., which here save most of the look-ups.
 SELECT
   relname, t.id, t.key, t.names, t.high_water, t.floor || ',' || t.doubt AS floor,
   CASE WHEN relkind = 'v' AND relnamespace <> 'pg_catalog'::regnamespace
@@ -7,12 +8,12 @@ SELECT
   ARRAY(SELECT ARRAY[key, former] FROM jsonb_each(t.columns),
     jsonb_array_elements_text(value) former) AS former_names,
   ARRAY(SELECT key FROM jsonb_each(t.columns) WHERE value = '[]') AS enrolled_columns,
-  ARRAY(SELECT attname::text FROM pg_index, unnest(indkey) WITH ORDINALITY k (num, place)
-    JOIN pg_attribute ON attrelid = c.oid AND attnum = num
+  ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum = num)
+    FROM pg_index, unnest(indkey) WITH ORDINALITY k (num, place)
     WHERE indrelid = c.oid AND indisprimary AND indimmediate AND place <= indnkeyatts
       -- A write to another column could change a generated key, and would leave no tombstone.
-      AND NOT EXISTS (SELECT FROM pg_attribute g
-        WHERE g.attrelid = c.oid AND g.attnum = ANY (indkey) AND g.attgenerated <> '')
+      AND (a.generated = '{}' OR NOT EXISTS (SELECT FROM pg_attribute g
+        WHERE g.attrelid = c.oid AND g.attnum = ANY (indkey) AND g.attgenerated <> ''))
     ORDER BY place) AS primary_key,
   CASE
     WHEN t.id IS NULL THEN 'it is not enrolled'
@@ -20,17 +21,19 @@ SELECT
       AND attnotnull) THEN 'it has lost its label column'
     WHEN relpersistence <> 'p' THEN 'a crash would empty it'
     WHEN relrowsecurity THEN 'it has row security'
-    WHEN relispartition OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
+    WHEN relispartition OR relhassubclass AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
       OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid) THEN 'it uses inheritance'
   END AS unreadable,
   CASE
-    WHEN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal)
+    WHEN relhastriggers AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal)
       THEN 'it has a trigger'
-    WHEN EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid) THEN 'it has a rule'
+    WHEN relhasrules AND EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid)
+      THEN 'it has a rule'
     WHEN EXISTS (
       SELECT FROM (
         SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = c.oid
-        UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE conrelid = c.oid) part
+        UNION ALL SELECT tableoid, oid FROM pg_constraint
+        WHERE conrelid = c.oid AND contype NOT IN ('p', 'u', 'f')) part
       JOIN pg_depend ON classid = part.tableoid AND objid = part.oid
       JOIN pg_proc p ON refclassid = p.tableoid AND p.oid = refobjid AND provolatile <> 'i'
       JOIN pg_language l ON l.oid = prolang AND lanname NOT IN ('c', 'internal'))
@@ -63,7 +66,7 @@ LATERAL (
     array_agg(DISTINCT ARRAY[nspname::text, relname::text]) AS neighbours
   FROM pg_trigger g JOIN pg_constraint k ON k.oid = tgconstraint AND contype = 'f'
   JOIN pg_class other ON other.oid = tgconstrrelid JOIN pg_namespace n ON n.oid = relnamespace
-  WHERE tgrelid = c.oid) f
+  WHERE c.relhastriggers AND tgrelid = c.oid) f
 -- The subquery hides the number of names from the planner, which then keeps one plan.
 WHERE pmesh.at(?) IS NULL AND relname = ANY ((SELECT ?::name[])::name[])
   AND relkind IN ('r', 'p', 'v', 'm', 'f')
