@@ -5,15 +5,28 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.store.Access;
 import dev.pmesh.jdbc.store.Installation;
 import dev.pmesh.jdbc.store.Queries;
+import dev.pmesh.jdbc.store.Queries.Work;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Prepares a database for guards. It rewrites no rows, and can be repeated for new tables. */
 public final class Enrolment {
-  /** Each table is locked until its transaction ends. */
-  private static final int TABLES_PER_TRANSACTION = 200;
+  private static final Logger log = LoggerFactory.getLogger(Enrolment.class);
+
+  /** Each table is locked until its transaction ends, and the server has room for few locks. */
+  private static final int TABLES_PER_TRANSACTION = 50;
+
+  private static final int CONNECTIONS = 4;
+  private static final Executor OWN_THREAD = task -> new Thread(task, "pmesh-enrol").start();
 
   private static final String EPOCH = "epoch.sql";
 
@@ -52,6 +65,49 @@ public final class Enrolment {
    */
   @CanIgnoreReturnValue
   public static List<Enrolled> enrol(Connection operator, String name) throws SQLException {
+    prepare(operator, name);
+    return finish(operator);
+  }
+
+  /**
+   * The same, on several connections if there are many tables.
+   *
+   * @param operators opens one more connection like {@code operator}
+   */
+  @CanIgnoreReturnValue
+  public static List<Enrolled> enrol(Connection operator, String name, Work<Connection> operators)
+      throws SQLException {
+    prepare(operator, name);
+    Queue<List<String>> waiting =
+        new ConcurrentLinkedQueue<>(
+            Lists.partition(Queries.run(operator, NEW_TABLES), TABLES_PER_TRANSACTION));
+    List<Enrolled> enrolled = new ArrayList<>();
+    Stream.generate(
+            () -> CompletableFuture.supplyAsync(() -> addAll(operators, waiting), OWN_THREAD))
+        .limit(waiting.size() > CONNECTIONS ? CONNECTIONS : 0)
+        .toList()
+        .forEach(share -> enrolled.addAll(share.join()));
+    enrolled.addAll(finish(operator));
+    return enrolled;
+  }
+
+  /**
+   * Stops at an error, and leaves the rest to {@link #finish}, which reports one that lasts. Two
+   * connections collide if their tables share a sequence, and a server may admit no further one.
+   */
+  private static List<Enrolled> addAll(Work<Connection> operators, Queue<List<String>> waiting) {
+    List<Enrolled> enrolled = new ArrayList<>();
+    try (Connection own = operators.run()) {
+      for (List<String> some = waiting.poll(); some != null; some = waiting.poll()) {
+        enrolled.addAll(add(own, some));
+      }
+    } catch (SQLException e) {
+      log.debug("Enrolment goes on with one connection less", e);
+    }
+    return enrolled;
+  }
+
+  private static void prepare(Connection operator, String name) throws SQLException {
     if (!name.matches("[\\w.-]{1,100}")) {
       throw new IllegalArgumentException(
           "a database's name has 1 to 100 letters, digits, dots, hyphens and underscores");
@@ -66,6 +122,9 @@ public final class Enrolment {
     }
     Queries.inTransaction(
         operator, () -> Queries.run(operator, Queries.resource(Enrolment.class, EPOCH)));
+  }
+
+  private static List<Enrolled> finish(Connection operator) throws SQLException {
     List<Enrolled> enrolled = add(operator, Queries.run(operator, NEW_TABLES));
     for (String grant : Queries.run(operator, OPEN_SCHEMAS)) {
       Queries.run(operator, grant);

@@ -67,7 +67,7 @@ final class Warehouse implements AutoCloseable {
       forTables(operator, i -> "CREATE TABLE w" + i + " (id bigint PRIMARY KEY, n int);");
       long start = System.nanoTime();
       if (guarded) {
-        Enrolment.enrol(operator, "bench");
+        Enrolment.enrol(operator, "bench", source(true, Role.OPERATOR)::getConnection);
       } else {
         Roles.grantAll(operator);
       }

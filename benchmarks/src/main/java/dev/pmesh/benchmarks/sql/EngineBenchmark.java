@@ -109,7 +109,7 @@ public final class EngineBenchmark {
           statement.executeBatch();
         }
       }
-      Enrolment.enrol(operator, "warehouse");
+      Enrolment.enrol(operator, "warehouse", direct::getConnection);
       Roles.admit(operator, List.of("query"));
       admin.apply(policy.toString());
     }

@@ -71,7 +71,7 @@ public final class EnrolCommand implements Subcommand {
       if (schema != null) {
         run(schema, operator);
       }
-      List<Enrolled> tables = Enrolment.enrol(operator, name);
+      List<Enrolled> tables = Enrolment.enrol(operator, name, () -> database.connect(control));
       Roles.admit(operator, services);
       report =
           new Report(
