@@ -39,6 +39,7 @@ final class BrokerConfig {
     failover(config);
     sockets(config);
     footprint(config);
+    fetchers(config, cluster);
     return config;
   }
 
@@ -121,7 +122,14 @@ final class BrokerConfig {
     config.put("log.index.size.max.bytes", Integer.toString(2 << 20));
     // A node reads its newest KRaft segment whenever a starting peer asks where it ends.
     config.put("metadata.log.segment.bytes", Integer.toString(8 << 20));
-    // A follower flushes its partitions one after another on each fetcher thread.
-    config.put("num.replica.fetchers", "2");
+  }
+
+  /**
+   * A follower flushes its partitions one after another on each fetcher thread, and a write waits
+   * for the whole round. More threads cost more fetches, so only brokers on several hosts get them.
+   */
+  private static void fetchers(Properties config, KafkaCluster cluster) {
+    boolean apart = cluster.brokers().stream().map(BrokerAddress::host).distinct().count() > 1;
+    config.put("num.replica.fetchers", apart ? "8" : "2");
   }
 }
