@@ -158,6 +158,21 @@ class BatchTest extends OnDatabase {
   }
 
   @Test
+  void anUntypedValueWithAScaleIsStoredWhole() throws SQLException {
+    try (Scope zone = site.enter("app");
+        PreparedStatement insert =
+            site.connection("app").prepareStatement("INSERT INTO notes (id, body) VALUES (?, ?)")) {
+      for (int id = 1; id <= 2; id++) {
+        insert.setInt(1, id);
+        insert.setObject(2, "kept", Types.OTHER, 0);
+        insert.addBatch();
+      }
+      insert.executeBatch();
+    }
+    assertThat(site.admin("SELECT body FROM notes")).containsExactly("kept", "kept");
+  }
+
+  @Test
   void entriesOfDifferentTypesKeepTheirOwn() throws SQLException {
     String insert = "INSERT INTO notes (id, body) VALUES (?, ? / 2)";
     outcome("app", "clicks", insert, List.of(List.of(1, 3), List.of(2, 3.0)), true);

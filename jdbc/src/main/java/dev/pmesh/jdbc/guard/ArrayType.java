@@ -45,7 +45,8 @@ enum ArrayType {
         if (arguments.length == 2) {
           yield ofValue(arguments[1]);
         }
-        yield arguments[1] instanceof String && arguments[2].equals(Types.OTHER) ? UNTYPED : null;
+        boolean untyped = arguments.length == 3 && arguments[2].equals(Types.OTHER);
+        yield untyped && arguments[1] instanceof String ? UNTYPED : null;
       }
       case "setNull" -> arguments.length == 2 ? ofNull((Integer) arguments[1]) : null;
       default -> null;
