@@ -73,3 +73,17 @@ client cannot tell that from a real successor. Claiming the id again would fence
 Backing off or counting attempts only slows that fight, and would end a successor that is a plain client. So the consumer
 rejoins with no id: it can fence nobody, and Kafka shares the partitions as between any two members. The price is a wait of
 one session timeout when the id's holder is gone, and rebalances at this process's next restart. Only this way was built.
+
+## A transaction that nobody could settle
+
+The promise check froze a transaction's coordinator for 6 s, in a commit. When it thawed it logged that the transaction was complete
+already, and the client got `INVALID_TXN_STATE`, which Kafka's producer treats as fatal. The consumer gave up, though it had no rival.
+
+Aborting and going on was the first idea, but a client in that state refuses every call. And the commit had taken effect, so handing the
+batch over again would have doubled its output. The producer now gets a new client, whose `initTransactions` ends the old transaction one
+way or the other, and the consumer skips to the offsets that are then committed. A fenced producer still ends the consumer. So does a
+timeout, after which a successor may hold the id.
+
+Reading that path showed a second bug. A consumer that gave up still committed what it counted as done, on its way out, which undid
+the offsets of a transaction that had committed unseen. `UnsettledTransactionTest` has both. It injects the error into a real client, as
+the race with a real coordinator cannot be timed.

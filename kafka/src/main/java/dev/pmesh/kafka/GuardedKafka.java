@@ -47,7 +47,8 @@ public final class GuardedKafka {
     Map<String, Object> settings = KafkaSettings.producer(credentials, bootstrap);
     settings.putAll(overrides);
     ByteArraySerializer bytes = new ByteArraySerializer();
-    return new GuardedProducer<>(this, new KafkaProducer<>(settings, bytes, bytes), keys, values);
+    return new GuardedProducer<>(
+        this, () -> new KafkaProducer<>(settings, bytes, bytes), keys, values);
   }
 
   /** Begins to describe a member of a consumer group. The deserializers must be configured. */

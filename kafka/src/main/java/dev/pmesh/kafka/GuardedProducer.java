@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
@@ -39,15 +40,21 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
 
   private final GuardedKafka kafka;
   private final Gate gate;
-  private final Producer<byte[], byte[]> wire;
+  private final Supplier<Producer<byte[], byte[]>> clients;
   private final Serializer<K> keys;
   private final Serializer<V> values;
+  private volatile Producer<byte[], byte[]> wire;
+  private boolean closed;
 
   GuardedProducer(
-      GuardedKafka kafka, Producer<byte[], byte[]> wire, Serializer<K> keys, Serializer<V> values) {
+      GuardedKafka kafka,
+      Supplier<Producer<byte[], byte[]>> clients,
+      Serializer<K> keys,
+      Serializer<V> values) {
     this.kafka = kafka;
     this.gate = kafka.gate();
-    this.wire = wire;
+    this.clients = clients;
+    this.wire = clients.get();
     this.keys = keys;
     this.values = values;
   }
@@ -130,6 +137,20 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
     };
   }
 
+  /**
+   * Goes on with a new client. Kafka first ends the old one's transaction, one way or the other.
+   */
+  void restartTransactions() {
+    synchronized (this) {
+      if (closed) {
+        throw new Transaction.Failed(new IllegalStateException("the producer is closed"), true);
+      }
+      wire.close(Duration.ZERO);
+      wire = clients.get();
+    }
+    initTransactions();
+  }
+
   @Override
   public void initTransactions() {
     wire.initTransactions();
@@ -196,6 +217,9 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
 
   @Override
   public void close(Duration timeout) {
+    synchronized (this) {
+      closed = true;
+    }
     try (keys;
         values) {
       wire.close(timeout);

@@ -160,6 +160,20 @@ final class Lanes {
     return passed;
   }
 
+  /** The group's offsets that lie beyond what is done. Kafka waits for those in a transaction. */
+  Map<TopicPartition, Long> committedAhead() {
+    Map<TopicPartition, Long> ahead = new HashMap<>();
+    consumer
+        .committed(consumer.assignment(), COMMIT_LIMIT)
+        .forEach(
+            (partition, committed) -> {
+              if (committed != null && committed.offset() > of(partition).done) {
+                ahead.put(partition, committed.offset());
+              }
+            });
+    return ahead;
+  }
+
   void seek(TopicPartition partition, long offset) {
     Lane lane = of(partition);
     lane.done = offset;

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -49,6 +50,9 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
   private volatile boolean running = true;
   private boolean fenced;
 
+  /** Whether a transaction may have committed offsets beyond those that count as done here. */
+  private boolean unsettled;
+
   /** Whether the group has given the present client its share, which may be empty. */
   private boolean joined;
 
@@ -77,6 +81,9 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     lanes.consumer().subscribe(topics, this);
     while (running) {
       try {
+        if (unsettled) {
+          settle();
+        }
         if (fenced) {
           rejoin();
         }
@@ -88,7 +95,10 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         throw fatal;
       } catch (RuntimeException e) {
         if (e instanceof Transaction.Failed failed && failed.fatal) {
-          throw e;
+          unsettled = true;
+          if (!failed.curable()) {
+            throw e;
+          }
         }
         backOff(e);
       }
@@ -102,6 +112,18 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     lanes.replaceFenced();
     lanes.consumer().subscribe(topics, this);
     fenced = false;
+  }
+
+  /** Has Kafka end the transaction, and passes over its records if it committed. */
+  private void settle() {
+    Objects.requireNonNull(lanes.transactions).restartTransactions();
+    if (!fenced) {
+      Map<TopicPartition, Long> ahead = lanes.committedAhead();
+      ahead.forEach(lanes::seek);
+      backlog.drop(ahead.keySet());
+      lanes.resume();
+    }
+    unsettled = false;
   }
 
   private void round() {
@@ -206,7 +228,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
 
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-    if (!fenced) {
+    if (!fenced && !unsettled) {
       lanes.commitIfPossible();
     }
     onPartitionsLost(partitions);

@@ -1,11 +1,13 @@
 package dev.pmesh.kafka;
 
+import com.google.common.base.Throwables;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -14,14 +16,26 @@ final class Transaction implements AutoCloseable {
   private final Lanes lanes;
   private @Nullable GuardedProducer<?, ?> open;
 
-  /** The transaction did not commit, through no fault of its records. */
+  /** The transaction failed through no fault of its records. If fatally, it may have committed. */
   static final class Failed extends RuntimeException {
-    /** Whether the producer is of no more use, as when a newer one has its transactional id. */
+    /**
+     * Whether the producer's client is of no more use, as when a newer one has its transactional
+     * id.
+     */
     final boolean fatal;
 
     Failed(RuntimeException cause, boolean fatal) {
       super("the transaction failed: " + cause, cause);
       this.fatal = fatal;
+    }
+
+    /**
+     * Whether a new client may take the id. A coordinator that was frozen and has been replaced can
+     * answer from its old state, which ends a client that has no rival.
+     */
+    boolean curable() {
+      return Throwables.getCausalChain(this).stream()
+          .anyMatch(InvalidTxnStateException.class::isInstance);
     }
   }
 
@@ -55,7 +69,12 @@ final class Transaction implements AutoCloseable {
       producer.commitTransaction();
     } catch (KafkaException e) {
       // After a timeout the outcome is unknown. Only a new producer can settle it.
-      throw new Failed(e, e instanceof TimeoutException);
+      if (e instanceof TimeoutException) {
+        open = null;
+        throw new Failed(e, true);
+      }
+      close();
+      throw new Failed(e, false);
     }
     open = null;
     batch.forEach(record -> record.lane.sent = record.raw.offset() + 1);
@@ -63,9 +82,11 @@ final class Transaction implements AutoCloseable {
 
   @Override
   public void close() {
-    if (open != null) {
+    GuardedProducer<?, ?> producer = open;
+    open = null;
+    if (producer != null) {
       try {
-        open.abortTransaction();
+        producer.abortTransaction();
       } catch (KafkaException | IllegalStateException e) {
         throw new Failed(e, true);
       }

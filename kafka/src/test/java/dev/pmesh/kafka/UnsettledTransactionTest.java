@@ -1,0 +1,100 @@
+package dev.pmesh.kafka;
+
+import static dev.pmesh.kafka.SharedBroker.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.protocol.tls.Role;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The second commit leaves Kafka's client broken, and nobody knows whether it took effect. */
+class UnsettledTransactionTest extends KafkaScenario {
+  private final String out = broker.topic("out", 1);
+  private final AtomicInteger commits = new AtomicInteger();
+
+  /** A real client, which from that commit on answers as one in a fatal state does. */
+  private final class Breaking extends KafkaProducer<byte[], byte[]> {
+    private final KafkaException error;
+    private final boolean takesEffect;
+    private boolean broken;
+
+    Breaking(Map<String, Object> settings, KafkaException error, boolean takesEffect) {
+      super(settings, new ByteArraySerializer(), new ByteArraySerializer());
+      this.error = error;
+      this.takesEffect = takesEffect;
+    }
+
+    @Override
+    public void commitTransaction() {
+      broken = commits.incrementAndGet() == 2;
+      if (!broken || takesEffect) {
+        super.commitTransaction();
+      }
+      if (broken) {
+        throw error;
+      }
+    }
+
+    @Override
+    public void beginTransaction() {
+      requireSound();
+      super.beginTransaction();
+    }
+
+    @Override
+    public void abortTransaction() {
+      requireSound();
+      super.abortTransaction();
+    }
+
+    private void requireSound() {
+      if (broken) {
+        throw new KafkaException("we are in an error state", error);
+      }
+    }
+  }
+
+  private GuardedConsumer copier(KafkaException error, boolean takesEffect) {
+    Map<String, Object> settings =
+        KafkaSettings.producer(broker.credentials(Role.SERVICE, "worker"), broker.bootstrap());
+    settings.put("transactional.id", out);
+    var producer =
+        closing(
+            new GuardedProducer<>(
+                kafka("worker"), () -> new Breaking(settings, error, takesEffect), WRITE, WRITE));
+    producer.initTransactions();
+    emit("a");
+    emit("faith", RELIGION);
+    emit("b");
+    return closing(
+        consumer("worker", events)
+            .transactions(producer)
+            .start(record -> producer.send(new ProducerRecord<>(out, record.value())).get()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStaleCoordinatorsAnswerNeitherEndsTheConsumerNorDoublesARecord(boolean tookEffect) {
+    GuardedConsumer consumer = copier(new InvalidTxnStateException("stale"), tookEffect);
+    until(
+        () -> consumer.ended().isDone() || broker.committed(group("worker", events), events) == 3);
+    assertThat(consumer.ended()).isNotDone();
+    expect(watch("matchmaking", out), "a []", "faith [religion]", "b []");
+  }
+
+  @Test
+  void aConsumerThatGivesUpLeavesTheOffsetsOfItsLastTransaction() {
+    GuardedConsumer consumer = copier(new TimeoutException("no answer"), true);
+    until(() -> consumer.ended().isCompletedExceptionally());
+    assertThat(broker.committed(group("worker", events), events)).isEqualTo(2);
+  }
+}
