@@ -46,25 +46,34 @@ final class Mask {
       BitSet changed) {
     List<String> categories = rules.categories().names();
     BitSet open = earlier == null ? new BitSet() : BitSet.valueOf(earlier.permitted);
-    barredBy =
-        earlier == null
-            ? new String[categories.size()]
-            : Arrays.copyOf(earlier.barredBy, categories.size());
-    for (int id = 0; id < categories.size(); id++) {
-      if (earlier != null && !changed.get(id)) {
-        continue;
-      }
+    String[] barred = earlier == null ? new String[0] : earlier.barredBy;
+    boolean shared = true;
+    BitSet stale = earlier == null ? all(categories.size()) : changed;
+    for (int id = stale.nextSetBit(0); id >= 0; id = stale.nextSetBit(id + 1)) {
       Optional<String> objector = Optional.empty();
       for (int i = 0; i < purposes.size() && objector.isEmpty(); i++) {
         objector = rules.objector(categories.get(id), purposes.get(i));
       }
       open.set(id, objector.isEmpty());
       // Interned, because many masks name the same rule.
-      barredBy[id] = objector.map(name -> ("categories/" + name).intern()).orElse("");
+      String rule = objector.map(name -> ("categories/" + name).intern()).orElse("");
+      if (id >= barred.length || !rule.equals(barred[id])) {
+        // Most masks are not touched by a change, and keep the earlier array.
+        barred = shared ? Arrays.copyOf(barred, categories.size()) : barred;
+        shared = false;
+        barred[id] = rule;
+      }
     }
+    barredBy = barred;
     permitted = open.toLongArray();
     combinations = combinations(rules, vocabulary, purposes);
     purposePaths = purposes.stream().map(vocabulary::path).toArray(String[]::new);
+  }
+
+  private static BitSet all(int count) {
+    var ids = new BitSet();
+    ids.set(0, count);
+    return ids;
   }
 
   private static Combination[] combinations(

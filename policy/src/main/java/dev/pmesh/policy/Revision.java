@@ -1,9 +1,11 @@
 package dev.pmesh.policy;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Makes a section from runs of an older one and new entries. Every enforcer does that for every
@@ -14,12 +16,13 @@ final class Revision<R extends Rule> {
   private final int firstLine;
   private final Map<Integer, R> replaced = new HashMap<>();
 
-  /** How many entries so far have the old section's names and lines. */
+  /** How many of the first entries have the old section's names and lines. */
   private int inPlace;
 
-  /** Null as long as all have. */
-  private Section.@Nullable Builder<R> rebuilt;
-
+  // All entries so far, from when one was not in its place.
+  private final List<String> names = new ArrayList<>();
+  private final List<R> rules = new ArrayList<>();
+  private final IntStream.Builder lines = IntStream.builder();
   private int line;
 
   Revision(Section<R> old, int firstLine) {
@@ -30,7 +33,7 @@ final class Revision<R extends Rule> {
 
   void copy(int from, int count) {
     Objects.checkFromIndexSize(from, count, old.size());
-    if (rebuilt == null && from == inPlace) {
+    if (names.isEmpty() && from == inPlace) {
       inPlace += count;
     } else {
       for (int i = from; i < from + count; i++) {
@@ -41,29 +44,32 @@ final class Revision<R extends Rule> {
 
   /** Adds an entry that stands {@code gap} lines below the last. */
   void put(String name, R rule, int gap) {
-    if (rebuilt == null && old.position(name) == inPlace && old.gap(inPlace) == gap) {
+    if (names.isEmpty() && old.position(name) == inPlace && old.gap(inPlace) == gap) {
       replaced.put(inPlace++, rule);
     } else {
-      Section.Builder<R> section = rebuild();
-      line += gap;
-      section.put(name, rule, line);
+      stopSharing();
+      append(name, rule, gap);
     }
   }
 
   Section<R> build() {
-    return rebuilt == null && inPlace == old.size() && inPlace > 0
-        ? old.with(replaced).startingAt(firstLine)
-        : rebuild().build();
+    if (names.isEmpty() && inPlace == old.size()) {
+      return old.with(replaced).startingAt(firstLine);
+    }
+    stopSharing();
+    return Section.of(names, rules, lines.build().toArray());
   }
 
-  private Section.Builder<R> rebuild() {
-    if (rebuilt == null) {
-      rebuilt = new Section.Builder<>();
-      for (int i = 0; i < inPlace; i++) {
-        line += old.gap(i);
-        rebuilt.put(old.names().get(i), replaced.getOrDefault(i, old.rules().get(i)), line);
-      }
+  private void stopSharing() {
+    for (int i = names.size(); i < inPlace; i++) {
+      append(old.names().get(i), replaced.getOrDefault(i, old.rules().get(i)), old.gap(i));
     }
-    return rebuilt;
+  }
+
+  private void append(String name, R rule, int gap) {
+    line += gap;
+    names.add(name);
+    rules.add(rule);
+    lines.add(line);
   }
 }

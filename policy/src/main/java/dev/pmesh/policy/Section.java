@@ -1,6 +1,7 @@
 package dev.pmesh.policy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,7 @@ public final class Section<R extends Rule> {
   private final int[] offsets;
 
   private final int firstLine;
-  private final Map<String, Integer> positions;
+  private final NameIndex positions;
 
   private final AtomicReference<byte[]> encoded;
 
@@ -31,7 +32,7 @@ public final class Section<R extends Rule> {
       List<R> rules,
       int[] offsets,
       int firstLine,
-      Map<String, Integer> positions,
+      NameIndex positions,
       AtomicReference<byte[]> encoded) {
     this.encoded = encoded;
     this.names = names;
@@ -39,6 +40,16 @@ public final class Section<R extends Rule> {
     this.offsets = offsets;
     this.firstLine = firstLine;
     this.positions = positions;
+  }
+
+  /** The names must be distinct. */
+  static <R extends Rule> Section<R> of(List<String> names, List<R> rules, int[] lines) {
+    int first = lines.length == 0 ? 0 : lines[0];
+    int[] offsets = new int[lines.length];
+    Arrays.setAll(offsets, i -> lines[i] - first);
+    List<String> kept = List.copyOf(names);
+    return new Section<>(
+        kept, List.copyOf(rules), offsets, first, new NameIndex(kept), new AtomicReference<>());
   }
 
   static <R extends Rule> Section<R> empty() {
@@ -79,7 +90,7 @@ public final class Section<R extends Rule> {
   }
 
   int position(String name) {
-    return positions.getOrDefault(name, -1);
+    return positions.find(name);
   }
 
   int line(int position) {
@@ -171,15 +182,7 @@ public final class Section<R extends Rule> {
     }
 
     Section<R> build() {
-      int first = lines.isEmpty() ? 0 : lines.get(0);
-      int[] offsets = lines.stream().mapToInt(line -> line - first).toArray();
-      return new Section<>(
-          List.copyOf(names),
-          List.copyOf(rules),
-          offsets,
-          first,
-          positions,
-          new AtomicReference<>());
+      return of(names, rules, lines.stream().mapToInt(Integer::intValue).toArray());
     }
   }
 }

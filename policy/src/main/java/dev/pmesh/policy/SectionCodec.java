@@ -79,7 +79,8 @@ final class SectionCodec {
         }
         case COPY -> section.copy(in.readInt(), in.readInt());
         case ENTRY -> {
-          String name = in.readUTF();
+          // A table is named as a destination and as a source.
+          String name = in.readUTF().intern();
           int gap = in.readInt();
           int earlier = in.readInt();
           if (earlier < 0) {

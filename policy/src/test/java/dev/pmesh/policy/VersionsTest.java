@@ -6,8 +6,11 @@ import static dev.pmesh.policy.Samples.label;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -169,6 +172,41 @@ class VersionsTest {
     byte[] delta = after.deltaFrom(before);
     assertThat(delta.length).isLessThan(1_000);
     assertThat(before.applyDelta(delta).encode()).isEqualTo(after.encode());
+  }
+
+  @Test
+  void deltasRebuildASectionAfterAnyEditOfItsLines() {
+    var random = new SplittableRandom(8);
+    List<String> lines = new ArrayList<>();
+    Policy root = Policy.EMPTY;
+    Policy copy = Policy.EMPTY;
+    for (int i = 0; i < 600; i++) {
+      int at = random.nextInt(lines.size() + 1);
+      switch (at == lines.size() ? 0 : random.nextInt(6)) {
+        case 0 -> lines.add(at, "  t" + i + ": {kind: table, carrier: true}\n");
+        case 1 -> lines.remove(at);
+        case 2 -> lines.set(at, "\n" + lines.get(at));
+        case 3 -> Collections.swap(lines, at, random.nextInt(lines.size()));
+        default ->
+            lines.set(
+                at,
+                lines
+                    .get(at)
+                    .replaceFirst(
+                        "kind: \\w+", "kind: " + (random.nextBoolean() ? "topic" : "table")));
+      }
+      Policy next =
+          root.next(
+              "purposes: [p]\ncategories: {c: {owner: o}}\ndestinations:%s\n%s"
+                  .formatted(lines.isEmpty() ? " {}" : "", String.join("", lines)));
+      copy = copy.applyDelta(next.deltaFrom(root));
+      root = next;
+      assertThat(copy.encode()).isEqualTo(root.encode());
+      Section<Rule.Place> rebuilt = copy.rules().destinations();
+      next.rules()
+          .destinations()
+          .forEach((name, rule) -> assertThat(rebuilt.find(name)).contains(rule));
+    }
   }
 
   @Test
