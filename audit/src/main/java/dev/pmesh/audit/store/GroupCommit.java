@@ -1,8 +1,5 @@
 package dev.pmesh.audit.store;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,13 +14,8 @@ public final class GroupCommit implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GroupCommit.class);
   private static final int MAX_QUEUED_BYTES = 16 << 20;
   private static final int CALL_OVERHEAD_BYTES = 1024;
-  private static final long BETWEEN_SHARED_SYNCS_NANOS = MILLISECONDS.toNanos(4);
 
-  private record Job(List<CheckedBatch> batches, long queuedNanos, CompletableFuture<Void> done) {
-    long writer() {
-      return batches.isEmpty() ? 0 : batches.get(0).batch().getIncarnation();
-    }
-  }
+  private record Job(List<CheckedBatch> batches, long queuedNanos, CompletableFuture<Void> done) {}
 
   private final BatchStore store;
   private final Thread thread = new Thread(this::run, "pmesh-audit-commit");
@@ -31,8 +23,6 @@ public final class GroupCommit implements AutoCloseable {
   private List<Job> queue = new ArrayList<>();
   private @Nullable Job oldestWriting;
   private long queuedBytes;
-  private long lastWriter;
-  private long lastSyncNanos = System.nanoTime();
   private boolean closed;
   private volatile boolean failing;
 
@@ -58,9 +48,7 @@ public final class GroupCommit implements AutoCloseable {
         CALL_OVERHEAD_BYTES + batches.stream().mapToLong(c -> c.batch().getSerializedSize()).sum();
     Job job = new Job(batches, System.nanoTime(), new CompletableFuture<>());
     queue.add(job);
-    if (queue.size() == 1) {
-      notifyAll();
-    }
+    notifyAll();
     return job.done;
   }
 
@@ -101,31 +89,11 @@ public final class GroupCommit implements AutoCloseable {
         closed = true;
       }
     }
-    awaitCompany();
     List<Job> jobs = queue;
     queue = new ArrayList<>();
     queuedBytes = 0;
     oldestWriting = jobs.isEmpty() ? null : jobs.get(0);
     return jobs;
-  }
-
-  /**
-   * Waking up and syncing cost far more than a small batch does, so when different writers follow
-   * each other closely they share a sync. A writer that is alone never waits.
-   */
-  private void awaitCompany() {
-    long writer = queue.isEmpty() ? lastWriter : queue.get(0).writer();
-    long dueNanos = lastSyncNanos + BETWEEN_SHARED_SYNCS_NANOS;
-    try {
-      for (long left;
-          writer != lastWriter && !closed && (left = dueNanos - System.nanoTime()) > 0; ) {
-        NANOSECONDS.timedWait(this, left);
-      }
-    } catch (InterruptedException e) {
-      closed = true;
-    }
-    lastWriter = writer;
-    lastSyncNanos = System.nanoTime();
   }
 
   /** Finishes what is queued. */
