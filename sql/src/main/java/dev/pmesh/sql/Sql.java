@@ -1,7 +1,9 @@
 package dev.pmesh.sql;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A piece of SQL for the PostgreSQL JDBC driver.
@@ -41,6 +43,8 @@ public record Sql(String text, List<Integer> parameters) {
     private final StringBuilder text = new StringBuilder();
     private final List<Integer> parameters = new ArrayList<>();
 
+    private final Map<Integer, Integer> sharedAt = new HashMap<>();
+
     private Builder() {}
 
     public Builder add(String plain) {
@@ -52,6 +56,15 @@ public record Sql(String text, List<Integer> parameters) {
       text.append(piece.text);
       parameters.addAll(piece.parameters);
       return this;
+    }
+
+    /**
+     * Adds a parameter, or refers to it by the driver's number if this method has added it before.
+     * So no parameter may be put in front of what is built.
+     */
+    public Builder addShared(int number) {
+      Integer position = sharedAt.putIfAbsent(number, parameters.size() + 1);
+      return position == null ? add(of("?", number)) : add("$" + position);
     }
 
     public Builder join(String separator, List<Sql> pieces) {

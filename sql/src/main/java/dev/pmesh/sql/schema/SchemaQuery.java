@@ -41,6 +41,7 @@ public final class SchemaQuery {
         at = read(at);
       }
     }
+    template.shareParameters();
   }
 
   /** The statement as such a query, if it reads a catalog, or only asks about the session. */

@@ -3,6 +3,7 @@ package dev.pmesh.sql.syntax;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Sql;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ public final class Template {
   private final Tokens tokens;
   private final @Nullable Piece[] replacements;
   private final Map<Integer, Piece> insertions = new HashMap<>();
+
+  private final BitSet inConstants = new BitSet();
 
   public Template(Tokens tokens) {
     this.tokens = tokens;
@@ -56,6 +59,22 @@ public final class Template {
             });
   }
 
+  /**
+   * Has the server take the uses of one {@code $n} for one value, as it must to find its type or to
+   * match an expression in GROUP BY. Those in a {@link #constant} stay apart, so that they get the
+   * same type here as in a query for a range's labels.
+   */
+  public void shareParameters() {
+    for (int i = 0; i < tokens.size(); i++) {
+      if (tokens.get(i).type() == Token.Type.PARAMETER
+          && replacements[i] == null
+          && !inConstants.get(i)) {
+        int number = Integer.parseInt(tokens.get(i).text());
+        replacements[i] = (rewrite, out) -> out.addShared(number);
+      }
+    }
+  }
+
   public void print(Span span, Rewrite rewrite, Sql.Builder out) {
     for (int i = span.from(); i < span.to(); i++) {
       if (i > span.from() && replacements[i] != NOTHING) {
@@ -68,6 +87,7 @@ public final class Template {
 
   /** Prints tokens that hold no reference, without what was appended to them. */
   public Sql constant(Span span) {
+    inConstants.set(span.from(), span.to());
     Sql.Builder out = Sql.builder();
     for (int i = span.from(); i < span.to(); i++) {
       printToken(i, Rewrite.NONE, out.add(i > span.from() ? " " : ""));

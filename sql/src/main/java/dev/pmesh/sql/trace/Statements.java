@@ -221,6 +221,9 @@ public final class Statements {
   private Analysis finish(Kind kind) {
     trace.verify();
     trace.ranges.settle();
+    if (kind == Kind.SELECT || kind == Kind.EXPLAIN) {
+      template.shareParameters();
+    }
     List<Scan> scans = new ArrayList<>();
     for (TableUse use : trace.uses) {
       scans.add(use.finish(kind == Kind.EXPLAIN ? null : trace.ranges.of(use)));
