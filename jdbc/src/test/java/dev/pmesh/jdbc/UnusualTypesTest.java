@@ -26,6 +26,19 @@ class UnusualTypesTest extends OnDatabase {
   }
 
   @Test
+  void domainsAndArraysOverOtherTypesCanBeUsed() throws SQLException {
+    site.create(
+        """
+        SET search_path = public; CREATE TYPE mood AS ENUM ('low');
+        CREATE DOMAIN feeling AS mood; CREATE DOMAIN codes AS text[];
+        CREATE TABLE t_moods (a feeling[], b codes[])
+        """);
+    site.write("INSERT INTO t_moods VALUES ('{low}', NULL)");
+
+    assertThat(site.ask("app", "TABLE t_moods").rows()).containsExactly("{low}|null");
+  }
+
+  @Test
   void anExtensionCanBeAddedToAnEnrolledDatabaseAndDropped() throws SQLException {
     assumeCitext();
     site.ask("app", "SELECT count(*) FROM notes");

@@ -51,12 +51,14 @@ LATERAL (
     coalesce(array_agg(attname::text) FILTER (WHERE attcollation = 0
       OR (SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation)), '{}') AS exact,
     coalesce(array_agg(attname::text) FILTER (WHERE attgenerated <> ''), '{}') AS generated,
-    -- Through domains and arrays. Built-in types have the ids below 16384.
-    coalesce(array_agg(attname::text) FILTER (WHERE atttypid >= 16384 AND EXISTS (
-      WITH RECURSIVE inside (id) AS (SELECT atttypid UNION SELECT
-        (SELECT greatest(typbasetype, typelem) FROM pg_type WHERE oid = id) FROM inside)
-      SELECT FROM inside WHERE (SELECT typtype = 'b' AND typelem = 0
-        AND typnamespace <> 'pg_catalog'::regnamespace FROM pg_type WHERE oid = id))), '{}')
+    -- Through three domains or arrays, and deeper ones count too: a recursive query's estimated
+    -- cost could have the server compile this one. Built-in types have the ids below 16384.
+    coalesce(array_agg(attname::text) FILTER (WHERE atttypid >= 16384 AND (
+      SELECT oid >= 16384 AND typtype IN ('b', 'd') FROM pg_type WHERE oid = (
+        SELECT coalesce(nullif(greatest(typbasetype, typelem), 0), oid) FROM pg_type WHERE oid = (
+          SELECT coalesce(nullif(greatest(typbasetype, typelem), 0), oid) FROM pg_type WHERE oid = (
+            SELECT coalesce(nullif(greatest(typbasetype, typelem), 0), oid) FROM pg_type
+            WHERE oid = atttypid))))), '{}')
       AS extended
   FROM pg_attribute
   WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attname <> 'pmesh_label') a,
