@@ -58,6 +58,12 @@ public final class MemoryDisk implements Disk {
         if (kept > 0) {
           System.arraycopy(old.bytes, old.synced.length, bytes, old.synced.length, kept);
         }
+        // Of what was written over synced bytes, any part may have reached the disk.
+        for (int at = 0; at < Math.min(old.bytes.length, old.synced.length); at++) {
+          if (old.bytes[at] != old.synced[at] && random.nextInt(20) > 0) {
+            bytes[at] = old.bytes[at];
+          }
+        }
         synced = bytes.clone();
       }
     }

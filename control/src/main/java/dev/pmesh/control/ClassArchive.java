@@ -36,8 +36,11 @@ public final class ClassArchive {
    * that exists when it starts. The launcher has the same.
    */
   public static List<String> options(Path folder) {
-    Path dir = folder.toAbsolutePath();
-    return !canBeArchived()
+    return options(folder.toAbsolutePath(), CLASS_PATH);
+  }
+
+  static List<String> options(Path dir, String classPath) {
+    return !canBeArchived(classPath)
         ? List.of()
         : List.of(
             "-D" + FOLDER_PROPERTY + "=" + dir,
@@ -59,9 +62,9 @@ public final class ClassArchive {
     thread.start();
   }
 
-  private static boolean canBeArchived() {
+  private static boolean canBeArchived(String classPath) {
     return Splitter.on(File.pathSeparator)
-        .splitToStream(CLASS_PATH)
+        .splitToStream(classPath)
         .noneMatch(entry -> Files.isDirectory(Path.of(entry)));
   }
 

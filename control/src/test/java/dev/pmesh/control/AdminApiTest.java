@@ -209,6 +209,18 @@ class AdminApiTest {
   }
 
   @Test
+  void everyRootReadsWhatAnyOtherHasJustWritten() {
+    var roots = plane.roots.stream().map(root -> plane.patient(root).registry()).toList();
+    byte[] last = null;
+    for (int i = 0; i < 60; i++) {
+      byte[] value = {(byte) i};
+      assertThat(roots.get(i % roots.size()).compareAndSet("turn", last, value)).isTrue();
+      assertThat(roots.get(i / roots.size() % roots.size()).get("turn")).contains(value);
+      last = value;
+    }
+  }
+
+  @Test
   void eachRoleMayMakeOnlyItsOwnCalls() {
     Set<String> reading =
         Set.of("Discover", "Describe", "Fence", "GetPolicy", "History", "Status", "GetDirectory");

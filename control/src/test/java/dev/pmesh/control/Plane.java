@@ -127,9 +127,15 @@ final class Plane implements AutoCloseable {
 
   /** An admin who talks to one node, and gives up soon. */
   AdminClient impatient(String node) {
-    return own(
-        new AdminClient(
-            credentials(Role.ADMIN, "admin"), List.of(address(node)), Duration.ofSeconds(4)));
+    return own(adminAt(node, Duration.ofSeconds(4)));
+  }
+
+  AdminClient patient(String node) {
+    return own(adminAt(node, LONG));
+  }
+
+  private AdminClient adminAt(String node, Duration patience) {
+    return new AdminClient(credentials(Role.ADMIN, "admin"), List.of(address(node)), patience);
   }
 
   Enforcer enforcer(String service) {
@@ -155,8 +161,7 @@ final class Plane implements AutoCloseable {
   }
 
   NodeStatus status(String name) {
-    try (var client =
-        new AdminClient(credentials(Role.ADMIN, "admin"), List.of(address(name)), LONG)) {
+    try (var client = adminAt(name, LONG)) {
       return client.describe();
     }
   }
