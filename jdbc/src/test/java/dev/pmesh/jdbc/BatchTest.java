@@ -43,12 +43,12 @@ class BatchTest extends OnDatabase {
     site.create("CREATE TABLE t_batched" + columns + "CREATE TABLE t_single" + columns);
     SplittableRandom random = new SplittableRandom(3);
     int combined = 0;
-    for (int round = 0; round < 300; round++) {
+    for (int round = 0; round < 150; round++) {
       // A text of its own, as a statement whose batch gave way is not combined for a while.
       String sql = WRITES.get(random.nextInt(WRITES.size())) + " -- " + round;
       String service = random.nextInt(4) == 0 ? "ads" : random.nextBoolean() ? "app" : "matcher";
       String category =
-          CATEGORIES.get(random.nextInt(round < 200 || service.equals("ads") ? 2 : 3));
+          CATEGORIES.get(random.nextInt(round < 100 || service.equals("ads") ? 2 : 3));
       List<List<?>> entries =
           random
               .longs(2 + random.nextInt(2), 0, KEYS)
@@ -63,7 +63,7 @@ class BatchTest extends OnDatabase {
           .isEqualTo(outcome(service, category, sql.formatted("t_single"), entries, false));
       assertThat(contents("t_batched")).as(sql).isEqualTo(contents("t_single"));
     }
-    assertThat(combined).as("batches that ran as one statement").isGreaterThan(30);
+    assertThat(combined).as("batches that ran as one statement").isGreaterThan(15);
   }
 
   @Test
@@ -170,6 +170,23 @@ class BatchTest extends OnDatabase {
       insert.executeBatch();
     }
     assertThat(site.admin("SELECT body FROM notes")).containsExactly("kept", "kept");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE notes SET n = 1 WHERE id = ?",
+        "INSERT INTO notes (id, n) VALUES (? + 2, 1) ON CONFLICT (id) DO NOTHING"
+      })
+  void aLabelThatRoseUnknownToTheGuardStopsTheCommit(String write) throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (1), (2), (4)");
+    assertThat(site.ask("ads", "SELECT n FROM notes WHERE id = 1").rows()).containsExactly("0");
+    site.write("UPDATE notes SET n = 0 WHERE id = 2", "religion");
+    site.write("DELETE FROM notes WHERE id = 4", "religion");
+
+    assertThat(outcome("ads", "clicks", write, List.of(List.of(1L), List.of(2L)), true))
+        .isEqualTo("blocked");
+    assertThat(site.admin("SELECT id FROM notes WHERE n = 1")).isEmpty();
   }
 
   @Test

@@ -25,13 +25,17 @@ final class Combination {
   /** Not one row for each entry, bad data, a broken constraint, or a type that does not fit. */
   private static final List<String> GIVES_WAY = List.of("21", "22", "23", "42");
 
-  private static final int BATCHES_TO_REST = 32;
+  /** A miss wastes about as much as this many hits save. */
+  private static final int MISS = 4;
+
+  private static final int MAX_DEBT = 64;
 
   private final WritePlan plan;
   private final boolean possible;
   private volatile @Nullable Rendered last;
 
-  /** A mere hint, so races on it do no harm. */
+  // While misses prevail, most batches are not tried. These are mere hints, so races do no harm.
+  private int debt;
   private int rest;
 
   private record Form(List<ArrayType> types, boolean deadline, boolean ceiling) {}
@@ -67,8 +71,17 @@ final class Combination {
   /** Whether the entries must be written one by one to learn their counts or their own error. */
   boolean givesWayAfter(SQLException error) {
     boolean givesWay = GIVES_WAY.stream().anyMatch(String.valueOf(error.getSQLState())::startsWith);
-    rest = givesWay ? BATCHES_TO_REST : rest;
+    if (givesWay) {
+      rest = debt;
+      debt = Math.min(debt + MISS, MAX_DEBT);
+    }
     return givesWay;
+  }
+
+  void noteHit() {
+    if (debt > 0) {
+      debt--;
+    }
   }
 
   /**
@@ -105,11 +118,14 @@ final class Combination {
         };
     return Sql.concat(
         "WITH w (label) AS (",
-        plan.render(form.deadline, form.ceiling, "", source),
-        ") SELECT CASE WHEN count(*) = ",
+        plan.render(false, false, "", source),
+        ") SELECT CASE WHEN n = ",
         Sql.of("?::int", COUNT),
-        plan.isBlind() ? " THEN '-'" : " THEN string_agg(DISTINCT label COLLATE \"C\", ',')",
-        " ELSE pmesh.fail('21000') END FROM w");
+        " THEN coalesce(",
+        WritePlan.stops(form.deadline, form.ceiling, "label"),
+        "label) ELSE pmesh.fail('21000') END FROM (SELECT count(*) n, ",
+        plan.isBlind() ? "'-'::text" : "string_agg(DISTINCT label COLLATE \"C\", ',')",
+        " AS label FROM w) written");
   }
 
   private static Sql from(List<ArrayType> types, Sql lock) {

@@ -181,12 +181,13 @@ final class WritePlan implements Plan {
     Sql given = analysis.kind() == Kind.INSERT ? EXCLUDED : LABEL;
     Sql raised = Sql.concat("pmesh.joined(" + own + ", ", given, ")");
     Sql buried = Sql.concat("pmesh.bury(" + table().id() + ", ", slot(), ", ", raised, ")");
-    Sql deadline = late ? Sql.concat("pmesh.before(", DEADLINE, "), ") : Sql.concat();
-    Sql ceiling = capped ? Sql.concat("pmesh.within(" + own + ", ", CEILING, "), ") : Sql.concat();
     Sql label = deletes() ? buried : revived(own, capped ? CEILING : Sql.of("NULL"));
     Sql result =
         Sql.concat(
-            "coalesce(" + Footprint.stampCheck(stamp) + ", ", deadline, ceiling, label, ")" + cast);
+            "coalesce(" + Footprint.stampCheck(stamp) + ", ",
+            stops(late, capped, own),
+            label,
+            ")" + cast);
     return analysis.render(
         new Rewrite() {
           @Override
@@ -215,6 +216,13 @@ final class WritePlan implements Plan {
             return List.of(result);
           }
         });
+  }
+
+  /** Arguments for {@code coalesce}, each with its comma, that are null or stop the statement. */
+  static Sql stops(boolean late, boolean capped, String label) {
+    return Sql.concat(
+        late ? Sql.concat("pmesh.before(", DEADLINE, "), ") : "",
+        capped ? Sql.concat("pmesh.within(" + label + ", ", CEILING, "), ") : "");
   }
 
   /** The row's label, after it has taken in the tombstone of a key that is new to it. */

@@ -89,6 +89,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
             plan.table().covered(labels.get(plan.target()).label());
             clearance(labels).deliver();
           }
+          combination.noteHit();
           return Outcome.count(entries.size());
         };
     try {
@@ -112,6 +113,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
       }
       labels.addList(row);
     }
+    plan.table().covered(labels.get(plan.target()).label());
     clearance(labels).deliver();
   }
 
