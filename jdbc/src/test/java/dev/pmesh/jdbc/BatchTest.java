@@ -196,6 +196,22 @@ class BatchTest extends OnDatabase {
     assertThat(site.admin("SELECT body FROM notes ORDER BY id")).containsExactly("1", "1.5");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE notes ADD UNIQUE (body)",
+        "ALTER TABLE notes ADD UNIQUE (body) DEFERRABLE",
+        "ALTER TABLE notes ADD EXCLUDE (body WITH =)",
+        "CREATE UNIQUE INDEX ON notes (lower(body))"
+      })
+  void anEntryCannotTakeAValueThatALaterOneGivesUp(String unique) throws SQLException {
+    site.write("INSERT INTO notes (id, body) VALUES (1, 'a'), (2, 'b')");
+    site.admin(unique + "; ANALYZE notes");
+    List<List<?>> entries = List.of(List.of("a", 2L), List.of("z", 1L));
+    assertThat(outcome("app", "clicks", "UPDATE notes SET body = ? WHERE id = ?", entries, true))
+        .startsWith("23");
+  }
+
   @Test
   void anEntryCannotReferToALaterOne() throws SQLException {
     site.create("CREATE TABLE t_tree (id int PRIMARY KEY, parent int REFERENCES t_tree)");

@@ -51,6 +51,8 @@ final class Combination {
                 .map(Combination::value)
                 .allMatch(v -> v.text().equals("?") || v.parameters().isEmpty())
             && plan.analysis().parameterCount() > 0
+            // Whether a unique value is free depends on the order in which rows change.
+            && !(plan.updates() && plan.table().mayClashIn(plan.write().columns()))
             // A foreign key is checked at the end of a statement, and would find later entries.
             && !plan.table().neighbours().contains(List.of(table.schema(), table.name()));
   }

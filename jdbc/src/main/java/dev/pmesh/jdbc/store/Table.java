@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,6 +34,7 @@ public final class Table {
   private final List<String> enrolledColumns;
   private final List<String> generatedColumns;
   private final List<String> extendedColumns;
+  private final List<String> uniqueColumns;
   private final List<List<String>> formerNames;
   private final List<List<String>> neighbours;
   private final boolean computes;
@@ -81,6 +83,7 @@ public final class Table {
     slot = first >= 0 && columns.get(first).exact() ? Slot.of(types.get(first)) : Slot.SHARED;
     enrolledColumns = strings(row.getArray("enrolled_columns"));
     generatedColumns = strings(row.getArray("generated"));
+    uniqueColumns = strings(row.getArray("unique_columns"));
     formerNames = pairs(row.getArray("former_names"));
     neighbours = pairs(row.getArray("neighbours"));
     computes = row.getBoolean("computes");
@@ -135,6 +138,11 @@ public final class Table {
   /** Whether it has a generated column, a check, or an index with an expression or a condition. */
   public boolean computes() {
     return computes;
+  }
+
+  /** Whether new values in some columns can clash with other rows, apart from the primary key. */
+  public boolean mayClashIn(Collection<String> columns) {
+    return !uniqueColumns.isEmpty() && (computes || !Collections.disjoint(uniqueColumns, columns));
   }
 
   public boolean deleteCascades() {

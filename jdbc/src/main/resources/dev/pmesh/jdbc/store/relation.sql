@@ -41,6 +41,12 @@ SELECT
   END AS unwritable,
   a.generated <> '{}' OR relchecks > 0 OR EXISTS (SELECT FROM pg_index
     WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR indpred IS NOT NULL)) AS computes,
+  -- The number 0 stands for an expression.
+  ARRAY(SELECT coalesce(
+      (SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum = num), '')
+    FROM pg_index, unnest(indkey) num
+    WHERE indrelid = c.oid AND (indisunique OR indisexclusion)
+      AND NOT (indisprimary AND indimmediate)) AS unique_columns,
   coalesce(f.on_delete, false) AS delete_cascades, coalesce(f.on_update, false) AS update_cascades,
   coalesce(f.neighbours, '{}') AS neighbours
 FROM pg_class c
