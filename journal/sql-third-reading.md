@@ -30,6 +30,7 @@ statements to the guard and to a plain twin. Each fault below has a test that fa
 | `setObject(1, 65537, SMALLINT)` sends 1, while the guard counted keys from 65537 | Such a value is not counted |
 | "index row size exceeds" tells the length of a forbidden column in the same index | That class of error has all columns |
 | A plan's costs follow the table's pages, and so the lengths of a column that it does not name | `EXPLAIN` touches all columns, unless costs are off |
+| A column's domain has a default or a check with a function that reads another table | Refused, as on the column itself |
 
 | Wrong answer | Cause |
 | --- | --- |
@@ -47,6 +48,7 @@ labels would not.
 
 My first check for nested types was a recursive query. It raised the estimated cost of looking up a table from 467 to
 3,833, which for many wide tables could pass the server's threshold for compiling, so it is three plain look-ups now.
+With the check of domains added, the estimate is 1,083.
 
 Of 52 awkward batches, one differs from plain PostgreSQL since they are combined: an update that would break a unique
 column only in the order of its entries can succeed.

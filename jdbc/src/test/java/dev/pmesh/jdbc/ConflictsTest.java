@@ -141,6 +141,20 @@ class ConflictsTest extends OnDatabase {
     }
   }
 
+  @Test
+  void aCorrectionLowersTheLabelOfLocksUntilTheNextIsTaken() throws SQLException {
+    String lock = "SELECT 1 FROM notes FOR SHARE";
+    site.write(lock, "religion");
+    try (Connection operator = site.operator()) {
+      new Correction(site.mesh.enforcer("app"), operator, "not_religion").table("notes");
+    }
+    hold(lock);
+    assertFails("55P03", () -> site.ask("ads", NOWAIT));
+
+    site.write(lock, "religion");
+    assertNowaitTellsOfReligion();
+  }
+
   private void assertNowaitTellsOfReligion() throws SQLException {
     for (String service : new String[] {"ads", "matcher"}) {
       Connection connection = site.connection(service);

@@ -38,6 +38,24 @@ class UnusualTypesTest extends OnDatabase {
     assertThat(site.ask("app", "TABLE t_moods").rows()).containsExactly("{low}|null");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DEFAULT faith_of(2)", "CHECK (VALUE <> faith_of(2))"})
+  void aDomainCannotReadRowsOnBehalfOfAStatement(String clause) throws SQLException {
+    site.create(
+        """
+        SET search_path = public;
+        CREATE FUNCTION faith_of(int) RETURNS text STABLE
+          RETURN (SELECT faith FROM members WHERE id = $1);
+        CREATE DOMAIN inner_one AS text %s; CREATE DOMAIN belief AS inner_one;
+        CREATE TABLE t_guesses (id int, guess belief)
+        """
+            .formatted(clause));
+
+    assertFails("42000", () -> site.ask("ads", "INSERT INTO t_guesses VALUES (1) RETURNING guess"));
+    assertFails("42000", () -> site.ask("ads", "SELECT 'sikh'::belief, count(*) FROM t_guesses"));
+    assertThat(site.ask("ads", "SELECT guess FROM t_guesses").rows()).isEmpty();
+  }
+
   @Test
   void anExtensionCanBeAddedToAnEnrolledDatabaseAndDropped() throws SQLException {
     assumeCitext();

@@ -6,8 +6,8 @@ import dev.pmesh.sql.syntax.TypeName;
  * A column that statements may name.
  *
  * @param type as PostgreSQL's {@code format_type} prints it, such as {@code bigint}
- * @param exact false if its collation or its type may make different texts equal, say by ignoring
- *     case
+ * @param exact false if its type runs code of its own, or its collation makes different texts
+ *     equal, say by ignoring case
  */
 public record Column(String name, String type, boolean exact) {
   public Column(String name, String type) {

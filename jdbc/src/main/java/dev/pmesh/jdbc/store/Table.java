@@ -46,8 +46,7 @@ public final class Table {
     List<String> columnNames = strings(row.getArray("columns"));
     List<String> types = strings(row.getArray("types"));
     extendedColumns = strings(row.getArray("extended"));
-    List<String> exact =
-        strings(row.getArray("exact")).stream().filter(c -> !extendedColumns.contains(c)).toList();
+    List<String> exact = strings(row.getArray("exact"));
     List<Column> columns =
         IntStream.range(0, types.size())
             .mapToObj(

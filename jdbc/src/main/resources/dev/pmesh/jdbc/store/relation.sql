@@ -4,7 +4,7 @@ SELECT
   relname, t.id, t.key, t.names, t.high_water, t.floor || ',' || t.doubt AS floor,
   CASE WHEN relkind = 'v' AND relnamespace <> 'pg_catalog'::regnamespace
     THEN pg_get_viewdef(c.oid) END AS definition,
-  a.names AS columns, a.types, a.exact, a.generated, a.extended,
+  a.names AS columns, a.types, a.exact, a.generated, own.extended,
   ARRAY(SELECT ARRAY[key, former] FROM jsonb_each(t.columns),
     jsonb_array_elements_text(value) former) AS former_names,
   ARRAY(SELECT key FROM jsonb_each(t.columns) WHERE value = '[]') AS enrolled_columns,
@@ -29,7 +29,7 @@ SELECT
       THEN 'it has a trigger'
     WHEN relhasrules AND EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid)
       THEN 'it has a rule'
-    WHEN EXISTS (
+    WHEN own.scripted <> '{}' OR EXISTS (
       SELECT FROM (
         SELECT tableoid, oid FROM pg_attrdef WHERE adrelid = c.oid
         UNION ALL SELECT tableoid, oid FROM pg_constraint
@@ -51,21 +51,35 @@ SELECT
   coalesce(f.neighbours, '{}') AS neighbours
 FROM pg_class c
 LEFT JOIN pmesh.tables t ON t.rel = c.oid,
+-- The columns whose types are not built in, which have the ids from 16384. It looks through three
+-- domains or arrays, and deeper ones count as extended: a recursive query's estimated cost could
+-- have the server compile this one.
+LATERAL (
+  SELECT coalesce(array_agg(attname::text) FILTER (WHERE (
+      SELECT oid >= 16384 AND typtype IN ('b', 'd') FROM pg_type WHERE oid = t4)), '{}') AS extended,
+    coalesce(array_agg(attname::text) FILTER (WHERE EXISTS (
+      SELECT FROM (
+        SELECT 'pg_type'::regclass::oid AS tableoid, atttypid AS oid
+        UNION ALL SELECT tableoid, oid FROM pg_constraint
+        WHERE contypid = ANY (ARRAY[atttypid, t2, t3, t4])) part
+      JOIN pg_depend ON classid = part.tableoid AND objid = part.oid
+      JOIN pg_proc p ON refclassid = p.tableoid AND p.oid = refobjid AND provolatile <> 'i'
+      JOIN pg_language l ON l.oid = prolang AND lanname NOT IN ('c', 'internal'))), '{}') AS scripted
+  FROM pg_attribute,
+    LATERAL (SELECT coalesce(nullif(greatest(typbasetype, typelem), 0), oid) AS t2
+      FROM pg_type WHERE oid = atttypid OFFSET 0) second,
+    LATERAL (SELECT coalesce(nullif(greatest(typbasetype, typelem), 0), oid) AS t3
+      FROM pg_type WHERE oid = t2 OFFSET 0) third,
+    LATERAL (SELECT coalesce(nullif(greatest(typbasetype, typelem), 0), oid) AS t4
+      FROM pg_type WHERE oid = t3 OFFSET 0) fourth
+  WHERE attrelid = c.oid AND atttypid >= 16384) own,
 LATERAL (
   SELECT coalesce(array_agg(attname::text ORDER BY attnum), '{}') AS names,
     coalesce(array_agg(format_type(atttypid, atttypmod) ORDER BY attnum), '{}') AS types,
-    coalesce(array_agg(attname::text) FILTER (WHERE attcollation = 0
-      OR (SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation)), '{}') AS exact,
-    coalesce(array_agg(attname::text) FILTER (WHERE attgenerated <> ''), '{}') AS generated,
-    -- Through three domains or arrays, and deeper ones count too: a recursive query's estimated
-    -- cost could have the server compile this one. Built-in types have the ids below 16384.
-    coalesce(array_agg(attname::text) FILTER (WHERE atttypid >= 16384 AND (
-      SELECT oid >= 16384 AND typtype IN ('b', 'd') FROM pg_type WHERE oid = (
-        SELECT coalesce(nullif(greatest(typbasetype, typelem), 0), oid) FROM pg_type WHERE oid = (
-          SELECT coalesce(nullif(greatest(typbasetype, typelem), 0), oid) FROM pg_type WHERE oid = (
-            SELECT coalesce(nullif(greatest(typbasetype, typelem), 0), oid) FROM pg_type
-            WHERE oid = atttypid))))), '{}')
-      AS extended
+    coalesce(array_agg(attname::text) FILTER (WHERE attname <> ALL (own.extended || own.scripted)
+      AND (attcollation = 0
+        OR (SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation))), '{}') AS exact,
+    coalesce(array_agg(attname::text) FILTER (WHERE attgenerated <> ''), '{}') AS generated
   FROM pg_attribute
   WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attname <> 'pmesh_label') a,
 LATERAL (
