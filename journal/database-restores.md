@@ -78,3 +78,23 @@ diverged logs, between two crashes that no guard saw, would be a false witness.
 
 A real power loss in the fault runs showed that the launcher synced none of the files that it wrote itself. The
 configuration came back empty, and a standby could have lost `standby.signal` and started as a primary.
+
+## What the polls cost
+
+Each enforcer that uses JDBC reads the list of takeovers every 1.5 s, whatever its number of databases or tables. At 1,800 that is
+1,200 linearizable reads a second. The roots already shared them, but still made up to 40 commits a second each. I ran 1,800 real enforcers
+against three roots and three wardens, on four cores of a busy machine, twice for each row, with a harness that was not committed:
+
+| Cores | Roots | Wardens | Mean wait, ms |
+| --- | --- | --- | --- |
+| No polls | 0.07, 0.08 | 0.9, 1.1 | |
+| Linearizable | 0.78, 0.80 | 1.8, 1.9 | 83, 115 |
+| Up to 250 ms old | 0.17, 0.18 | 1.6, 1.8 | 12, 13 |
+
+A poll now allows an answer of that age and counts its term from that much earlier, so the bound of 4 s holds. A warden reads the roots
+four times a second, however many ask. I did not make callers wait for a shared fresh read, as the roots do: each holds a thread, and a warden
+admits 256. The wardens still pay for a call for each poll, about 0.7 cores. Carrying the numbers on the lease's stream would end that, but
+changes the fence's protocol, and was not built.
+
+**The stand-in's stores.** `StoreFaultsTest` fails two shards over twice, and restores one from a base backup and one from a dump, under load.
+It found nothing. With the distrust of a restored database taken out, it fails.

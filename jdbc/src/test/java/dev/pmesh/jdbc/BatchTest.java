@@ -223,8 +223,8 @@ class BatchTest extends OnDatabase {
   @ParameterizedTest
   @ValueSource(strings = {"UPDATE notes SET n = 1 WHERE id = ?", "DELETE FROM notes WHERE id = ?"})
   void rowsAreLockedInTheOrderOfTheEntries(String write) throws Exception {
-    site.write("INSERT INTO notes (id) VALUES (1), (2), (3)");
-    // For so small a table the planner takes the rows in the order in which they are stored.
+    site.write("INSERT INTO notes (id) SELECT generate_series(1, 200)");
+    // For a table of this size the planner takes the rows in the order in which they are stored.
     site.admin("ANALYZE notes");
     List<List<?>> entries = List.of(List.of(3L), List.of(2L), List.of(1L));
     FutureTask<String> batch =
@@ -236,7 +236,8 @@ class BatchTest extends OnDatabase {
       await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> !site.admin("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
-      assertThat(site.admin("SELECT id FROM notes FOR UPDATE SKIP LOCKED")).containsExactly("1");
+      assertThat(site.admin("SELECT id FROM notes WHERE id <= 3 FOR UPDATE SKIP LOCKED"))
+          .containsExactly("1");
     }
     assertThat(batch.get()).startsWith("[1, 1, 1]");
     assertThat(lastWasCombined("app")).isTrue();
