@@ -175,6 +175,23 @@ class VersionsTest {
   }
 
   @Test
+  void masksThatSkippedVersionsTakeInEveryChange() {
+    var world = new World(7, 100);
+    var random = new SplittableRandom(7);
+    Policy root = Policy.EMPTY;
+    Policy copy = Policy.EMPTY;
+    for (int i = 0; i < 400; i++) {
+      world.mutate();
+      Policy next = root.next(world.text());
+      copy = copy.applyDelta(next.deltaFrom(root));
+      root = next;
+      if (random.nextInt(6) == 0) {
+        assertSameVerdicts(copy, next);
+      }
+    }
+  }
+
+  @Test
   void deltasRebuildASectionAfterAnyEditOfItsLines() {
     var random = new SplittableRandom(8);
     List<String> lines = new ArrayList<>();
