@@ -8,9 +8,6 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
-import java.net.ConnectException;
-import java.net.NoRouteToHostException;
-import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -62,19 +59,19 @@ public final class Channels implements AutoCloseable {
   }
 
   /**
-   * As {@link #failed}, for callers that keep trying: if no connection could be opened, the node
-   * counts as {@link #isDown down} until one can.
+   * As {@link #failed}, for callers that keep trying: if the connection broke or could not be
+   * opened, the node counts as {@link #isDown down} until one can.
    */
   public synchronized void missed(String address, Throwable failure) {
-    Throwable cause = Status.fromThrowable(failure).getCause();
     ManagedChannel channel = channels.get(address);
     if (channel != null
-        && (cause instanceof ConnectException
-            || cause instanceof NoRouteToHostException
-            || cause instanceof UnknownHostException)) {
+        && Status.fromThrowable(failure).getCode() == Status.Code.UNAVAILABLE
+        && channel.getState(false) != ConnectivityState.READY) {
       ClosedPorts.add(address);
-      // Or gRPC would go on dialling by itself.
-      channel.enterIdle();
+      if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
+        // Or gRPC would go on dialling by itself.
+        channel.enterIdle();
+      }
     } else {
       failed(address, failure);
     }
