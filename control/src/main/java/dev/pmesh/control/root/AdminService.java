@@ -37,9 +37,9 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   private final Survey survey;
   private final Channels channels;
 
-  AdminService(Consensus consensus, Survey survey, Channels channels) {
+  AdminService(Consensus consensus, PolicyDesk desk, Survey survey, Channels channels) {
     this.consensus = consensus;
-    this.desk = new PolicyDesk(consensus);
+    this.desk = desk;
     this.survey = survey;
     this.channels = channels;
   }

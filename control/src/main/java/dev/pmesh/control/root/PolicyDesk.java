@@ -32,9 +32,10 @@ final class PolicyDesk {
   private static final int MAX_COMMENT_CHARS = 1_000;
 
   private final Consensus consensus;
-  private final PolicyCompiler compiler = new PolicyCompiler();
+  private final PolicyCompiler compiler;
 
-  PolicyDesk(Consensus consensus) {
+  PolicyDesk(Consensus consensus, PolicyCompiler compiler) {
+    this.compiler = compiler;
     this.consensus = consensus;
   }
 

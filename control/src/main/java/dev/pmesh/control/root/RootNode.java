@@ -9,6 +9,7 @@ import dev.pmesh.control.raft.RootDisk.Remains;
 import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.control.rpc.LeaseEndpoint;
 import dev.pmesh.control.rpc.RegistryService;
+import dev.pmesh.policy.PolicyCompiler;
 import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.lease.LeaderWatch;
 import dev.pmesh.protocol.lease.Membership;
@@ -54,6 +55,8 @@ public final class RootNode implements Closeable {
   private final Peers peers;
   private final LeaderWatch leaderWatch;
   private final Granting granting = new Granting();
+  private final PolicyCompiler compiler = new PolicyCompiler();
+  private final Rehearsal rehearsal = new Rehearsal(compiler);
   private final Semaphore news = new Semaphore(0);
   private final Thread thread = new Thread(this::run, "pmesh-root");
   private final Consensus consensus;
@@ -88,7 +91,11 @@ public final class RootNode implements Closeable {
             granting,
             this::unsettle,
             config.roots().stream().map(Member::name).collect(Collectors.toSet())),
-        new AdminService(consensus, new Survey(channels, config.roots()), channels),
+        new AdminService(
+            consensus,
+            new PolicyDesk(consensus, compiler),
+            new Survey(channels, config.roots()),
+            channels),
         new RegistryService(consensus::registry));
   }
 
@@ -169,6 +176,7 @@ public final class RootNode implements Closeable {
       throw new IOException("all roots answer, but they cannot elect a leader");
     }
     checkForRollback();
+    current.ledger().ifPresent(rehearsal::consider);
     Membership membership = new Membership(config.roots().size(), report(), peers.reports());
     Membership.Action action = membership.next();
     if (action != Membership.Action.WAIT) {

@@ -14,7 +14,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -27,6 +27,9 @@ import java.util.stream.Stream;
 public final class Failover {
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration PING = Duration.ofSeconds(3);
+
+  /** Longer than a collection or a busy moment, and shorter than another root's cold compiler. */
+  private static final Duration LOYALTY = Duration.ofMillis(300);
 
   /** The last three are how a call ends when its node stops or its connection breaks midway. */
   private static final Set<Status.Code> TRY_ANOTHER =
@@ -41,6 +44,7 @@ public final class Failover {
   private final Channels channels;
   private final Supplier<List<String>> addresses;
   private volatile int preferred;
+  private volatile boolean served;
 
   public Failover(Channels channels, Supplier<List<String>> addresses) {
     this.channels = channels;
@@ -72,6 +76,7 @@ public final class Failover {
         try {
           T answer = call.apply(channels.to(address), after(limit));
           preferred = turn % known.size();
+          served = true;
           return answer;
         } catch (StatusRuntimeException e) {
           if (!TRY_ANOTHER.contains(e.getStatus().getCode())
@@ -102,8 +107,9 @@ public final class Failover {
   public void preferQuickest() {
     List<String> known = addresses.get();
     BlockingQueue<Integer> answers = new LinkedBlockingQueue<>();
-    CountDownLatch kept = new CountDownLatch(1);
+    CompletableFuture<Boolean> kept = new CompletableFuture<>();
     int before = preferred;
+    Duration patience = served ? LOYALTY : PAUSE;
     for (int i = 0; i < known.size(); i++) {
       int index = i;
       var ping =
@@ -113,8 +119,8 @@ public final class Failover {
       ping.addListener(
           () -> {
             boolean answered = succeeded(ping);
-            if (answered && index == before) {
-              kept.countDown();
+            if (index == before) {
+              kept.complete(answered);
             }
             answers.add(answered ? index : -1);
           },
@@ -124,7 +130,9 @@ public final class Failover {
         .limit(known.size())
         .filter(index -> index >= 0)
         .findFirst()
-        .filter(index -> !Uninterruptibles.awaitUninterruptibly(kept, PAUSE))
+        .filter(
+            index ->
+                !kept.completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS).join())
         .ifPresent(index -> preferred = index);
   }
 
