@@ -132,11 +132,13 @@ public final class Label {
   public int hashCode() {
     int known = hash;
     if (known == 0) {
-      // Sparse words collide often under the usual 31 * h + x, so mix every word in full.
+      // Sparse words collide often under the usual 31 * h + x, so mix each in full.
       long mixed = Objects.hashCode(declared);
-      for (long word : categories) {
-        mixed = (mixed + word + 1) * 0x9E3779B97F4A7C15L;
-        mixed ^= mixed >>> 29;
+      for (long rest = occupied; rest != 0; rest &= rest - 1) {
+        for (int i = Long.numberOfTrailingZeros(rest); i < categories.length; i += Long.SIZE) {
+          mixed = ((mixed + i + 1) * 0xC2B2AE3D27D4EB4FL + categories[i]) * 0x9E3779B97F4A7C15L;
+          mixed ^= mixed >>> 29;
+        }
       }
       known = Long.hashCode(mixed);
       hash = known;
