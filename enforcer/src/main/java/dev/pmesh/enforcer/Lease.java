@@ -47,6 +47,7 @@ final class Lease implements Leaseholder {
     if (deadlineNanos - longest.deadlineNanos() > 0) {
       longest = held;
     }
+    self.forget(); // See PerVersion.
     notifyAll();
   }
 

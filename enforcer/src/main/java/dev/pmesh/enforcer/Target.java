@@ -4,15 +4,11 @@ import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
-import org.jspecify.annotations.Nullable;
 
 /** A destination's name, which stays good across policy versions. Adapters keep one a peer. */
-public final class Target {
+public final class Target extends PerVersion<Destination, RuntimeException> {
   private final String name;
   final int nameHash;
-
-  // Written without a lock: a record is safe to publish so, and any reader may compile it again.
-  private @Nullable Compiled compiled;
 
   Target(String name) {
     this.name = name;
@@ -23,14 +19,9 @@ public final class Target {
     return name;
   }
 
-  /** The destination as a committed version of the policy defines it. */
-  public Destination under(Policy policy) {
-    Compiled known = compiled;
-    if (known == null || known.version != policy.version()) {
-      known = new Compiled(policy.version(), policy.destination(name));
-      compiled = known;
-    }
-    return known.destination;
+  @Override
+  protected Destination lookUp(Policy policy) {
+    return policy.destination(name);
   }
 
   boolean allows(Policy policy, Label label) {
@@ -41,6 +32,4 @@ public final class Target {
   public String toString() {
     return name;
   }
-
-  private record Compiled(long version, Destination destination) {}
 }

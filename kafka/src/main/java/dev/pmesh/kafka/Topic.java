@@ -2,6 +2,7 @@ package dev.pmesh.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pmesh.enforcer.PerVersion;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
@@ -9,16 +10,15 @@ import dev.pmesh.policy.Policy;
 import org.jspecify.annotations.Nullable;
 
 /** A topic, with what the policy says of it looked up once a version. */
-final class Topic {
+final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
   final String name;
   final byte[] nameBytes;
   final Target target;
-  private volatile @Nullable Rules rules;
 
   /**
    * @param source the label of everything in the topic, if the policy gives one
    */
-  record Rules(long version, Destination destination, @Nullable Label source) {
+  record Rules(Destination destination, @Nullable Label source) {
 
     /** The label under which a record is read: its own, and the topic's. */
     Label onRead(Label own) {
@@ -40,13 +40,8 @@ final class Topic {
     this.target = target;
   }
 
-  Rules under(Policy policy) {
-    Rules known = rules;
-    if (known == null || known.version() != policy.version()) {
-      known =
-          new Rules(policy.version(), policy.destination(name), policy.source(name).orElse(null));
-      rules = known;
-    }
-    return known;
+  @Override
+  protected Rules lookUp(Policy policy) {
+    return new Rules(policy.destination(name), policy.source(name).orElse(null));
   }
 }

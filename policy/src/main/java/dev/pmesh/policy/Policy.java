@@ -30,8 +30,7 @@ public final class Policy {
 
   private final Map<Rule.Source, Label> sourceLabels = new ConcurrentHashMap<>();
   private final Map<String, Declassifier> declassifiers = new ConcurrentHashMap<>();
-
-  private volatile @Nullable Meanings meanings;
+  private final Meanings meanings;
 
   private Policy(long version, Rules rules, long fingerprint) {
     this(version, rules, fingerprint, null);
@@ -43,6 +42,7 @@ public final class Policy {
     this.fingerprint = fingerprint;
     this.vocabulary = new Vocabulary(rules.purposes(), rules.categories());
     this.masks = new Masks(rules, vocabulary, base == null ? null : base.masks);
+    this.meanings = new Meanings(rules);
   }
 
   /**
@@ -175,7 +175,7 @@ public final class Policy {
     if (!knows(label)) {
       throw new IllegalArgumentException(label + " is newer than " + this);
     }
-    return meanings().of(label);
+    return meanings.of(label);
   }
 
   /**
@@ -186,22 +186,13 @@ public final class Policy {
    * @throws IllegalArgumentException unless this version {@link #knows} the label
    */
   public boolean keepsMeaning(Label label, int meaning) {
-    return meaning(label) == meaning || meanings().isSetAside(label);
+    return meaning(label) == meaning || meanings.isSetAside(label);
   }
 
   /** Whether no id of the earlier version can mean something else in this one or its successors. */
   public boolean keepsIdsOf(Policy earlier) {
     return Meanings.areKept(earlier.rules.categories(), rules.categories())
         && Meanings.areKept(earlier.rules.purposes(), rules.purposes());
-  }
-
-  private Meanings meanings() {
-    Meanings known = meanings;
-    if (known == null) {
-      known = new Meanings(rules);
-      meanings = known;
-    }
-    return known;
   }
 
   /**

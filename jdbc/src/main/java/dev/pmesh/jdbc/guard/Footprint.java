@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.guard;
 
 import com.google.common.base.Suppliers;
+import dev.pmesh.enforcer.PerVersion;
 import dev.pmesh.jdbc.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -10,10 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** All that can influence a result, and how to ask the database for the labels of those rows. */
-final class Footprint {
+final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
   private static final int FEW = 4;
 
   private final List<Input> inputs;
@@ -21,7 +21,6 @@ final class Footprint {
   private final String origin;
   private final LooseKeys looseKeys;
   private final Supplier<Sql> probe;
-  private volatile @Nullable Sources sources;
 
   /**
    * What one version of the policy says about a footprint.
@@ -32,13 +31,7 @@ final class Footprint {
    * @param columns the label of the columns that are read
    * @param all the join of these
    */
-  record Sources(
-      long version,
-      List<Label> fixed,
-      List<Boolean> sourced,
-      Label views,
-      Label columns,
-      Label all) {}
+  record Sources(List<Label> fixed, List<Boolean> sourced, Label views, Label columns, Label all) {}
 
   Footprint(List<Input> inputs, List<Table> views, String stamp) {
     this.inputs = List.copyOf(inputs);
@@ -96,15 +89,11 @@ final class Footprint {
   }
 
   Sources sources(Policy policy) throws SQLException {
-    Sources known = sources;
-    if (known == null || known.version != policy.version()) {
-      known = lookUp(policy);
-      sources = known;
-    }
-    return known;
+    return under(policy);
   }
 
-  private Sources lookUp(Policy policy) throws SQLException {
+  @Override
+  protected Sources lookUp(Policy policy) throws SQLException {
     List<Label> fixed = new ArrayList<>();
     List<Boolean> sourced = new ArrayList<>();
     Label columns = Label.PUBLIC;
@@ -121,7 +110,6 @@ final class Footprint {
       ofViews = ofViews.join(view.source(policy).orElse(Label.PUBLIC));
       ofViews = ofViews.join(view.source(policy, view.relation().columnNames()));
     }
-    return new Sources(
-        policy.version(), fixed, sourced, ofViews, columns, Label.joinAll(fixed).join(ofViews));
+    return new Sources(fixed, sourced, ofViews, columns, Label.joinAll(fixed).join(ofViews));
   }
 }

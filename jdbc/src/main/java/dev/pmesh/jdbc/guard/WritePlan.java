@@ -1,8 +1,10 @@
 package dev.pmesh.jdbc.guard;
 
 import com.google.common.base.Suppliers;
+import dev.pmesh.enforcer.PerVersion;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.store.Table;
+import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analysis.Kind;
@@ -47,7 +49,13 @@ final class WritePlan implements Plan {
   private final Supplier<Sql> batched;
   private final Supplier<Sql> probed;
   private final Supplier<Combination> combination;
-  private volatile long classifiedInVersion = -1;
+  private final PerVersion<Label, SQLException> written =
+      new PerVersion<>() {
+        @Override
+        protected Label lookUp(Policy policy) throws SQLException {
+          return table().source(policy, write.columns());
+        }
+      };
 
   /**
    * Plans a write.
@@ -124,10 +132,7 @@ final class WritePlan implements Plan {
 
   /** Refuses to write a column that the policy has yet to classify. */
   void requireClassified(Policy policy) throws SQLException {
-    if (classifiedInVersion != policy.version()) {
-      table().source(policy, write.columns());
-      classifiedInVersion = policy.version();
-    }
+    written.under(policy);
   }
 
   /** Whether each row's new content depends on no other row. */

@@ -38,6 +38,7 @@ final class Takeovers {
 
   private static final long POLL_MILLIS = 1500;
   private static final int IDLE_POLLS = 40;
+  private static final long NOT_WANTED = -1;
   private static final String KEY = "sql/takeovers";
   private static final byte VERSION = 1;
   private static final int SLOTS = 64;
@@ -57,7 +58,10 @@ final class Takeovers {
   private final Registry registry;
   private volatile @Nullable Reading reading;
   private volatile long policyVersion;
-  private volatile boolean wanted;
+
+  /** The version under which a number was asked for since the last poll, if one was. */
+  private volatile long wantedIn = NOT_WANTED;
+
   private @Nullable Future<?> polls;
   private @Nullable RuntimeException failure;
   private int idlePolls;
@@ -107,7 +111,8 @@ final class Takeovers {
    * @throws RefusedException if the lease has run out and cannot be renewed
    */
   long number(int slot, Policy held) {
-    if (!wanted || policyVersion != held.version()) {
+    // One test for both, so that the JIT has seen it pass before the first change of policy.
+    if (wantedIn != held.version()) {
       want(held.version());
     }
     Reading known = reading;
@@ -119,7 +124,7 @@ final class Takeovers {
 
   private synchronized void want(long version) {
     policyVersion = version;
-    wanted = true;
+    wantedIn = version;
     if (polls == null) {
       failure = null;
       polls = TIMER.scheduleWithFixedDelay(this::tick, 0, POLL_MILLIS, TimeUnit.MILLISECONDS);
@@ -145,8 +150,8 @@ final class Takeovers {
   }
 
   private synchronized void tick() {
-    idlePolls = wanted ? 0 : idlePolls + 1;
-    wanted = false;
+    idlePolls = wantedIn != NOT_WANTED ? 0 : idlePolls + 1;
+    wantedIn = NOT_WANTED;
     if (idlePolls > IDLE_POLLS) {
       stop(null);
     } else {
@@ -185,7 +190,7 @@ final class Takeovers {
       polls.cancel(false);
       polls = null;
     }
-    wanted = false;
+    wantedIn = NOT_WANTED;
     failure = cause;
     notifyAll();
   }

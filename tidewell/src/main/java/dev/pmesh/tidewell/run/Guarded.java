@@ -40,7 +40,6 @@ final class Guarded implements Mode {
   private static final Logger log = LoggerFactory.getLogger(Guarded.class);
   private static final String ANSWERS = "tidewell/answers";
   private static final Duration PATIENCE = Duration.ofMinutes(5);
-  private static final double REHEARSAL_SECONDS = 15;
 
   private final Workload workload;
   private final Plan plan;
@@ -77,7 +76,6 @@ final class Guarded implements Mode {
         return List.of(Json.MAPPER.readValue(stored, Answer[].class));
       }
     }
-    rehearse(start);
     List<Answer> answers = new ArrayList<>();
     Rules rules = workload.rules();
     for (Change change : workload.timeline(Change.class)) {
@@ -95,24 +93,6 @@ final class Guarded implements Mode {
       }
     }
     return answers;
-  }
-
-  /**
-   * Applies the same rules again during the warm-up. A JVM's first change of version makes it
-   * compile the checks anew, which a fleet that has run for a while has behind it.
-   */
-  private void rehearse(long start) {
-    double warmup = plan.options().warmup();
-    for (double left = warmup - REHEARSAL_SECONDS;
-        left >= 2 * REHEARSAL_SECONDS;
-        left -= REHEARSAL_SECONDS) {
-      plan.clock().sleepUntil(start - RunClock.micros(left));
-      try {
-        admin.commit(text.of(workload.rules()));
-      } catch (StatusRuntimeException e) {
-        log.warn("A change during the warm-up failed: {}", e.getMessage());
-      }
-    }
   }
 
   private Answer send(Change change, Rules before) {
