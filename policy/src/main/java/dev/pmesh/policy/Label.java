@@ -116,8 +116,13 @@ public final class Label {
     return parts.isEmpty() ? List.of(PUBLIC) : parts;
   }
 
+  /** The ids of its categories, in a new set. */
+  public BitSet categoryIds() {
+    return BitSet.valueOf(categories);
+  }
+
   IntStream ids() {
-    return BitSet.valueOf(categories).stream();
+    return categoryIds().stream();
   }
 
   @Override

@@ -1,7 +1,5 @@
 package dev.pmesh.tidewell.platform;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.pmesh.checker.Provenance;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Zone;
@@ -12,8 +10,6 @@ import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.kafka.GuardedConsumer;
 import dev.pmesh.kafka.GuardedKafka;
 import dev.pmesh.kafka.GuardedProducer;
-import dev.pmesh.policy.Label;
-import dev.pmesh.policy.Policy;
 import dev.pmesh.query.QueryClient;
 import dev.pmesh.tidewell.plan.PolicyText;
 import dev.pmesh.tidewell.wire.Truths;
@@ -28,7 +24,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import javax.sql.DataSource;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -37,22 +32,14 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** A service on the mesh, through its public API. */
 public final class GuardedPlatform implements Platform {
-  private static final int LABELS_REMEMBERED = 4096;
 
   private final Enforcer enforcer;
-  private final Function<Label, Provenance> categories;
+  private final Beliefs categories;
 
   /** Takes over an enforcer that holds a lease. */
   public GuardedPlatform(Enforcer enforcer, Truths truths) {
     this.enforcer = enforcer;
-    // Ids are stable and a run declares no new category, so the first policy names them all.
-    Policy policy = enforcer.gate().policy();
-    this.categories =
-        Caffeine.newBuilder()
-                .maximumSize(LABELS_REMEMBERED)
-                .executor(Runnable::run)
-                .<Label, Provenance>build(label -> truths.of(policy.categories(label)))
-            ::get;
+    this.categories = new Beliefs(enforcer.gate().policy(), truths);
   }
 
   @Override

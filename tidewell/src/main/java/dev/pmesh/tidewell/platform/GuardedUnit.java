@@ -8,11 +8,9 @@ import dev.pmesh.policy.Label;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** A unit of work in a zone. */
-record GuardedUnit(Enforcer enforcer, Zone zone, Function<Label, Provenance> categories)
-    implements Unit {
+record GuardedUnit(Enforcer enforcer, Zone zone, Beliefs categories) implements Unit {
 
   @Override
   public <T> T call(Callable<T> code) throws Exception {
@@ -66,7 +64,7 @@ record GuardedUnit(Enforcer enforcer, Zone zone, Function<Label, Provenance> cat
 
   @Override
   public Provenance label() {
-    return categories.apply(zone.label());
+    return categories.of(zone.label());
   }
 
   private Label label(List<String> names) {

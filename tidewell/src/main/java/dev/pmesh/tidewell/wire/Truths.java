@@ -20,6 +20,11 @@ public final class Truths {
     categories.forEach(category -> positions.put(category, positions.size()));
   }
 
+  /** The names, in the order of their positions. */
+  public List<String> categories() {
+    return categories;
+  }
+
   public Provenance of(Collection<String> names) {
     int[] indexes = new int[names.size()];
     int next = 0;
