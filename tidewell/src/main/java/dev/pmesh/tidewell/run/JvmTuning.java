@@ -15,7 +15,9 @@ final class JvmTuning {
           // Else each of the first 15 collections copies all that the start left behind.
           "-XX:MaxTenuringThreshold=1",
           // Its samples take stack traces, and their wrappers undo compiled code now and then.
-          "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled");
+          "-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled",
+          // With eight, nearly every message wakes a thread of its own.
+          "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=2");
 
   private static final List<String> WITH_ROOM =
       List.of(

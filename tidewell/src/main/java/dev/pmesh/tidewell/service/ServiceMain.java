@@ -1,6 +1,5 @@
 package dev.pmesh.tidewell.service;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.checker.HistoryWriter;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.protocol.tls.Credentials;
@@ -27,15 +26,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
 /** One instance of a Tidewell service. Arguments: the run's folder, its number, its credentials. */
 public final class ServiceMain {
-  /** Enough that those which wait for an audit record leave some to work. */
-  private static final int WORKERS = 16;
-
   private static final double SAVE_EVERY_SECONDS = 2;
 
   private final RunFolder folder;
@@ -63,9 +58,7 @@ public final class ServiceMain {
             plan.options().baseline()
                 ? new PlainPlatform(Credentials.load(credentials))
                 : new GuardedPlatform(Enforcer.connect(credentials, plan.control()), truths),
-            Executors.newFixedThreadPool(
-                WORKERS,
-                new ThreadFactoryBuilder().setNameFormat("worker-%d").setDaemon(true).build()),
+            Workers.start(),
             new Draws(workload),
             truths,
             meter,
