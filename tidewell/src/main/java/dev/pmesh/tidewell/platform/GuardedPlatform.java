@@ -67,9 +67,11 @@ public final class GuardedPlatform implements Platform {
       public CompletableFuture<RecordMetadata> send(Unit unit, ProducerRecord<byte[], byte[]> r) {
         Acknowledgement acknowledgement = new Acknowledgement();
         Denial denial = producer.trySend(((GuardedUnit) unit).zone(), r, acknowledgement);
-        return denial == null
-            ? acknowledgement
-            : denial.settled().thenCompose(CompletableFuture::failedFuture);
+        if (denial != null) {
+          // Not by composing, which would make an exception with a stack trace for each block.
+          var unused = denial.settled().thenAccept(acknowledgement::completeExceptionally);
+        }
+        return acknowledgement;
       }
 
       @Override
