@@ -46,6 +46,20 @@ class BenchTest {
   }
 
   @Test
+  void twoClustersTakeTurnsAndOnlyTheGuardedOneKeepsThePromises() {
+    JsonNode found =
+        pmesh("bench-turns", "" + DEMO, "--rate=15", "--turns=2", "--seconds=8", "--warmup=10");
+
+    assertThat(found.at("/sides/0/result/violations/forbidden").asLong()).isPositive();
+    assertKeptAndTested(found.at("/sides/1/result"));
+    for (JsonNode side : found.path("sides")) {
+      assertThat(side.at("/result/windows/steady.0/requests/offered").asLong()).isPositive();
+      assertThat(side.at("/result/windows/resting.0/requests/offered").asLong(-1)).isZero();
+    }
+    assertThat(found.at("/windows/0/lines/0/figure").asText()).contains("the tax");
+  }
+
+  @Test
   void theCheckerCatchesTheBaseline() {
     JsonNode result = pmesh("bench", "" + DEMO, "--rate=15", "--seconds=20", "--baseline");
 

@@ -6,6 +6,7 @@ import dev.pmesh.tidewell.report.Share;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +42,8 @@ public record SideBySide(List<Comparison> windows, List<Side> sides) {
           name,
           restingCores,
           parts.stream()
-              .map(all::get)
-              .map(m -> m == null ? "-" : "%.0f".formatted(m.requests().p99Ms()))
+              .map(part -> Objects.requireNonNull(all.get(part)).requests().p99Ms())
+              .map(p99 -> String.format(Locale.ROOT, "%.0f", p99))
               .collect(Collectors.joining(" ")),
           capacity == null ? "" : capacity.describe(),
           sound ? "" : "BROKEN: the run had problems or did not keep the promises\n");

@@ -53,6 +53,8 @@ public final class Turns {
   public Turns(Workload workload, int count, double seconds, List<Double> steps) {
     Preconditions.checkArgument(count >= 2 && count <= 100, "there must be 2 to 100 turns");
     Preconditions.checkArgument(seconds >= 0.1 && seconds <= 20, "a turn must last 0.1 to 20 s");
+    Preconditions.checkArgument(
+        !workload.windows().containsKey(RESTING), "no window may be called %s", RESTING);
     this.workload = workload;
     this.count = count;
     this.seconds = seconds;

@@ -12,6 +12,7 @@ import dev.pmesh.tidewell.plan.Layout;
 import dev.pmesh.tidewell.plan.Site;
 import dev.pmesh.tidewell.report.Result;
 import dev.pmesh.tidewell.report.Share;
+import dev.pmesh.tidewell.traffic.Arrivals;
 import dev.pmesh.tidewell.workload.Shaping;
 import dev.pmesh.tidewell.workload.Workload;
 import dev.pmesh.tidewell.workload.Workload.Span;
@@ -19,9 +20,11 @@ import dev.pmesh.tidewell.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -91,6 +94,74 @@ class StudyTest {
     assertThat(p99.noise()).isCloseTo(11.0 / 9, within(0.01));
   }
 
+  @Test
+  void eachSideHasItsTurnsAloneWithItsOwnPolicyChanges() {
+    Turns turns = new Turns(Workloads.read("evening-peak"), 8, 5, List.of(1.5, 2.0));
+    for (int side = 0; side < 2; side++) {
+      Workload own = inTurns(turns, "evening-peak", side);
+      Arrivals load = new Arrivals(own, 1, 0, 1);
+      Arrivals other = new Arrivals(inTurns(turns, "evening-peak", 1 - side), 1, 0, 1);
+
+      Map<String, Double> multiples = new HashMap<>(Map.of("step-0", 1.5, "step-1", 2.0));
+      turns.parts("steady").forEach(part -> multiples.put(part, 1.0));
+      assertThat(multiples).hasSize(10);
+      own.windows()
+          .forEach(
+              (name, span) -> {
+                assertThat(span.to() - span.from()).isCloseTo(5, within(1e-9));
+                // The load begins before a window and outlasts it.
+                for (double second = span.from() - 0.9; second < span.to() + 0.4; second += 0.1) {
+                  assertThat(load.multiple(second)).isEqualTo(multiples.getOrDefault(name, 0.0));
+                  assertThat(other.multiple(second) > 0).isEqualTo(!multiples.containsKey(name));
+                }
+              });
+      // Seconds 22, 34 and 46 of the file.
+      assertThat(own.timeline())
+          .extracting(
+              event ->
+                  own.windows().entrySet().stream()
+                      .filter(window -> window.getValue().contains(event.at()))
+                      .findAny()
+                      .orElseThrow()
+                      .getKey())
+          .containsExactly("steady.2", "steady.4", "steady.7");
+    }
+  }
+
+  @Test
+  void turnsArePooledSoThatOneStallCountsAndWidensTheError() {
+    Turns turns = new Turns(Workloads.read("evening-peak"), 4, 5, List.of());
+    Share steady = share(turns, 0, 10, 10, 10, 10);
+
+    Comparison.Line even = tax(turns, steady, share(turns, 1, 11, 11, 11, 11));
+    Comparison.Line stalled = tax(turns, steady, share(turns, 1, 11, 11, 30, 11));
+
+    assertThat(even.ratio()).isCloseTo(1.1, within(0.01));
+    assertThat(even.error()).isCloseTo(0, within(1e-9));
+    assertThat(stalled.ratio()).isCloseTo(3, within(0.01));
+    assertThat(stalled.error()).isGreaterThan(1.9);
+  }
+
+  private static Comparison.Line tax(Turns turns, Share first, Share second) {
+    return SideBySide.of(turns, List.of(first, second), null, 0).windows().get(0).lines().get(0);
+  }
+
+  private Share share(Turns turns, int side, int... waitMillis) {
+    Workload workload = inTurns(turns, "evening-peak", side);
+    Meter meter = new Meter(workload, false);
+    for (int turn = 0; turn < waitMillis.length; turn++) {
+      Span span = Objects.requireNonNull(workload.windows().get("steady." + turn));
+      record(meter, span.from(), 1000, waitMillis[turn], 100);
+    }
+    return share(workload, meter);
+  }
+
+  private Workload inTurns(Turns turns, String name, int side) {
+    Path file = dir.resolve("turns.json");
+    turns.write(Workloads.file(name), side, file);
+    return WorkloadFile.read(file, Shaping.NONE);
+  }
+
   private Workload stepped() {
     Path file = dir.resolve("stepped.json");
     STAIRS.write(Workloads.file("demo"), file);
@@ -109,24 +180,26 @@ class StudyTest {
   }
 
   private static Result result(Workload workload, Meter meter) {
+    return Result.of(List.of(share(workload, meter)));
+  }
+
+  private static Share share(Workload workload, Meter meter) {
     var outline =
         Share.Outline.of(
             workload, new Layout(workload, Workloads.options(1, false), Site.HERE).plan());
-    return Result.of(
-        List.of(
-            new Share(
-                Share.FORMAT,
-                0,
-                0,
-                outline,
-                meter.readings(),
-                Findings.merge(List.of()),
-                Map.of(),
-                Map.of(),
-                List.of(),
-                List.of(),
-                0,
-                true,
-                List.of())));
+    return new Share(
+        Share.FORMAT,
+        0,
+        0,
+        outline,
+        meter.readings(),
+        Findings.merge(List.of()),
+        Map.of(),
+        Map.of(),
+        List.of(),
+        List.of(),
+        0,
+        true,
+        List.of());
   }
 }
