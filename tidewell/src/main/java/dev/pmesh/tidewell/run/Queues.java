@@ -1,5 +1,6 @@
 package dev.pmesh.tidewell.run;
 
+import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import dev.pmesh.kafka.admin.Brokers;
@@ -10,13 +11,17 @@ import dev.pmesh.tidewell.plan.RunClock;
 import dev.pmesh.tidewell.workload.Flow;
 import dev.pmesh.tidewell.workload.Workload;
 import dev.pmesh.tidewell.workload.Workload.Topic;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -27,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class Queues {
   private static final Logger log = LoggerFactory.getLogger(Queues.class);
   private static final double SET_UP_SECONDS = 300;
+  private static final int COPIES = 3;
 
   private final Workload workload;
   private final Plan plan;
@@ -42,8 +48,33 @@ final class Queues {
   void setUp(int queue, Policy policy) {
     try (Brokers brokers = connect(queue)) {
       brokers.applyAcls(policy);
+      if (plan.hosts() == 1) {
+        await(brokers.admin().createTopics(dealtOut(queue)).all().thenApply(none -> true));
+      }
       brokers.createTopics(partitions(queue));
     }
+  }
+
+  /**
+   * The topics with their leaders dealt out in order. Kafka would start each at a random broker, so
+   * that two runs of the same workload would wait differently for their events.
+   */
+  private List<NewTopic> dealtOut(int queue) {
+    int brokers = Splitter.on(',').splitToList(plan.queues().get(queue)).size();
+    List<NewTopic> topics = new ArrayList<>();
+    int dealt = 0;
+    for (var topic : new TreeMap<>(partitions(queue)).entrySet()) {
+      Map<Integer, List<Integer>> copies = new HashMap<>();
+      for (int partition = 0; partition < topic.getValue(); partition++, dealt++) {
+        copies.put(
+            partition,
+            IntStream.range(dealt, dealt + Math.min(COPIES, brokers))
+                .mapToObj(broker -> broker % brokers)
+                .toList());
+      }
+      topics.add(new NewTopic(topic.getKey(), copies));
+    }
+    return topics;
   }
 
   /** Waits for the machines that set the queues up. */
