@@ -4,8 +4,10 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.File;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,6 +82,12 @@ public final class ClassArchive {
     }
   }
 
+  /** An archive fits only JVMs that lay objects out alike, which depends on the heap's size. */
+  private static String asHere(String flag) {
+    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    return "-XX:" + (Boolean.parseBoolean(jvm.getVMOption(flag).getValue()) ? "+" : "-") + flag;
+  }
+
   private static void write(Path dir) throws IOException {
     Path list = dir.resolve(CLASSES + ".whole");
     Path draft = dir.resolve(ARCHIVE + ".new");
@@ -94,6 +102,8 @@ public final class ClassArchive {
                 "-Xshare:dump",
                 "-XX:+UseSerialGC",
                 "-Xmx256m",
+                asHere("UseCompressedOops"),
+                asHere("UseCompressedClassPointers"),
                 "-XX:SharedClassListFile=" + list,
                 "-XX:SharedArchiveFile=" + draft,
                 "-cp",

@@ -65,6 +65,8 @@ class ClassArchiveTest {
     String jars = onlyJars();
     List<String> options = new ArrayList<>(ClassArchive.options(home, jars));
     options.add("-XX:TieredStopAtLevel=1");
+    // As with a heap of over 32 GB.
+    options.add("-XX:-UseCompressedOops");
     List<String> args =
         List.of(
             "--name=c0",
