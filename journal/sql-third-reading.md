@@ -50,8 +50,8 @@ My first check for nested types was a recursive query. It raised the estimated c
 3,833, which for many wide tables could pass the server's threshold for compiling, so it is three plain look-ups now.
 With the check of domains added, the estimate is 1,083.
 
-Of 52 awkward batches, one differs from plain PostgreSQL since they are combined: an update that would break a unique
-column only in the order of its entries can succeed.
+Of 52 awkward batches, one differed from plain PostgreSQL once they were combined: an update that breaks a unique
+column only in the order of its entries succeeded. Such a batch now goes entry by entry.
 
 **Found and left open.** A zone can write a public row, read a faith, and then commit or roll back by it. Closing that
 means labelling a transaction's rows again at commit, or blocking every transaction that reads after it writes.
