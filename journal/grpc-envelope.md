@@ -37,11 +37,34 @@ Part of the earlier miss may have been the benchmark. A profile had the compiler
 from 10 to 30 s. The two runs above both had the longer one.
 
 At 65 KB the quiet machine gave 0.80, 0.82 and 0.82, with 35 to 50 µs added, while a plain caller of the same server, who gets no
-checksum, had 1.0. That is not explained. Checksumming 65 KB takes 1.4 µs when it is in cache, and the profile gives the four
+checksum, had 1.0. The next section explains most of it. Checksumming 65 KB takes 1.4 µs when it is in cache, and the profile gives the four
 passes about 20 µs, most of it the first touch of the bytes, which a plain call pays in its copy. On a busy machine the miss did
 not show: 0.95 as it is, 0.95 without the receiver's checksum, and 0.87 with a copy in place of the borrowed buffers.
 An earlier quiet run had given 0.88, so the code from before 8727c46 was run in turn with it on pinned cores: 0.92 and 0.91 before,
 0.89 and 0.86 after, with 31 and 16 µs added against 18 and 25. A small loss cannot be ruled out, though long messages take the same path.
+
+## Where the time goes at 65 KB
+
+Wrong guess: each variant had whichever event loops gRPC dealt it, so the gap might be the threads' placement. With the same two loops for all it was
+0.82. Profiling each variant's slices apart gave this, in µs a call on a busy machine, where the ratio was 0.93:
+
+| Where | Plain | Guarded | Guarded, checksums skipped |
+| --- | --- | --- | --- |
+| Four passes of the checksum | | 12.2 | |
+| Parsing, which finds the bytes in cache after the checksum | 21.7 | 14.2 | 19.0 |
+| The adapter's own code and its borrowing of buffers | | 5.5 | 5.5 |
+| TLS | 110.0 | 105.5 | 107.0 |
+| Sockets, framing and buffer pools | 42.4 | 50.3 | 47.5 |
+| The rest of gRPC, and the compilers | 76.1 | 84.8 | 81.2 |
+| All | 250.2 | 272.5 | 260.2 |
+
+A second plain channel came to 250.9. So the checksums are over half. The rest is the work that costs a small call 2 to 4 µs, and some more time in
+gRPC's own code. The likely reason is that each call pushes code and state out of the cache; that was not measured. In three more runs, skipping the checksums
+took the ratio from 0.83, 0.89 and 0.91 (the last at 1 MB) to 0.95, 0.95 and 0.98. The format fixes the four passes, and one takes 1.3 µs at best and 3.7 from memory.
+
+One zero-copy path is lost. gRPC copies a short HTTP/2 frame into an array, and then lends none of that message's buffers. That hits 5% of messages at 65 KB and
+half at 1 MB, which we then copy whole, for about 15 µs each at 65 KB. Reading the stream twice through a small window needs no lent buffers. It was
+tried and not committed: 0.82 against 0.89 at 65 KB, and 0.91 for both at 1 MB.
 
 ## Other choices
 

@@ -38,3 +38,6 @@ before and after on a busy machine:
 | One write of the declared length goes whole, since it completes the response | 500 KB | 0.86 | 0.99 |
 
 A quiet machine then gave 0.89 to 0.91, 0.93 to 0.96 and 0.96 to 0.97. Frames are as costly as they were.
+
+Six later runs at 200 B gave 0.87 to 0.91, with 26 to 33 µs added to about 235. A new profile was flat: the largest frame of ours, the look-up of a connection's
+caller, is 0.4% of a guarded request. Nothing was changed.

@@ -33,6 +33,24 @@ change forbids, so one long allowed query would hold up every tightening.
 
 In three later runs the handle was always allocated, and the send took 88 to 95 ns, of which the lease clock is 50 to 60.
 
+## A handle that begins again
+
+Escape analysis is no way to promise no allocation, and the adapters keep the handle in a field anyway. So the owner of a handle can now begin
+the next transfer with it (9634382). A stale `close()` is then the owner's to avoid, which is why `begin` still gives a new one.
+
+Three runs each, with 1, 8 and 16 threads side by side on an otherwise idle machine and the parallel collector, in ns:
+
+| Design | 1 thread | 8 threads | 16 threads | Allocated |
+| --- | --- | --- | --- | --- |
+| As released | 112, 93, 88 | 233, 149, 391 | 105, 249, 123 | 0 or 48 B |
+| A new handle | 96, 97, 102 | 101, 124, 114 | 115, 115, 109 | 56 B |
+| The same handle again | 87, 86, 87 | 119, 105, 113 | 111, 113, 108 | 0 |
+
+The allocation is worth 10 ns at most, so the adapters, which hand their handles between threads, take new ones. The finding was that the released
+table did not always scale. Two causes were removed together, so their shares are unknown. Storing the label in a slot marks the collector's card
+table, and one cache line of that covers 32 KB of heap, whatever the padding: a slot now skips the store if the label is the same object. And threads
+chose slots by identity hash, which can collide, where consecutive ids do not.
+
 ## What went wrong
 
 **The first drain starved.** It polled until the set held nothing forbidden. But a transfer is in the set

@@ -54,6 +54,26 @@ which is to say by bytes, and the header adds about an eighth to a 100-byte reco
 - Checking labels on a second thread could raise the ratio, but only by spending another core and a hand-off on each batch,
   which the main job would pay for. It was not built.
 
+## The floor
+
+To tell our cost from the format's, the benchmark has a floor: Kafka's own client takes the header's bytes and checksums them with the key and the value, and for
+single records reads the lease clock. It decodes, checks and counts nothing. At 100 B it keeps 0.64 without the clock and 0.61 with it, and at 1 KB 0.87. So no
+adapter for this format reaches 0.9 there. A plain record costs 310 ns, which leaves 35, and Kafka's two lazy accessors of a header take more: each has a lock and
+two volatile stores.
+
+| Tried | Result |
+| --- | --- |
+| Lengths go into the checksum four bytes at a time, and seals are read in place | About 25 ns. Copying all parts into one array gained no more. Kept. |
+| No look at the lease before Kafka's own byte and string deserializers, which keep nothing | One clock reading a record. Kept. Any other deserializer still has it. |
+| A cache of decoded labels (9317d38, removed in 44b1ce2) | Added ns by batch and by record: 180 and 319 without, 191 and 332 with. With 1,500 categories 319 and 431 without, 295 and 392 with. Too little for its 50 lines. |
+| Deserializing ahead under one clock reading | Not built: a deserializer may reuse its object. |
+| Reading the header from the fetch buffer, behind the value | Not built: it rests on Kafka's private layout, for a sixth of the added time. |
+| One label a producer batch | Not built: a new format, and compaction and transactions work by record. |
+
+The nanoseconds are from a loop without a broker. With brokers, three runs each, batches went from 0.47, 0.47 and 0.45 to 0.51, 0.51 and 0.53. Single records went from
+0.38, 0.36 and 0.35 to 0.34, 0.42 and 0.38, which shows no gain. Two traps flatter the ratio. On four cores the brokers get only the quick compiler and become the limit:
+the old code then showed 0.67 and 0.79. And a flushing disk does the same for producers.
+
 ## What the work turned up
 
 - **The topic is in the checksum.** The plan was label, key and value. But a Streams join that only filters (clicks of

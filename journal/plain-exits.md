@@ -14,11 +14,23 @@ Figures are from `HopThroughput` on a busy virtual machine (load average 30 to 6
 | Shared by all hand-overs with the same deadline (5d3d7a9) | 4.4 µs | 2.4 µs | 4.2 µs added, ratio 0.83 |
 
 Hand-overs under one lease have the same deadline, so only the first to begin and the last to end call the kernel. A lone writer
-gains nothing, and stays at a third of a bare append to the page cache. Leaving the timer armed for a while after the last
-hand-over would fix that. It was not built, because it would kill a process that is paused outside any hand-over.
+gains nothing, and stayed at a third of a bare append to the page cache.
 
 The timer is absolute, and the kernel's clock is read before the lease's. With a relative timer, a pause between working out the
 time left and arming would stretch the lease by the pause.
+
+A pause just before the timer is set makes it fire at once, but the signal is not instant. A trial that armed an expired timer and then wrote
+lost that race 6 times in 6, which is no proof. The clock is now read again after arming.
+
+## Leaving the timer armed
+
+Taking the locks and spare clock readings out of a hand-over (fbbc3ac) left a lone writer at 0.37: the two system calls are the cost. Leaving
+the timer armed removes them, and was first rejected, because it kills a process that is paused outside any hand-over. An idle service that logs a line
+must survive a long pause.
+
+So it lingers only for a writer that is in a hand-over for much of its time anyway: 200 uses in 2 ms, looked at again every 2 ms (d36224c). Three runs each
+gave 0.43, 0.35 and 0.33 before, and 0.80, 0.83 and 0.80 after. Eight threads went from 0.75 to 0.80. What is left is 0.3 to 0.5 µs on a write of 1.6: the set of open hand-overs
+and the clock are the largest items, at 3.4% and 2.3% of the writer's samples. A slower writer still pays the system calls, on at most 100,000 writes a second.
 
 ## Not killing the healthy
 
