@@ -94,7 +94,8 @@ final class Consensus {
       try {
         return replica.isLeader() ? replica.submit(command) : forward(replica, command);
       } catch (IOException e) {
-        if (System.nanoTime() - end > 0 || Context.current().isCancelled()) {
+        // After a cold start it is a later incarnation that can answer, so the caller should retry.
+        if (!replica.isAlive() || System.nanoTime() - end > 0 || Context.current().isCancelled()) {
           throw e;
         }
         Uninterruptibles.sleepUninterruptibly(PAUSE);
