@@ -78,7 +78,10 @@ public final class PlainPlatform implements Platform {
 
   @Override
   public DataSource database(List<String> replicas) {
-    return Pools.of(Postgres.dataSource(replicas, credentials));
+    var source = Postgres.dataSource(replicas, credentials);
+    // The guard sends a batch as one statement, and this is the driver's way to do the like.
+    source.setReWriteBatchedInserts(true);
+    return Pools.of(source);
   }
 
   /** The query engine exists only to guard, so the baseline has none. */
