@@ -58,7 +58,7 @@ Wrong guess: each variant had whichever event loops gRPC dealt it, so the gap mi
 | The rest of gRPC, and the compilers | 76.1 | 84.8 | 81.2 |
 | All | 250.2 | 272.5 | 260.2 |
 
-A second plain channel came to 250.9. So the checksums are over half. The rest is the work that costs a small call 2 to 4 µs, and some more time in
+A second plain channel came to 250.9. So the checksums are about half. The rest is the work that costs a small call 2 to 4 µs, and some more time in
 gRPC's own code. The likely reason is that each call pushes code and state out of the cache; that was not measured. In three more runs, skipping the checksums
 took the ratio from 0.83, 0.89 and 0.91 (the last at 1 MB) to 0.95, 0.95 and 0.98. The format fixes the four passes, and one takes 1.3 µs at best and 3.7 from memory.
 

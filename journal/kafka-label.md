@@ -67,12 +67,12 @@ two volatile stores.
 | No look at the lease before Kafka's own byte and string deserializers, which keep nothing | One clock reading a record. Kept. Any other deserializer still has it. |
 | A cache of decoded labels (9317d38, removed in 44b1ce2) | Added ns by batch and by record: 180 and 319 without, 191 and 332 with. With 1,500 categories 319 and 431 without, 295 and 392 with. Too little for its 50 lines. |
 | Deserializing ahead under one clock reading | Not built: a deserializer may reuse its object. |
-| Reading the header from the fetch buffer, behind the value | Not built: it rests on Kafka's private layout, for a sixth of the added time. |
+| Reading the header from the fetch buffer, behind the value | Not built: it rests on Kafka's private layout, for about a quarter of the added time. |
 | One label a producer batch | Not built: a new format, and compaction and transactions work by record. |
 
 The nanoseconds are from a loop without a broker. With brokers, three runs each, batches went from 0.47, 0.47 and 0.45 to 0.51, 0.51 and 0.53. Single records went from
-0.38, 0.36 and 0.35 to 0.34, 0.42 and 0.38, which shows no gain. Two traps flatter the ratio. On four cores the brokers get only the quick compiler and become the limit:
-the old code then showed 0.67 and 0.79. And a flushing disk does the same for producers.
+0.38, 0.36 and 0.35 to 0.34, 0.42 and 0.38, which shows no gain. It is easy to flatter the ratio. On four cores the brokers get only the quick compiler and become the limit:
+the old code then showed 0.67 by record and 0.79 by batch.
 
 ## What the work turned up
 

@@ -20,7 +20,7 @@ The times are the best of 20 loops on a busy machine. The fourth option came clo
 for one millisecond. But today an ordinary pause is safe whatever the wall clock does, and the fence's assumptions say so. The fifth is the
 ticker thread that the first rule of the fence forbids. The last is slower than two readings, as Java 17 has no cheap native call.
 
-Both readings stay. One would not have met the goals either: they allow 25 and 41 ns for the whole check, and the mask takes 20.
+Both readings stay. One would not have met the goals either: they allow about 20 and 45 ns for the whole check, and the mask takes 20.
 What could go was reading the clock twice for one check. An entry did, and a hand-over did up to four times (9634382, fbbc3ac).
 
 ## Is the comparison fair?
@@ -32,7 +32,7 @@ for two categories, and no change for forty.
 
 It is kind to the peers in that they hold no lease and count nothing, and each call to jCasbin hits its cache.
 
-An early survey had accumulo-access at 561 and 5,274 ns, where we get 100 to 125 and 1,700 to 2,800. Its code is gone, so the gap can only be
+An early survey had accumulo-access at 561 and 5,274 ns, where we get 94 to 125 and 1,700 to 2,800. Its code is gone, so the gap can only be
 bounded. The version is the same, and its Cedar figures were like ours, so the machine is not the cause. The library parses its expression on every
 call, and its cost follows the form of that (ns, busy machine):
 

@@ -19,8 +19,8 @@ gains nothing, and stayed at a third of a bare append to the page cache.
 The timer is absolute, and the kernel's clock is read before the lease's. With a relative timer, a pause between working out the
 time left and arming would stretch the lease by the pause.
 
-A pause just before the timer is set makes it fire at once, but the signal is not instant. A trial that armed an expired timer and then wrote
-lost that race 6 times in 6, which is no proof. The clock is now read again after arming.
+A pause just before the timer is set makes it fire at once, but the signal is not instant. In a trial that armed an expired timer and then wrote,
+the signal came first 6 times in 6, which is no proof. The clock is now read again after arming.
 
 ## Leaving the timer armed
 
