@@ -11,5 +11,6 @@ same process's other pool worked.
 which that run's settings hid, and takes the question as answered. It then sets the level -1 on every new connection, which the driver refuses.
 A test that closes the first connection at that call gave the run's message. So the cause is matched by its symptom, and not proven for that run.
 
-**Fix.** Our two pools name a level. `QueryClient` then resets it, since a caller's options may ask for another. Users make their own pools
-over the guard, so the guard answers the question itself outside a transaction.
+**Fix.** `QueryClient`'s pool names a level and then resets it, since a caller's options may ask for another. Users make their own pools
+over the guard, so the guard answers the question itself outside a transaction. That covers the engine's pool too. I had first named a level there as well,
+which would have overridden a database's own default.

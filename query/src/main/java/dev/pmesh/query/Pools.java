@@ -17,8 +17,6 @@ final class Pools {
     config.setMinimumIdle(1);
     config.setConnectionTimeout(WAIT_MILLIS);
     config.setInitializationFailTimeout(-1);
-    // HikariCP otherwise asks its first connection, and if that breaks meanwhile, never opens one.
-    config.setTransactionIsolation("TRANSACTION_READ_COMMITTED");
     return config;
   }
 }

@@ -62,6 +62,8 @@ public final class QueryClient implements AutoCloseable {
     this.target = gate.target(service);
     this.engine = new Peer(gate, service, false);
     HikariConfig settings = Pools.settings(service, source, CONNECTIONS);
+    // HikariCP otherwise asks its first connection, and if that breaks meanwhile, never opens one.
+    settings.setTransactionIsolation("TRANSACTION_READ_COMMITTED");
     // The source's options may ask for another level than the pool sets.
     settings.setConnectionInitSql("RESET default_transaction_isolation");
     this.pool = new HikariDataSource(settings);
