@@ -44,7 +44,7 @@ For a 20-way join of 50 rows I tried five ways to carry the labels (an array, `c
 columns, an array never printed). All took 1,560 to 1,620 µs against 1,370. The cost is carrying the columns through
 the joins, not printing them.
 
-## Batches still miss
+## Batches missed at first
 
 A batch of 32 pays for a result and a label for each entry, and for a second round trip to commit, while its fsync is
 shared. Not built:
@@ -56,3 +56,25 @@ shared. Not built:
 
 I did try not asking the driver to keep the rows of a batch whose labels nobody reads. It then reports every count as
 0, which a test caught.
+
+The set-based statement was [built later](sql-batches.md).
+
+## A second look at the other misses
+
+**Absent keys.** As bare SQL, the lookup with a second statement for the tombstone ran at 0.89 of plain. One statement that fails
+itself if there is a tombstone ran at 0.90, and would have needed a retry and a rule for transactions. So it was not built: the cost is the second index, and not the second statement.
+
+**Joins.** For two tables and 50 rows, the client took 23 µs against 13 and the server 44 against 37, so even a free client would only reach 0.88.
+I now compare each row's list of labels as the driver's bytes, with no string or hash. The client's time for 20, 64 and 130 tables fell by 2 to 8%
+in one run, which is within the noise, and the ratios did not move.
+
+**Tables never used before.** The 9.2 ms did not come back: the same release took 3.6 ms on 25,000 tables. That earlier run shared its machine with another
+load, and its enrolment took twice as long too, but I do not know the cause. I suspected that the look-up was planned anew each time, and the server's
+counts showed 5 such plans in 1,196. Its profile is flat, with some fifteen index probes a table. Skipping those that `pg_class`'s flags make needless took it from 1.4 to 1.8 ms down to 0.7 to 1.1 in
+`psql`. That did not show in the benchmark (3.7 ms), by which time two more checks had joined the query. With 1,000 or 2,000 tables the figure is 9 to 10 ms, as the JVM is still cold.
+
+**Enrolment** takes a steady 2 to 3 ms a table, in PostgreSQL's own DDL, with nothing that grows. Four connections took 25,000 tables from 68 s to 22. They take 50
+tables a transaction, so the server holds no more locks than before. Two collide if their tables share a sequence, and the first connection then finishes the rest.
+
+**A leak, found by tidying.** `Column.isBlurredBy` was to decide for unknown type names itself. Reading its other caller showed that `'1e16'::ratio`
+gave no key range for a domain over a float, and `ratio '1e16'` did. A test showed that it lost the label of the second key that it equalled.
