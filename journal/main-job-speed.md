@@ -1,7 +1,7 @@
 # Following the tax on the main job
 
-The results are in [performance](../docs/performance.md). This is what was tried, in two sittings. The second begins at
-[Half the capacity](#half-the-capacity-for-11-more-cpu).
+The results are in [performance](../docs/performance.md). This is what was tried, in three sittings. The second begins at
+[Half the capacity](#half-the-capacity-for-11-more-cpu), and the third at [Taking turns](#taking-turns).
 
 ## The baseline was the first bottleneck
 
@@ -52,9 +52,8 @@ bursts in the measured part:
 | Second 0 | 230 | The meter skipped the warm-up, so the JIT compiled its branches out of every hot method. Both sides. | The warm-up counts into windows that nobody reads (093b314). |
 | The first tightening | 256; the second 72, the third 47 | Each cache by policy version had never missed. Guarded only. | The warm-up applies the same policy again (4c88263). |
 
-The second is a real cost, paid once in a JVM's life, and the benchmark no longer shows it. I considered expiring those caches at
-every lease renewal, so that the JIT would see them miss. There are six of them in four modules, and it would have cost every
-user a little for ever to spare them one bad second. It was not built.
+The second was a real cost, paid once in a JVM's life, which the benchmark then hid. It was
+[removed later](#the-first-change-of-policy).
 
 Three sets of JVM options, one run each, at the first step of 5,100 a second:
 
@@ -94,6 +93,75 @@ After it, the baseline held 11,300 and the guarded side 9,500, against 8,500 and
 measurement to 6,800 a second. There the CPU ratio was 1.08. The tax could not be resolved: the baseline's three runs differed by 1.35,
 so the ratio of medians was 0.93 and that of the best runs 1.18. Three runs of 16 s are too few on a shared host.
 
+## Taking turns
+
+Whole runs, one after the other, could not resolve the tax: most of each was warm-up, and the host changed between them. So
+`bench-turns` (dd647fd) keeps both clusters up and moves the load between them every 6.5 s. In its first run the CPU ratio had an error of
+0.009 and the p99 ratio one of 0.11, nearly all of it from the first turn.
+
+It has a price. The guarded cluster at rest took 0.8 cores during the baseline's turns, and the baseline 0.3 during the guarded ones.
+Freezing the resting side would have ended its leases and its consumers' sessions. So the bias stays, in the mesh's favour, and is reported.
+
+Two baselines side by side then showed a noise that no turn-taking removes: their emits differed by a sixth for the whole run, and
+their brokers' CPU by as much. Kafka starts each topic's leaders at a random broker, which I took for the cause. The stand-in now deals them out in
+order. (The two also differed in their thread pools, and I did not test the placement alone.)
+
+## Where the wait builds up
+
+The suspects were the wardens' syncs, their effect on the brokers' disk, thread hops in the adapters, tightenings and the JIT. I timed
+each kind of step, and read every thread's `schedstat` at the edges of turns. At 6,800 a second, at dd647fd:
+
+| | Baseline | Guarded |
+| --- | --- | --- |
+| An emit, p50, ms | 29.8 | 29.9 |
+| A call from its sending to its handler, p50 and p99, ms | 0.84, 5.1 | 1.15, 8.4 |
+| Cores in use | 20.9 | 22.8 |
+| Threads that wait for a core, on average | 20 | 29 |
+| The same at 10,800 a second | 41 | 53 |
+
+- **It is the wait for a core.** Emits are equal, so the audit does not slow the brokers' disk. Workers and event loops wake less often on
+  the guarded side, so the adapters add no hop. Turns with a tightening were no slower than the others.
+- **The machine is full at 24 of its 32 cores.** With 50 threads waiting, and requests being refused, the kernel still left a fifth to a
+  quarter of the cores idle. I did not find out why. "60% of capacity" is therefore about 90% of the CPU that can be had.
+- **CPU hardly follows the rate.** The baseline took 22.0 cores at 9,200 a second and 23.0 at 12,400, because threads that wait longer find
+  more to do when they wake. So the last 2 cores are worth some 2,000 requests a second, and 8% more CPU costs far more than 8% of the capacity.
+  That was the puzzle of the second sitting.
+
+The audit was the largest part of those 2 cores, with the rest of the control plane: 0.9, for a few hundred batches a second, nearly all of one record.
+Its profile is the flat one of [audit-connections.md](audit-connections.md). Writing to two wardens and keeping the third as a hedge would save about 1% of
+all CPU. I did not build it, because records would stay on two disks until repair, which is less durability than today's.
+
+The stand-in woke 14 workers and 8 event loops a request. A work-stealing pool and two event loops, on one of two baselines in turns on the
+storm's workload, took 4% off the services' CPU and 17 to 20% off a hop's median, and nearly halved its p99. Both sides have them now.
+
+When the JDBC guard began to send a batch as one statement, the baseline got the driver's `reWriteBatchedInserts`, so that a gain which
+has nothing to do with enforcement does not count for the mesh.
+
+## The first change of policy
+
+JFR's deoptimization events named the places: the version tests in `Target`, `Topic`, `Footprint`, `WritePlan` and `Takeovers`, and a lazy field in
+`Policy`. The JIT had never seen them miss, had left that branch out, and threw away every large method that had inlined one.
+
+I had rejected expiring six caches at each renewal. But a branch's profile belongs to its bytecode, not to the object. Once the caches share
+one method, `PerVersion.under`, it is enough that one of them misses: one look-up for each renewal. One run each of `many-labels.json` on ten cores, busy:
+
+| | Before | After |
+| --- | --- | --- |
+| Compiled methods thrown away in the 3 s around the change; in the 3 s before | 100; 7 | 55; 8 |
+| Of those, at the places above | 49 or more | 0 |
+| p99 of that second and the next, ms; of the second before | 264, 130; 75 | 154, 52; 67 |
+
+What is left is mostly library methods that installing a change uses in a new way. The warm-up no longer rehearses changes.
+
+## Many labels and the storm
+
+With many labels, 5% of the services' CPU was the stand-in turning each label into names for the checker, behind a cache that always
+missed. Only the guarded side did that. It now goes by ids. The rest of the old ratio of 1.23 was mostly the audit and the compilers, spread over too few requests.
+
+In the storm, the audit's messages took a quarter of the profile of services and control nodes, and the checks next to nothing. With 10 ms syncs the
+batches are larger and fewer, and the requests that meet no block were as quick as before the storm. Pacing the batches on quick disks might do
+the same, but the storm's other request waits for four blocks in a row, and would pay for it. It was not tried.
+
 ## What is left
 
 The profile is flat. In the services of a cut-down evening peak, the mesh's own code took 9% of the samples: the JDBC guard 2.3,
@@ -116,3 +184,6 @@ Considered and not built:
   warm ones.
 - In the second sitting, ten cores were too few for fifty JVMs: at 900 a second they were saturated, and huge pages showed no clear gain there.
 - The last timing against `first-version` had time for only 20 s of warm-up. It shows a fifth more CPU while cold, and nothing about warm JVMs.
+- The docs said that the main job had 12 brokers. On one machine it has always had three.
+- One run of the third sitting timed the wrong commit, since a rebase had stopped at a conflict. It counts as a second sample of the code before my changes:
+  a tax of 1.15 ± 0.11 and a CPU ratio of 1.06, where the first had 1.13 ± 0.11 and 1.09.
