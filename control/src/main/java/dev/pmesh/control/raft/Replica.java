@@ -56,6 +56,7 @@ public final class Replica implements AutoCloseable {
   private final LedgerMachine machine;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final RaftGroupName group;
   private final RaftGroupId groupId;
 
   /**
@@ -73,6 +74,7 @@ public final class Replica implements AutoCloseable {
       Runnable onApplied)
       throws IOException {
     this.store = store;
+    this.group = group;
     groupId = RaftGroupId.valueOf(new UUID(group.getEpoch(), group.getId()));
     machine = new LedgerMachine(seed, onApplied);
     List<Seat> founders = seed == null ? List.of() : seed.getDirectory().getRoster().getSeatsList();
@@ -132,7 +134,10 @@ public final class Replica implements AutoCloseable {
       // Followers hear of a commit with the next entry, or else only with the next heartbeat.
       var unused = append(Ledger.command().build());
     }
-    return Outcome.parseFrom(reply.getMessage().getContent().toByteArray());
+    return Outcome.newBuilder()
+        .mergeFrom(reply.getMessage().getContent().toByteArray())
+        .setGroup(group)
+        .build();
   }
 
   private CompletableFuture<RaftClientReply> append(Command command) throws IOException {
@@ -147,9 +152,15 @@ public final class Replica implements AutoCloseable {
             .build());
   }
 
-  public void awaitApplied(long index, Duration patience) throws IOException {
+  /** Waits until this root has the state that followed a command, which any root has committed. */
+  public void awaitApplied(Outcome outcome, Duration patience) throws IOException {
+    // A root that slept through a cold start still knows a leader's address, and indexes start
+    // over.
+    if (outcome.hasGroup() && !outcome.getGroup().equals(group)) {
+      throw new IOException("the other roots have started anew without this one");
+    }
     try {
-      if (!machine.awaitApplied(index, patience.toNanos())) {
+      if (!machine.awaitApplied(outcome.getIndex(), patience.toNanos())) {
         throw new IOException("this root is behind the leader");
       }
     } catch (InterruptedException e) {

@@ -47,7 +47,7 @@ final class Consensus {
   Ledger read() throws IOException {
     Incarnation self = member();
     Replica replica = self.replica().orElseThrow(Consensus::notMember);
-    replica.awaitApplied(submit(replica, Ledger.command().build()).getIndex(), PATIENCE);
+    replica.awaitApplied(submit(replica, Ledger.command().build()), PATIENCE);
     return self.ledger().orElseThrow(Consensus::notMember);
   }
 
