@@ -42,7 +42,8 @@ public final class ClassArchive {
   }
 
   static List<String> options(Path dir, String classPath) {
-    return !canBeArchived(classPath)
+    // The JVM reads the archive's name as a list, and does not start if that has three parts.
+    return dir.toString().contains(File.pathSeparator) || !canBeArchived(classPath)
         ? List.of()
         : List.of(
             "-D" + FOLDER_PROPERTY + "=" + dir,

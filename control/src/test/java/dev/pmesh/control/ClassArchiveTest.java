@@ -61,6 +61,12 @@ class ClassArchiveTest {
     }
   }
 
+  @Test
+  void aFolderWithAColonGetsNoArchive() {
+    assertThat(ClassArchive.options(Path.of("/srv/run"), "a.jar")).isNotEmpty();
+    assertThat(ClassArchive.options(Path.of("/srv/run-18:45:00"), "a.jar")).isEmpty();
+  }
+
   private Launch launch(Path home) {
     String jars = onlyJars();
     List<String> options = new ArrayList<>(ClassArchive.options(home, jars));

@@ -28,7 +28,7 @@ final class StatusText {
             .allMatch(
                 node ->
                     node.getReachable()
-                        && (!node.hasAudit() || node.getAudit().getWritable())
+                        && (!node.hasAsWarden() || node.getAudit().getWritable())
                         && (!node.hasRoot()
                             || node.getRoot().getPhase() == RootReport.Phase.MEMBER));
   }
