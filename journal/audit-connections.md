@@ -46,3 +46,13 @@ Reports took 1.2 GB an hour at each warden for 1,800 enforcers. A warden now giv
 after the turn before and at most 30 s away. A small fleet never waits, and nothing needs to know the fleet's size. With 2,000
 enforcers of 20 flows each, half of the earlier figure's 40, a warden now stores 0.12 GB an hour. Dropping
 old reports in favour of their sums would save more, and is still not built.
+
+## The sync
+
+A warden's profile at 700 single blocks a second is still flat: half in the event loops, and a third in the thread that writes.
+Two changes to that thread were built together (a75fb36).
+
+- **Zeros ahead of the log's end**, so that most syncs do not change the file's length. One record alone went from 1.60 to 1.33
+  and 1.36 ms, side by side on one disk. Kept. The old reader stops at a length of zero, so the format is the same.
+- **Different writers share a sync every 4 ms.** At 400 records a second, side by side on a busy machine, a warden went from 0.41 to
+  0.36 cores without its compilers. That is under 1% of the main job's CPU, and the wait falls on the slowest kind of request. Removed in 3e204cf.

@@ -29,7 +29,7 @@ each root remembers only the texts that it was given.
 
 **What is left.** A root's first change after it starts parses everything, in a cold JVM: about 2 s. So does a change
 that drops a category or purpose from the file. Compiling the current text in the background at start-up would hide the
-first, and would compete with a cold start for the CPU; it was not tried.
+first, and would compete with a cold start for the CPU. Roots now do it three seconds later ([large-policy-fences.md](large-policy-fences.md)).
 
 Enforcers had a cost of their own: after each version, the first check of each set of purposes compiled all categories
 again, on a request's thread. A mask now starts from the version before. With 2,000 enforcers on one machine the median

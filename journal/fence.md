@@ -63,7 +63,8 @@ again. On a quiet one it was still 1,274 ms against a median of 103. Runs with o
 reports it to both. If it then renews at the other before that one has the version, the new grant was recorded with the old
 floor, and nothing raised it until the next renewal. A grant is now recorded with the floor that its holder has reported
 (2a7cf20), which is what a duplicate of the report would do. The p99 fell to 205 ms. The simulation could not see this,
-since it is slow and not unsafe. With 25,000 tables the two slowest of 100 changes still took 1.3 s, for no known reason.
+since it is slow and not unsafe. With 25,000 tables the two slowest of 100 changes still took 1.3 s: see
+[large-policy-fences.md](large-policy-fences.md).
 
 ## Wardens, or leases straight from the roots
 
@@ -107,4 +108,4 @@ four busy cores, a class-data archive brought the roots' pledge from 3.9 and 5.2
 at an orderly exit, so it is advice in the manual and not a default. Initialising Netty and Ratis on parallel threads was
 considered, and left out for fear of a rare deadlock between class initialisers.
 
-Compiling a large policy is in [compiling-changes.md](compiling-changes.md).
+[cold-restart.md](cold-restart.md) takes that up again. Compiling a large policy is in [compiling-changes.md](compiling-changes.md).
