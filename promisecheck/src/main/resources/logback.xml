@@ -7,7 +7,7 @@
   </appender>
   <logger name="dev.pmesh" level="INFO"/>
   <logger name="org.apache.kafka.clients" level="ERROR"/>
-  <logger name="com.zaxxer" level="ERROR"/>
+  <logger name="com.zaxxer" level="WARN"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>
