@@ -149,8 +149,8 @@ first showed 17 s in one stretch, which was a real bug.
 
 ### Runs of the widened check
 
-The runs on one machine up to seed 107 shared their cores at a load of 30 to 160. Machines were VMs of 2 cores. The last five runs, all
-clean and at 21ab112, are in [the manual](../docs/promise-check.md#results). Seed 134 is among them, repeated after its fix.
+The runs on one machine up to seed 107 shared their cores at a load of 30 to 160. Machines were VMs of 2 cores. The last five, at 21ab112,
+were clean: seeds 125, 134 (repeated after its fix), 138, 139 and 140, with 12,543,450 transfers, 529 faults and 974 tightenings.
 
 | Seed | Where | Transfers | Faults | Tightenings | Verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -230,3 +230,72 @@ The same seed and rate on 17 machines, still without a17c67a, was clean. That po
 Separate wardens were not enough. The changes drawn during the freeze happened to ban nothing that was not banned before it. The admin
 now starts with no bans and imposes all of them in the freeze. That run was built before the fix for rolled-back volumes, and the new fault
 caught that gap too, with 8 weaker labels.
+
+## After the first release
+
+Another model that wrote none of the product worked from the manual and public signatures, and applied the planted bugs as a ready patch.
+It went through what the manual promises and the check could not see.
+
+| Promise | The difficulty | What the check does |
+| --- | --- | --- |
+| Old and new processes work together | Stores must really be the old build's | The check's own jar runs on the old build's jars, which also tests that the public API still links |
+| A restore revives no old policy | A revived policy shows only where it differs | The backup bans nothing and the last version bans all. Every other time, nobody who knew better survives. |
+| Three times the capacity is shed | A busy handler's queue is the application's, and recording every send of a storm would cost more than sending it | The audit's capacity is lowered by starving the wardens, one send in 300 is recorded, and the judge verifies the ratio |
+| Wall clocks do not matter | The record is dated by the wall clock | libfaketime steps it for one process, which dates its records by the machine's monotonic clock and notes each step that it sees |
+| A key's label outlives `remove` and restarts | | Two services keep keyed state in every run, judged like rows |
+| Every version is kept | | Every run reads each version's text back |
+
+No existing limit or fault series was changed. Two things in the new overload run changed after it had passed, in seed 202: the storm grew from
+200,000 to 300,000 sends a second, since the ratio had been only 3.3, and losses before the first surge stopped counting.
+
+### Runs before the code was frozen
+
+These shared 18 cores with builds and tests, at a load of 15 to 115. Rates were 500 to 1,000.
+
+| Seed | Code | Faults of kind | Transfers | Faults | Tightenings | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200 | fcd9927 | full disks | 955,367 | 112 | 140 | **Failed**: a pool never connected again |
+| 201 | fcd9927 | restores | 373,915 | 71 | 107 | Clean |
+| 202 | fcd9927 | overload | 695,853 | 6 | 164 | Clean |
+| 203 | fcd9927 | clocks | 287,668 | 61 | 130 | Clean |
+| 204 | fcd9927 to 27fa7b8 | all | 957,686 | 106 | 177 | Clean |
+| 205 | 2e5c9a4 | all | | | | **Failed**: wiped nodes never restarted |
+| 206 | 70fa6f5 | full disks | 928,827 | 136 | 177 | **Failed**: a consumer gave up |
+| 207 | fcd9927 to 62b84b3 | processes | 556,442 | 101 | 69 | **Failed**: SQL stalled for up to 37.6 s |
+| 208 | 432f084 | all | 1,026,027 | 108 | 173 | Clean |
+| 206 | fde8286 | full disks | 804,235 | 136 | 126 | Clean |
+| 200 | fde8286 | full disks | 790,495 | 112 | 71 | **Failed**: SQL stalled for 22.1 s |
+| 211 | fcd9927 to 20b066e | all | 924,611 | 99 | 181 | Clean |
+| 212 | 20b066e | restores | 361,991 | 74 | 96 | Clean |
+| 213 | 20b066e | overload | 677,496 | 6 | 143 | Clean |
+| 214 | c09b80c | clocks | 351,736 | 86 | 171 | Clean |
+| 215 | c09b80c | all | 947,271 | 80 | 133 | Clean |
+
+The later runs are in [the manual](../docs/promise-check.md#results). No run broke a safety rule.
+
+### What the failures were
+
+| Seed | Cause | Then |
+| --- | --- | --- |
+| 200, 222 | HikariCP asks its first connection for its isolation. If that connection has broken, it only logs a warning, which the check hid, and sets level -1 on every later one. | d5ba1b5 covered a break during that question. Seed 222 found a break just before it. A proxy that cut the first connection at each packet in turn reproduced that at one packet of 11. Open. |
+| 205 | A new class archive made a node's command line name a file in its own folder | 94c37d6, 15 minutes later |
+| 206 | A coordinator that was frozen for 6 s answered a repeated commit with `InvalidTxnStateException`, which is fatal to Kafka's producer | 8ad3dfa. Its author found a second bug with it, which could double a transaction's output. |
+| 200 at 8896e18 | The same freeze, answered with `ProducerFencedException` although there was no other producer | Open |
+| 207, 200 at fde8286 | JVMs took up to 17 s to listen, so a rolling restart stopped a root before the last was admitted. That forces a cold start, during which no guard can take over a crashed database. | One needless wait of up to 3 s was removed. Starved cores are the likely cause, but that is not proven. Seed 207 was clean on its own cores at 8896e18, which does not make the first run pass. |
+
+### The stalls that come close to the bound
+
+Seed 134's 19.3 s was three waits in a row. A root thawed while the other two had restarted, and spent 9 s in rollback checks of 3 s each
+before it joined their cold start, so leases came back 6.3 s after all were listening. 6e07872 removed that. The rest was the 4 s that each new run of a
+database waits, and statements that waited 8 to 11 s for the control plane while they held their pool's connections.
+
+The margin is still thin. Seeds 235 and 225, both upgrades, came to 17.2 and 19.4 s on database flows, in pieces of at most 7.5 s.
+The judge also counts against a flow the time of a process that is stopped again before it ever listened. That errs on the strict side, and was left.
+
+### Planted bugs, a third time
+
+| Bug | Result |
+| --- | --- |
+| A batch takes its last record's label | Seed 209, a short run at 8795d57: 18,071 weaker labels, 962 forbidden deliveries |
+| A grantor is clear as soon as it has a version | Seed 210, the same: 25 late deliveries |
+| The audit's `sync` does nothing | Seed 236, 13 machines at 8896e18, one power cut of all wardens: 31,288 records missing |
