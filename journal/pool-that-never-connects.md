@@ -14,3 +14,7 @@ A test that closes the first connection at that call gave the run's message. So 
 **Fix.** `QueryClient`'s pool names a level and then resets it, since a caller's options may ask for another. Users make their own pools
 over the guard, so the guard answers the question itself outside a transaction. That covers the engine's pool too. I had first named a level there as well,
 which would have overridden a database's own default.
+
+**The first fix was too narrow.** The promise check hung a pool again, and a proxy that cut the first connection at each packet in turn
+showed where: during the pool's own `isValid`, whose answer it ignores. The driver then counts as closed, and the guard passed the question on.
+It now answers for a broken connection too, and throws only once its caller has closed it.

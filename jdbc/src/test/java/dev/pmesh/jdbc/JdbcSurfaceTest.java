@@ -42,6 +42,9 @@ class JdbcSurfaceTest extends OnDatabase {
           "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity"
               + " WHERE datname = current_database() AND usename = 'service:ads'");
       assertThat(fresh.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
+      // The pool's own probe finds the break first, and the driver then counts as closed.
+      assertThat(fresh.isValid(1)).isFalse();
+      assertThat(fresh.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
     }
   }
 

@@ -20,6 +20,7 @@ final class ConnectionFacade extends Facade {
   private final Connection physical;
   private @Nullable String timeZone;
   private int isolation;
+  private volatile boolean closedByCaller;
 
   /** Takes the server's name for the level at which the connection's transactions start. */
   ConnectionFacade(Session session, Connection physical, String isolation) {
@@ -73,8 +74,12 @@ final class ConnectionFacade extends Facade {
       }
       // HikariCP asks its first connection, and never opens another if that one breaks meanwhile.
       case "getTransactionIsolation" -> {
-        boolean known = session.transaction().isUntouched() && !physical.isClosed();
-        return known ? isolation : physical.getTransactionIsolation();
+        boolean known = session.transaction().isUntouched() || physical.isClosed();
+        return known && !closedByCaller ? isolation : physical.getTransactionIsolation();
+      }
+      case "close", "abort" -> {
+        closedByCaller = true;
+        forward(physical, method, arguments);
       }
       // A pool asks these around every loan.
       case "isClosed" -> {
@@ -104,9 +109,7 @@ final class ConnectionFacade extends Facade {
       case "getClientInfo" -> {
         return arguments.length == 0 ? new Properties() : null;
       }
-      case "close",
-          "abort",
-          "isValid",
+      case "isValid",
           "getAutoCommit",
           "rollback",
           "setSavepoint",
