@@ -107,3 +107,8 @@ timeout, after which a successor may hold the id.
 Reading that path showed a second bug. A consumer that gave up still committed what it counted as done, on its way out, which undid
 the offsets of a transaction that had committed unseen. `UnsettledTransactionTest` has both. It injects the error into a real client, as
 the race with a real coordinator cannot be timed.
+
+That was half of it. The same fault later gave `PRODUCER_FENCED`, again with no rival. Taking the id back while the consumer is still in its
+group would let an old process unseat its successor, and so would trying just once. So the consumer asks the coordinator in charge for the
+id's epoch, which a rival would have raised. Kafka's client gives its own epoch only in the error's text; a test holds that wording, and
+without it the consumer ends as before.

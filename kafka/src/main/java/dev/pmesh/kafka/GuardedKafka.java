@@ -2,6 +2,7 @@ package dev.pmesh.kafka;
 
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.protocol.tls.Credentials;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,6 +50,12 @@ public final class GuardedKafka {
     ByteArraySerializer bytes = new ByteArraySerializer();
     return new GuardedProducer<>(
         this, () -> new KafkaProducer<>(settings, bytes, bytes), keys, values);
+  }
+
+  boolean isMistaken(Fencing fencing) {
+    try (Brokers brokers = Brokers.connect(credentials, bootstrap)) {
+      return fencing.isMistaken(brokers);
+    }
   }
 
   /** Begins to describe a member of a consumer group. The deserializers must be configured. */

@@ -27,7 +27,7 @@ final class Lanes {
   private static final Duration COMMIT_LIMIT = Duration.ofSeconds(10);
 
   final @Nullable GuardedProducer<?, ?> transactions;
-  private final GuardedKafka kafka;
+  final GuardedKafka kafka;
   private final String group;
   private final Map<String, Object> settings;
   private final Map<TopicPartition, Lane> held = new HashMap<>();

@@ -96,7 +96,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
       } catch (RuntimeException e) {
         if (e instanceof Transaction.Failed failed && failed.fatal) {
           unsettled = true;
-          if (!failed.curable()) {
+          if (!failed.curable(lanes.kafka)) {
             throw e;
           }
         }

@@ -33,9 +33,10 @@ final class Transaction implements AutoCloseable {
      * Whether a new client may take the id. A coordinator that was frozen and has been replaced can
      * answer from its old state, which ends a client that has no rival.
      */
-    boolean curable() {
+    boolean curable(GuardedKafka kafka) {
       return Throwables.getCausalChain(this).stream()
-          .anyMatch(InvalidTxnStateException.class::isInstance);
+              .anyMatch(InvalidTxnStateException.class::isInstance)
+          || Fencing.behind(this).filter(kafka::isMistaken).isPresent();
     }
   }
 

@@ -136,6 +136,9 @@ class FailedRecordTest extends KafkaScenario {
     GuardedConsumer consumer =
         closing(consumer("worker", events).transactions(zombie).start(r -> {}));
     until(() -> consumer.ended().isCompletedExceptionally());
+    assertThat(consumer.ended().handle((none, failure) -> Fencing.behind(failure)).join())
+        .map(Fencing::transactionalId)
+        .hasValue(events);
     assertThat(broker.committed(group("worker", events), events)).isZero();
   }
 
