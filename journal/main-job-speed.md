@@ -104,7 +104,8 @@ Freezing the resting side would have ended its leases and its consumers' session
 
 Two baselines side by side then showed a noise that no turn-taking removes: their emits differed by a sixth for the whole run, and
 their brokers' CPU by as much. Kafka starts each topic's leaders at a random broker, which I took for the cause. The stand-in now deals them out in
-order. (The two also differed in their thread pools, and I did not test the placement alone.)
+order. That was not the cause, or not all of it: in the final runs one baseline of five still had emits of 39 ms against 26 to 30, with a fifth
+less CPU in its brokers, from its first turn to its last. So the tax is resolved to about 12% within a run, and worse between runs.
 
 ## Where the wait builds up
 
@@ -117,10 +118,10 @@ each kind of step, and read every thread's `schedstat` at the edges of turns. At
 | A call from its sending to its handler, p50 and p99, ms | 0.84, 5.1 | 1.15, 8.4 |
 | Cores in use | 20.9 | 22.8 |
 | Threads that wait for a core, on average | 20 | 29 |
-| The same at 10,800 a second | 41 | 53 |
+| The same at 10,800 a second | 40 | 52 |
 
 - **It is the wait for a core.** Emits are equal, so the audit does not slow the brokers' disk. Workers and event loops wake less often on
-  the guarded side, so the adapters add no hop. Turns with a tightening were no slower than the others.
+  the guarded side, so the adapters add no hop. With the first change rehearsed, turns with a tightening were no slower than the others.
 - **The machine is full at 24 of its 32 cores.** With 50 threads waiting, and requests being refused, the kernel still left a fifth to a
   quarter of the cores idle. I did not find out why. "60% of capacity" is therefore about 90% of the CPU that can be had.
 - **CPU hardly follows the rate.** The baseline took 22.0 cores at 9,200 a second and 23.0 at 12,400, because threads that wait longer find
@@ -151,18 +152,24 @@ one method, `PerVersion.under`, it is enough that one of them misses: one look-u
 | Of those, at the places above | 49 or more | 0 |
 | p99 of that second and the next, ms; of the second before | 264, 130; 75 | 154, 52; 67 |
 
-What is left is mostly library methods that installing a change uses in a new way. The warm-up no longer rehearses changes.
+What is left is mostly library methods that installing a change uses in a new way. The warm-up no longer rehearses changes, so the figures
+include what is left. It is not nothing: in the final runs, the turn with the first tightening had a p99 of 181 to 235 ms, against about 140.
 
 ## Many labels and the storm
 
 With many labels, 5% of the services' CPU was the stand-in turning each label into names for the checker, behind a cache that always
-missed. Only the guarded side did that. It now goes by ids. The rest of the old ratio of 1.23 was mostly the audit and the compilers, spread over too few requests.
+missed. Only the guarded side did that. It now goes by ids. I expected the rest of the old CPU ratio of 1.23 to be fixed costs spread over
+too few requests, and was wrong: at four times the rate it is 1.21. The services add 380 µs a request, and I have no profile of them after the change.
 
 In the storm, the audit's messages took a quarter of the profile of services and control nodes, and the checks next to nothing. With 10 ms syncs the
 batches are larger and fewer, and the requests that meet no block were as quick as before the storm. Pacing the batches on quick disks might do
-the same, but the storm's other request waits for four blocks in a row, and would pay for it. It was not tried.
+the same, but the storm's other request waits for four blocks in a row, and would pay for it. It was not tried. On 32 cores the storm met its goal
+without it, apart from its first second.
 
 ## What is left
+
+The final figures are a tax of 1.17, a CPU ratio of 1.08 and a capacity of 0.83, much as before. The work of the third sitting found the cause and did not
+remove it, and I have not shown that it is physical. What could still help: fewer audit messages, a warm-up of many minutes, and a kernel that uses all its cores.
 
 The profile is flat. In the services of a cut-down evening peak, the mesh's own code took 9% of the samples: the JDBC guard 2.3,
 the enforcer 2.1, gRPC 1.7, labels 1.3, exits 0.9, the lease clock and protocol 0.8, Kafka 0.4. No class reached 1%. A call costs
