@@ -277,10 +277,10 @@ The later runs are in [the manual](../docs/promise-check.md#results). No run bro
 
 | Seed | Cause | Then |
 | --- | --- | --- |
-| 200, 222 | HikariCP asks its first connection for its isolation. If that connection has broken, it only logs a warning, which the check hid, and sets level -1 on every later one. | d5ba1b5 covered a break during that question. Seed 222 found a break just before it. A proxy that cut the first connection at each packet in turn reproduced that at one packet of 11. Open. |
+| 200, 222 | HikariCP asks its first connection for its isolation. If that connection has broken, it only logs a warning, which the check hid, and sets level -1 on every later one. | d5ba1b5 covered a break during that question. Seed 222 found a break just before it. A proxy that cut the first connection at each packet in turn reproduced that at one packet of 11. After b2cac5c no cut does. |
 | 205 | A new class archive made a node's command line name a file in its own folder | 94c37d6, 15 minutes later |
 | 206 | A coordinator that was frozen for 6 s answered a repeated commit with `InvalidTxnStateException`, which is fatal to Kafka's producer | 8ad3dfa. Its author found a second bug with it, which could double a transaction's output. |
-| 200 at 8896e18 | The same freeze, answered with `ProducerFencedException` although there was no other producer | Open |
+| 200 at 8896e18 | The same freeze, answered with `ProducerFencedException` although there was no other producer | f5aa49d. The repeat was clean, but its log shows no such answer, so it did not exercise the fix. |
 | 207, 200 at fde8286 | JVMs took up to 17 s to listen, so a rolling restart stopped a root before the last was admitted. That forces a cold start, during which no guard can take over a crashed database. | One needless wait of up to 3 s was removed. Starved cores are the likely cause, but that is not proven. Seed 207 was clean on its own cores at 8896e18, which does not make the first run pass. |
 
 ### The stalls that come close to the bound
