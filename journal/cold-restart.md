@@ -50,3 +50,7 @@ The one kill of 19 that doubled the p99 was 2 s into a run, and the calls measur
 `KillBenchmark` takes the worst case, in which every request waits for an audit record. A kill does cost those something: three to
 five requests wait 12 to 25 ms, when the dead node's connections close. No safepoint falls there, and the JVMs load some dozens
 of classes, so I take it to be failure paths that run for the first time. I found nothing to remove, and changed nothing for it.
+
+On the main job at its peak I expected kills to vanish in Kafka's waits. They did not: [18 kills](../docs/scale.md#the-control-plane) cost 5,772 requests. The first
+kill's two seconds lost 2,499. The other losses came 3 to 9 s after a kill and none in a kill's own second, which suggests that the restarting JVM took the
+services' cores. That is a guess: there was one run, with no profile and no run without kills beside it. Control nodes on cores of their own would tell.

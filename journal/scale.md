@@ -4,7 +4,7 @@
 
 ## From 30 to 999
 
-The second time, every request for machines was granted. The cost was core-hours, and start-up counts, so service machines got one core and
+Machines are paid for by the core, start-up included, so service machines got one core and
 only control nodes, brokers and shards got more. All sizes used the same kinds.
 
 ### Was it needless to run without the optimizing compiler?
