@@ -203,6 +203,14 @@ public final class Policy {
     return rules.sources().find(name).map(this::labelOf);
   }
 
+  /**
+   * Whether the policy vouches for a database function, which is named with its schema unless that
+   * is {@code public}.
+   */
+  public boolean isPure(String function) {
+    return rules.pureFunctions().position(function) >= 0;
+  }
+
   private Label labelOf(Rule.Source source) {
     return sourceLabels.computeIfAbsent(
         source, rule -> vocabulary.label(rule.categories(), rule.purposes()));

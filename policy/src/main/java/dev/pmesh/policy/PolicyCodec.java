@@ -9,7 +9,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /**
@@ -19,6 +20,9 @@ import java.util.zip.CRC32C;
 final class PolicyCodec {
   private static final int FORMAT = 1;
   private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
+
+  /** Unused sections after these are left out, so a new kind of section changes no fingerprint. */
+  private static final int ALWAYS_WRITTEN = 7;
 
   private PolicyCodec() {}
 
@@ -70,16 +74,29 @@ final class PolicyCodec {
         SectionCodec.read(old.destinations(), RuleFields::place, in),
         SectionCodec.read(old.sources(), RuleFields::source, in),
         SectionCodec.read(old.declassifiers(), RuleFields::release, in),
-        SectionCodec.read(old.never(), RuleFields::never, in));
+        SectionCodec.read(old.never(), RuleFields::never, in),
+        later(old.pureFunctions(), fields -> new Rule.Pure(), in));
+  }
+
+  /** Reads a section that may be left out, in which case only the checksum remains. */
+  private static <R extends Rule> Section<R> later(
+      Section<R> old, Function<RuleFields, R> toRule, DataInputStream in) throws IOException {
+    return in.available() > Integer.BYTES ? SectionCodec.read(old, toRule, in) : old;
   }
 
   private static byte[] body(Rules old, long version, Rules now) {
     var bytes = new ByteArrayOutputStream();
     try (var out = new DataOutputStream(bytes)) {
       out.writeLong(version);
-      Iterator<Section<?>> oldSections = old.byKey().values().iterator();
-      for (Section<?> section : now.byKey().values()) {
-        SectionCodec.write(oldSections.next(), section, out);
+      List<Section<?>> before = List.copyOf(old.byKey().values());
+      List<Section<?>> after = List.copyOf(now.byKey().values());
+      int count = after.size();
+      while (count > ALWAYS_WRITTEN
+          && before.get(count - 1).size() + after.get(count - 1).size() == 0) {
+        count--;
+      }
+      for (int i = 0; i < count; i++) {
+        SectionCodec.write(before.get(i), after.get(i), out);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

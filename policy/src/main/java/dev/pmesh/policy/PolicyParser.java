@@ -54,7 +54,8 @@ final class PolicyParser {
             destinations,
             sources,
             declassifiers,
-            listed(top.optional("never"), this::never));
+            listed(top.optional("never"), this::never),
+            pureFunctions(top.optional("pure_functions")));
   }
 
   Rules rules() {
@@ -77,6 +78,14 @@ final class PolicyParser {
         throw item.error("a purpose has more than " + LabelFormat.MAX_PURPOSE_DEPTH + " parts");
       }
       lineage.forEach(name -> section.put(name, new Rule.Purpose(false), item.line()));
+    }
+    return section.build();
+  }
+
+  private static Section<Rule.Pure> pureFunctions(Optional<Yaml> list) {
+    var section = new Section.Builder<Rule.Pure>();
+    for (Yaml item : list.map(Yaml::items).orElse(List.of())) {
+      section.put(anyName(item), new Rule.Pure(), item.line());
     }
     return section.build();
   }

@@ -47,4 +47,7 @@ public sealed interface Rule {
 
   /** An assertion that a category reaches no such purpose, except through these declassifiers. */
   record Never(String category, List<String> reaches, List<String> except) implements Rule {}
+
+  /** The word that a database function depends on its arguments alone, and changes nothing. */
+  record Pure() implements Rule {}
 }

@@ -16,10 +16,12 @@ public record Rules(
     Section<Rule.Place> destinations,
     Section<Rule.Source> sources,
     Section<Rule.Release> declassifiers,
-    Section<Rule.Never> never) {
+    Section<Rule.Never> never,
+    Section<Rule.Pure> pureFunctions) {
 
   static final Rules NONE =
       new Rules(
+          Section.empty(),
           Section.empty(),
           Section.empty(),
           Section.empty(),
@@ -38,6 +40,7 @@ public record Rules(
     sections.put("sources", sources);
     sections.put("declassifiers", declassifiers);
     sections.put("never", never);
+    sections.put("pure_functions", pureFunctions);
     return sections;
   }
 

@@ -75,7 +75,8 @@ final class Succession {
             rules.destinations(),
             rules.sources(),
             rules.declassifiers(),
-            rules.never());
+            rules.never(),
+            rules.pureFunctions());
     return new Succession(rules, more).forward();
   }
 
@@ -99,7 +100,8 @@ final class Succession {
         file.destinations(),
         sources,
         file.declassifiers(),
-        file.never());
+        file.never(),
+        file.pureFunctions());
   }
 
   private Label label(Rule.Source source) {

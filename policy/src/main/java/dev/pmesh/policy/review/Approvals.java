@@ -55,6 +55,7 @@ public final class Approvals {
     approvals.was.never().rules().forEach(approvals::never);
     approvals.is.declassifiers().forEach(approvals::declassifier);
     approvals.destinations();
+    approvals.is.pureFunctions().names().forEach(approvals::pureFunction);
     Map<String, List<String>> required = new TreeMap<>();
     approvals.reasons.forEach((owner, why) -> required.put(owner, List.copyOf(why)));
     return required;
@@ -111,6 +112,15 @@ public final class Approvals {
         .isEmpty()) {
       askOwnersOf(
           now.remove(), "declassifier " + name + (old.isEmpty() ? " is new" : " is widened"));
+    }
+  }
+
+  /** A function that is not pure after all can read any table. */
+  private void pureFunction(String name) {
+    if (!before.isPure(name)) {
+      askOwnersOf(
+          was.categories().names().stream().filter(this::isRestricted).toList(),
+          "function " + name + " is taken to be pure");
     }
   }
 
