@@ -12,6 +12,7 @@
     <module>policy</module>
     <module>protocol</module>
     <module>pki</module>
+    <module>agent</module>
     <module>enforcer</module>
     <module>audit</module>
     <module>control</module>
@@ -45,6 +46,7 @@
     <maven.deploy.skip>${unpublished}</maven.deploy.skip>
     <maven.source.skip>${unpublished}</maven.source.skip>
     <maven.javadoc.skip>${unpublished}</maven.javadoc.skip>
+    <bytebuddy.version>1.18.17</bytebuddy.version>
     <calcite.version>1.42.0</calcite.version>
     <grpc.version>1.85.1</grpc.version>
     <jmh.version>1.37</jmh.version>
@@ -111,6 +113,11 @@
       <dependency>
         <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-pki</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-agent</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -207,6 +214,16 @@
         <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-benchmarks</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>net.bytebuddy</groupId>
+        <artifactId>byte-buddy</artifactId>
+        <version>${bytebuddy.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>net.bytebuddy</groupId>
+        <artifactId>byte-buddy-agent</artifactId>
+        <version>${bytebuddy.version}</version>
       </dependency>
       <dependency>
         <groupId>org.snakeyaml</groupId>

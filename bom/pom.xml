@@ -28,6 +28,11 @@
       </dependency>
       <dependency>
         <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-agent</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-enforcer</artifactId>
         <version>${project.version}</version>
       </dependency>

@@ -19,5 +19,22 @@
       <groupId>dev.pmesh</groupId>
       <artifactId>pmesh-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.pmesh</groupId>
+      <artifactId>pmesh-agent</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>net.bytebuddy</groupId>
+      <artifactId>byte-buddy</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>net.bytebuddy</groupId>
+      <artifactId>byte-buddy-agent</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.google.auto.service</groupId>
+      <artifactId>auto-service-annotations</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -28,14 +28,15 @@ class ModuleGraphTest {
           """
           policy   | ''
           checker  | ''
+          agent    | ''
           protocol | policy
-          enforcer | policy protocol
-          exits    | enforcer policy protocol
-          grpc     | enforcer exits policy protocol
-          http     | enforcer exits policy protocol
-          kafka    | enforcer kafka-clients policy protocol
+          enforcer | agent policy protocol
+          exits    | agent enforcer policy protocol
+          grpc     | agent enforcer exits policy protocol
+          http     | agent enforcer exits policy protocol
+          kafka    | agent enforcer kafka-clients policy protocol
           sql      | calcite-core
-          jdbc     | calcite-core enforcer policy postgresql protocol sql
+          jdbc     | agent calcite-core enforcer policy postgresql protocol sql
           audit    | policy protocol
           """)
   void aModuleBringsInOnlyWhatItsLayerAllows(String module, String allowed) throws Exception {

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import dev.pmesh.enforcer.audit.AuditClient;
 import dev.pmesh.enforcer.link.WardenLink;
 import dev.pmesh.enforcer.spi.ControlLink;
+import dev.pmesh.enforcer.weave.Installer;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditSink;
@@ -87,6 +88,7 @@ public final class Enforcer implements AutoCloseable {
   /** An enforcer over the given link and audit. It refuses everything until it has a lease. */
   public static Enforcer start(Credentials credentials, ControlLink link, AuditSink audit) {
     requireService(credentials);
+    Installer.require();
     Enforcer enforcer = new Enforcer(credentials, link, audit);
     link.start(enforcer.gate.lease());
     return enforcer;

@@ -1,0 +1,31 @@
+package dev.pmesh.agent;
+
+import java.lang.invoke.CallSite;
+import java.lang.invoke.ConstantCallSite;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * Links an instrumented class to its advice, which its own class loader may not see. The enforcer
+ * defines a copy in {@code java.lang}, which every loader sees, so this class names no other of
+ * ours.
+ */
+public final class Bridge {
+  private static final List<MethodHandle> ADVICE = new CopyOnWriteArrayList<>();
+
+  private Bridge() {}
+
+  /** Gives the number by which {@link #link} finds the advice. */
+  public static synchronized int register(MethodHandle advice) {
+    ADVICE.add(advice);
+    return ADVICE.size() - 1;
+  }
+
+  /** The bootstrap method of each {@code invokedynamic} that calls advice. */
+  public static CallSite link(MethodHandles.Lookup caller, String name, MethodType type, int id) {
+    return new ConstantCallSite(ADVICE.get(id).asType(type));
+  }
+}

@@ -1,0 +1,53 @@
+package dev.pmesh.enforcer.weave;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import net.bytebuddy.asm.Advice;
+import net.bytebuddy.description.method.MethodDescription;
+import net.bytebuddy.matcher.ElementMatcher;
+
+/**
+ * Collects which methods get which advice.
+ *
+ * <p>Advice is a class with static methods marked {@code @Advice.OnMethodEnter(inline = false)} or
+ * {@code @Advice.OnMethodExit(inline = false)}. They are called through {@code invokedynamic}, so
+ * they are ordinary code of their own package and need not be public. Their parameters and results
+ * must be of types that the instrumented class sees: the JDK's, or {@code Object}. They change an
+ * argument, a field or a result through {@link Advice.AssignReturned}, and what they throw reaches
+ * the instrumented method's caller.
+ */
+public final class Weaver {
+  private final Map<String, List<Rule>> rules = new HashMap<>();
+
+  Weaver() {}
+
+  /**
+   * Advises methods that the named class declares, in every class loader, whether it is loaded
+   * already, later or never. A class that has no such method is not let run unguarded: the enforcer
+   * refuses to start, or the class to load.
+   */
+  public void advise(
+      String className, ElementMatcher<? super MethodDescription> methods, Class<?> advice) {
+    add(className, new Rule(methods, advice, true));
+  }
+
+  /** As {@link #advise}, for methods that only some versions of the class have. */
+  public void adviseIfPresent(
+      String className, ElementMatcher<? super MethodDescription> methods, Class<?> advice) {
+    add(className, new Rule(methods, advice, false));
+  }
+
+  private void add(String className, Rule rule) {
+    rules.computeIfAbsent(className.replace('.', '/'), name -> new ArrayList<>()).add(rule);
+  }
+
+  /** By the classes' internal names. */
+  Map<String, List<Rule>> rules() {
+    return rules;
+  }
+
+  record Rule(
+      ElementMatcher<? super MethodDescription> methods, Class<?> advice, boolean required) {}
+}

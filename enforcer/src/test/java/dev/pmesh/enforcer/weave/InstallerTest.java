@@ -1,0 +1,56 @@
+package dev.pmesh.enforcer.weave;
+
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.auto.service.AutoService;
+import java.util.StringTokenizer;
+import net.bytebuddy.asm.Advice;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Public, as the service loader needs of the weaving in it. */
+public class InstallerTest {
+  private static final StringTokenizer EARLY = new StringTokenizer("advised");
+
+  @AutoService(Weaving.class)
+  public static final class Sample implements Weaving {
+    @Override
+    public void declare(Weaver weaver) {
+      String here = "dev.pmesh.enforcer.weave.Samples$";
+      weaver.advise("java.util.StringTokenizer", named("nextToken"), Shout.class);
+      weaver.advise(here + "Late", named("word"), Shout.class);
+      weaver.adviseIfPresent(here + "Late", named("absent"), Shout.class);
+      weaver.advise(here + "Changed", named("absent"), Shout.class);
+    }
+  }
+
+  static final class Shout {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static String exit(@Advice.Return String word) {
+      return word.equals("advised") ? "ADVISED" : word;
+    }
+  }
+
+  @BeforeAll
+  static void install() {
+    Installer.require();
+  }
+
+  @Test
+  void anObjectOfTheJdkMadeEarlierGetsAdvice() {
+    assertThat(EARLY.nextToken()).isEqualTo("ADVISED");
+  }
+
+  @Test
+  void aClassLoadedLaterGetsAdvice() {
+    assertThat(Samples.Late.word()).isEqualTo("ADVISED");
+  }
+
+  @Test
+  void aClassThatCannotBeGuardedDoesNotLoad() {
+    assertThatThrownBy(() -> new Samples.Changed()).isInstanceOf(ClassFormatError.class);
+  }
+}
