@@ -127,7 +127,8 @@ public final class Enforcer implements AutoCloseable {
 
   /**
    * Starts a zone for a request from outside the mesh, with the label that the policy's {@code
-   * sources} give its route. A route with no source is blocked. Entries do not nest.
+   * sources} give its route. A route with no source is blocked. Code that is in a zone already
+   * stays in it, and that zone gains the route's label.
    */
   public Scope enter(String route) {
     return enter(route, Label.PUBLIC);
@@ -135,7 +136,6 @@ public final class Enforcer implements AutoCloseable {
 
   /** As above, for a request known to hold more than its route's label. */
   public Scope enter(String route, Label extra) {
-    Scope.endLeakedEntry();
     Policy policy = gate.policy();
     Label label =
         policy
@@ -143,7 +143,7 @@ public final class Enforcer implements AutoCloseable {
             .orElseThrow(() -> gate.reject(route, service(), "no source", "").await())
             .join(extra);
     Denial.requireNone(gate.tryCheck(policy, label, gate.self(), route, ""));
-    return new Scope(gate.open(label, route, null), Scope.Opener.ENTRY);
+    return Scope.enter(gate.open(label, route, null), route);
   }
 
   /** Runs work whose reads do not raise the current zone, unless its result is opened. */

@@ -3,6 +3,7 @@ package dev.pmesh.enforcer;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.errorprone.annotations.CheckReturnValue;
 import dev.pmesh.enforcer.RefusedException.Reason;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.enforcer.spi.Registry;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * The checks that adapters are built on. Application code has no need of them.
  *
  * <p>A method whose name starts with {@code try} never blocks, and gives null if the transfer is
- * allowed. The others wait for a block's record and then throw a {@link FlowException}.
+ * allowed. The others wait for a block's record and then throw a {@link FlowException}. Error Prone
+ * fails the build of code that ignores a verdict.
  */
 public final class Gate {
   private final LoadingCache<String, Target> targets =
@@ -95,11 +97,13 @@ public final class Gate {
   }
 
   /** Read the zone's label first, and send that: it may rise after the check. */
+  @CheckReturnValue
   public @Nullable Denial trySend(Zone zone, Target target) {
     return trySend(zone, zone.label(), target);
   }
 
   /** Checks a label that a zone sends, against this service and a target. */
+  @CheckReturnValue
   public @Nullable Denial trySend(Zone zone, Label label, Target target) {
     Held held = lease.held();
     return held.valid()
@@ -111,6 +115,7 @@ public final class Gate {
    * As {@link #trySend(Zone, Label, Target)}, under what {@link #policy} has just given. The check
    * counts as made at that moment, and does not read the clock again.
    */
+  @CheckReturnValue
   public @Nullable Denial trySend(Policy held, Zone zone, Label label, Target target) {
     return leave(held, label, target, zone, "");
   }
@@ -126,6 +131,7 @@ public final class Gate {
   }
 
   /** See {@link #check}. */
+  @CheckReturnValue
   public @Nullable Denial tryCheck(Label label, Target target, String source, String reference) {
     Held held = lease.held();
     return held.valid()
@@ -134,12 +140,14 @@ public final class Gate {
   }
 
   /** See {@link #check} and {@link #trySend(Policy, Zone, Label, Target)}. */
+  @CheckReturnValue
   public @Nullable Denial tryCheck(
       Policy held, Label label, Target target, String source, String reference) {
     return judge(held, label, target, source, null, reference);
   }
 
   /** Like {@link #send}, for a transfer that stays in flight until it is closed. */
+  @CheckReturnValue
   public Transfer begin(Zone zone, Target target) {
     Transfer transfer = tryBegin(zone, zone.label(), target);
     Denial.requireNone(transfer.denial());
@@ -147,16 +155,19 @@ public final class Gate {
   }
 
   /** See {@link #begin} and {@link Transfer#denial}. */
+  @CheckReturnValue
   public Transfer tryBegin(Zone zone, Label label, Target target) {
     return new Transfer(this, target).begin(label, zone, "");
   }
 
   /** See {@link #begin} and {@link Transfer#denial}. */
+  @CheckReturnValue
   public Transfer tryBegin(Label label, Target target, String reference) {
     return new Transfer(this, target).begin(label, null, reference);
   }
 
   /** Blocks data whose label is missing or damaged. */
+  @CheckReturnValue
   public Denial reject(String source, String destination, String rule, String reference) {
     return block(null, source, destination, rule, version(), reference, List.of());
   }

@@ -22,14 +22,17 @@ public final class RefusedException extends FlowException {
 
   /** Why a transfer was refused. */
   public enum Reason {
-    NO_ZONE("this code runs in no zone"),
+    NO_ZONE(
+        "this code runs in no zone; start the work with Enforcer.enter, or hand it its request's"
+            + " zone with Zone.wrap"),
     NO_LEASE("the enforcer holds no lease on the policy"),
     NO_AUDIT("the audit cannot take a record"),
     STALE_POLICY("the label is newer than the policy held"),
     OVERLOAD("too many transfers are in flight"),
     NO_CONTROL("the control plane does not answer"),
     PEER("the peer could not check the transfer"),
-    UNTRACEABLE("the flow cannot be traced");
+    UNTRACEABLE("the flow cannot be traced"),
+    IN_DOUBT("the database crashed, and nothing proves that it lost no commit");
 
     private final String text;
 

@@ -2,69 +2,102 @@ package dev.pmesh.enforcer;
 
 import io.grpc.Context;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A zone's binding to a thread, to be closed on that thread with try-with-resources.
  *
- * <p>The binding lives in gRPC's {@link Context}, so it goes wherever a service propagates that.
+ * <p>The zone is also put in gRPC's {@link Context}, so it goes wherever a service propagates that.
+ * Any code can swap a context, so a zone that comes with one adds to the thread's own, and never
+ * replaces it.
  */
 public final class Scope implements AutoCloseable {
-  private static final Logger log = LoggerFactory.getLogger(Scope.class);
-  private static final Context.Key<Scope> KEY = Context.key("pmesh-zone");
+  private static final Context.Key<Zone> KEY = Context.key("pmesh-zone");
+  private static final ThreadLocal<@Nullable Scope> INNERMOST = new ThreadLocal<>();
 
   /** Who opened a scope, and so whether it can have been left behind by mistake. */
   enum Opener {
-    /** Application code, for a new request. */
+    /** Application code, for a new request, which is over when the scope closes. */
     ENTRY,
-    /** Application or adapter code, for a zone that exists. */
+    /** Application code, for a zone that exists. */
     CALLER,
-    /** A wrapper of this package, which always closes it. */
+    /** An adapter or a wrapper of this package, which always closes it. */
     WRAPPER
   }
 
-  private final @Nullable Zone zone;
+  /** The zone that this scope put in the context. */
+  private final @Nullable Zone given;
+
   private final Opener opener;
   private final int endsBefore;
   private final Thread thread = Thread.currentThread();
+  private final @Nullable Scope enclosing = INNERMOST.get();
   private final Context context;
   private final Context previous;
+
+  /** The given zone, until an entry under this scope puts one of its own in its place. */
+  private @Nullable Zone zone;
+
   private boolean closed;
 
   Scope(@Nullable Zone zone, Opener opener) {
+    this.given = zone;
     this.zone = zone;
     this.opener = opener;
     this.endsBefore = zone == null ? 0 : zone.ends();
-    this.context = Context.current().withValue(KEY, this);
+    // Contexts would chain up without end if each callback that starts a call made a new one.
+    Context current = Context.current();
+    this.context = KEY.get(current) == zone ? current : current.withValue(KEY, zone);
     this.previous = context.attach();
+    INNERMOST.set(this);
   }
 
-  /** The zone bound to this thread, unless its work ended and the binding was left behind. */
+  /** This thread's zone. A context that was captured in a request gives none once that is over. */
   static @Nullable Zone boundZone() {
-    Scope scope = KEY.get();
-    if (scope == null || scope.zone == null) {
-      return null;
+    Scope scope = INNERMOST.get();
+    Zone own = scope == null ? null : scope.unlessLeftBehind();
+    Zone carried = carriedOver(scope);
+    if (carried == null || carried == own) {
+      return own;
     }
-    boolean leftBehind =
-        scope.opener != Opener.WRAPPER && scope.zone.ends() != scope.endsBefore && scope.openHere();
-    return leftBehind ? null : scope.zone;
+    if (own == null) {
+      return carried.isOver() ? null : carried;
+    }
+    return own.hosting(carried);
   }
 
-  /** A new request on a thread that still has the last one's scope proves that one leaked. */
-  static void endLeakedEntry() {
-    Scope scope = KEY.get();
-    if (scope != null && scope.opener == Opener.ENTRY && scope.openHere()) {
-      Zone leaked = boundZone();
-      if (leaked != null) {
-        log.error("The scope of request {} was never closed, so its zone is ended", leaked.id());
-        leaked.end();
+  /** The zone of a context that was attached after the thread's innermost scope was opened. */
+  private static @Nullable Zone carriedOver(@Nullable Scope scope) {
+    Zone carried = KEY.get();
+    return scope != null && carried == scope.given ? null : carried;
+  }
+
+  private @Nullable Zone unlessLeftBehind() {
+    boolean ended = given != null && opener != Opener.WRAPPER && given.ends() != endsBefore;
+    return ended || closed ? null : zone;
+  }
+
+  /**
+   * Binds the zone of a request that starts on this thread. Code that is in a zone already may hold
+   * its data, and gets the result of what it calls, so it stays in that zone.
+   */
+  static Scope enter(Zone fresh, String route) {
+    Scope scope = INNERMOST.get();
+    Zone outer = boundZone();
+    if (outer == null) {
+      Zone stale = carriedOver(scope);
+      if (stale != null) {
+        fresh.join(stale.label(), Zone.ANOTHER_REQUEST);
       }
+      return new Scope(fresh, Opener.ENTRY);
     }
-  }
-
-  private boolean openHere() {
-    return thread == Thread.currentThread() && !closed;
+    if (scope != null && outer == scope.zone && outer.isOver()) {
+      // Tasks that one finished request left, such as jobs set up at start, do not raise each
+      // other.
+      outer = outer.successor();
+      scope.zone = outer;
+    }
+    outer.join(fresh.label(), route);
+    return new Scope(outer, Opener.WRAPPER);
   }
 
   /** The zone that this scope binds. */
@@ -82,9 +115,14 @@ public final class Scope implements AutoCloseable {
       zone().end();
       throw new IllegalStateException("a scope of " + thread + " was closed on another thread");
     }
-    if (!closed) {
-      closed = true;
-      context.detach(previous);
+    if (closed) {
+      return;
     }
+    closed = true;
+    if (opener == Opener.ENTRY) {
+      zone().markOver();
+    }
+    INNERMOST.set(enclosing);
+    context.detach(previous);
   }
 }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * joins it, and whatever leaves carries it. All threads of the work share one zone.
  */
 public final class Zone {
+  static final String ANOTHER_REQUEST = "another request";
   private static final int MAX_TRAIL = 32;
 
   private final Gate gate;
@@ -25,7 +26,12 @@ public final class Zone {
   private @Nullable String id;
   private volatile Rise last;
   private volatile int ends;
+  private volatile boolean over;
   private boolean opened;
+  private boolean succeeds;
+
+  /** Another request's zone, if this one stands for that and the outer one at once. */
+  private @Nullable Zone guest;
 
   /** While this inner zone follows its outer one: the outer's last rise that it has taken in. */
   private volatile @Nullable Rise followed;
@@ -72,6 +78,9 @@ public final class Zone {
     if (seen == null || outer == null) {
       return;
     }
+    if (guest != null) {
+      join(guest.label(), ANOTHER_REQUEST);
+    }
     outer.catchUp();
     Rise newest = outer.last;
     // A full trail replaces its last entry, so the one seen may be gone. Its depth is not.
@@ -92,6 +101,9 @@ public final class Zone {
     if (!last.label.covers(label)) {
       raise(label, origin);
     }
+    if (guest != null && !guest.isOver()) {
+      guest.join(label, origin);
+    }
   }
 
   private synchronized void raise(Label joined, String origin) {
@@ -109,7 +121,7 @@ public final class Zone {
 
   /** The request's id, as the audit and the logs show it. */
   public String id() {
-    if (outer != null) {
+    if (outer != null && !succeeds) {
       return outer.id();
     }
     synchronized (this) {
@@ -125,27 +137,31 @@ public final class Zone {
     return this == ancestor || (outer != null && outer.within(ancestor));
   }
 
-  /** Binds the zone to this thread until the scope is closed. */
+  /**
+   * Binds the zone to this thread until the scope is closed. A thread that is in another zone is
+   * then in both: what it sends has both labels, and what it reads raises both.
+   */
   public Scope attach() {
-    return new Scope(this, Scope.Opener.CALLER);
+    return new Scope(besides(Scope.boundZone()), Scope.Opener.CALLER);
   }
 
   /**
-   * As {@link #attach}, for an adapter that always closes the scope. Like a wrapped task, its code
-   * stays in the zone after {@link #end}.
+   * For an adapter that hands this zone's own work to application code, and always closes the
+   * scope. The zone replaces the thread's, so nothing of that one may be passed in. Like a wrapped
+   * task, the code stays in the zone after {@link #end}.
    */
   public Scope bind() {
     return new Scope(this, Scope.Opener.WRAPPER);
   }
 
-  /** A task that runs in this zone on whichever thread. */
+  /** A task that runs in this zone on whichever thread, and in the one that wraps it. */
   public Runnable wrap(Runnable task) {
-    return Zones.bind(this, task);
+    return Zones.bind(besides(Scope.boundZone()), task);
   }
 
-  /** A task that runs in this zone on whichever thread. */
+  /** A task that runs in this zone on whichever thread, and in the one that wraps it. */
   public <T> Callable<T> wrap(Callable<T> task) {
-    return Zones.bind(this, task);
+    return Zones.bind(besides(Scope.boundZone()), task);
   }
 
   /**
@@ -162,6 +178,7 @@ public final class Zone {
    */
   public synchronized void end() {
     ends = ends + 1;
+    markOver();
   }
 
   /** Where the label rose, oldest first. */
@@ -175,6 +192,35 @@ public final class Zone {
 
   int ends() {
     return ends;
+  }
+
+  void markOver() {
+    over = true;
+  }
+
+  /** Whether the request has finished, though tasks of it may still run. */
+  boolean isOver() {
+    return over || (outer != null && !succeeds && outer.isOver());
+  }
+
+  /** The zone for code that is given this one while it is in another, whose data it may hold. */
+  private Zone besides(@Nullable Zone host) {
+    return host == null || within(host) ? this : host.hosting(this);
+  }
+
+  /** A zone that has the labels of this one and another, and whose reads raise both. */
+  Zone hosting(Zone other) {
+    Zone both = followedBy(this::subZone);
+    both.opened = true;
+    both.guest = other;
+    return both;
+  }
+
+  /** A live zone that has this finished one's label from now on, and does not raise it. */
+  Zone successor() {
+    Zone next = followedBy(this::subZone);
+    next.succeeds = true;
+    return next;
   }
 
   Gate gate() {

@@ -1,11 +1,11 @@
 package dev.pmesh.exits;
 
+import com.google.errorprone.annotations.CheckReturnValue;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
-import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
@@ -46,22 +46,17 @@ public final class Peer {
    * The zone whose label goes on something that this thread adds to an exchange. That is the
    * thread's own if it derives from the exchange's, so a reply can be declassified. A foreign zone
    * joins the exchange's, and never stands in for it.
+   *
+   * @return null if the thread is in no zone, when nobody knows what it holds and it must be
+   *     refused
    */
-  public static Zone sendingZone(Zone exchange) {
-    Zone current = Zone.find().orElse(exchange);
-    if (current.within(exchange)) {
+  public static @Nullable Zone sendingZone(Zone exchange) {
+    Zone current = Zone.find().orElse(null);
+    if (current == null || current.within(exchange)) {
       return current;
     }
     exchange.join(current.label(), "another request");
     return exchange;
-  }
-
-  /**
-   * Binds an exchange's zone for a callback, or gives null if the thread is in it already. Binding
-   * it again would chain up contexts without end when one call's callback starts the next call.
-   */
-  public static @Nullable Scope enter(Zone exchange) {
-    return Zone.find().orElse(null) == exchange ? null : exchange.bind();
   }
 
   /**
@@ -101,11 +96,13 @@ public final class Peer {
   }
 
   /** Checks a label on its way to the peer. For a plain peer use {@link #handOver}. */
+  @CheckReturnValue
   public @Nullable Denial send(Zone zone, Label label) {
     return gate.trySend(zone, label, target);
   }
 
   /** See {@link HandOver#begin}. */
+  @CheckReturnValue
   public HandOver handOver(Zone zone, Label label, Consumer<HandOver> abort) {
     return HandOver.begin(gate, zone, label, target, abort);
   }
@@ -117,6 +114,7 @@ public final class Peer {
    *     peer is plain
    * @param reference the method or route, for the audit
    */
+  @CheckReturnValue
   public @Nullable Denial receive(Zone zone, String reference, Supplier<@Nullable Label> sealed) {
     Label label;
     try {
@@ -137,6 +135,7 @@ public final class Peer {
   }
 
   /** Blocks something from the peer whose label cannot be known. */
+  @CheckReturnValue
   public Denial reject(String rule, String reference) {
     return gate.reject(name(), gate.self().name(), rule, reference);
   }

@@ -65,7 +65,7 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
     Zone zone = Zone.find().orElse(null);
     responses = new Responses<>(this, attempts, method, listener, zone);
     if (zone == null) {
-      stop(guard.peer(false).gate().refuse(RefusedException.Reason.NO_ZONE));
+      refuseForNoZone();
       return;
     }
     Outcomes.strip(headers);
@@ -102,6 +102,10 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
         return;
       }
       Zone zone = Peer.sendingZone(responses().zone());
+      if (zone == null) {
+        refuseForNoZone();
+        return;
+      }
       Label label = opened ? zone.label() : zone.label().join(heldLabel);
       if (allowed(zone, label)) {
         if (!opened) {
@@ -131,12 +135,20 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
   /** When a stream ends tells something about all that its sender has read. */
   private void labelTheEnd() {
     Zone zone = Peer.sendingZone(responses().zone());
+    if (zone == null) {
+      refuseForNoZone();
+      return;
+    }
     Label label = zone.label();
     if (!attempts.sent().covers(label)
         && allowed(zone, label)
         && attempts.needsEnvelopeFor(label)) {
       wire.sendMessage(Outgoing.labelOnly(label));
     }
+  }
+
+  private void refuseForNoZone() {
+    stop(guard.peer(false).gate().refuse(RefusedException.Reason.NO_ZONE));
   }
 
   private boolean allowed(Zone zone, Label label) {

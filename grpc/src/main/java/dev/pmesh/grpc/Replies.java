@@ -2,6 +2,7 @@ package dev.pmesh.grpc;
 
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.policy.Label;
@@ -58,13 +59,16 @@ final class Replies<Q, R> extends ServerCall<Q, R> {
       return;
     }
     Outcomes.strip(headers);
-    if (method.getType().serverSendsOneMessage()) {
-      heldHeaders = headers;
-      heldLabel = headers.keys().isEmpty() ? Label.PUBLIC : Peer.sendingZone(zone).label();
+    Zone from = sendingZone();
+    if (from == null) {
       return;
     }
-    Zone from = Peer.sendingZone(zone);
     Label label = from.label();
+    if (method.getType().serverSendsOneMessage()) {
+      heldHeaders = headers;
+      heldLabel = headers.keys().isEmpty() ? Label.PUBLIC : label;
+      return;
+    }
     if (allowed(from, label)) {
       attach(LabelHeader.RESPONSE, headers, label);
       wire.sendHeaders(headers);
@@ -75,9 +79,12 @@ final class Replies<Q, R> extends ServerCall<Q, R> {
   public void sendMessage(R message) {
     InputStream payload = Outgoing.payload(method.getResponseMarshaller(), message);
     synchronized (this) {
-      Zone from = Peer.sendingZone(zone);
+      Zone from = closed ? null : sendingZone();
+      if (from == null) {
+        return;
+      }
       Label label = from.label().join(heldLabel);
-      if (!closed && allowed(from, label)) {
+      if (allowed(from, label)) {
         releaseHeaders();
         messageSent = true;
         wire.sendMessage(
@@ -99,7 +106,10 @@ final class Replies<Q, R> extends ServerCall<Q, R> {
     }
     Outcomes.strip(trailers);
     if (!saysNothing(status, trailers)) {
-      Zone from = Peer.sendingZone(zone);
+      Zone from = sendingZone();
+      if (from == null) {
+        return;
+      }
       Label label = from.label().join(heldLabel);
       if (!allowed(from, label)) {
         return;
@@ -118,6 +128,15 @@ final class Replies<Q, R> extends ServerCall<Q, R> {
         && method.getType().serverSendsOneMessage()
         && status.getDescription() == null
         && trailers.keys().isEmpty();
+  }
+
+  /** The zone that this thread sends in. If it has none, the call ends with a refusal. */
+  private @Nullable Zone sendingZone() {
+    Zone from = Peer.sendingZone(zone);
+    if (from == null) {
+      stop(caller.gate().refuse(RefusedException.Reason.NO_ZONE));
+    }
+    return from;
   }
 
   private boolean allowed(Zone from, Label label) {

@@ -131,7 +131,6 @@ final class Requests<Q, R> extends ServerCall.Listener<Incoming> {
   }
 
   private void startHandler() {
-
     application = handler.startCall(replies, headers);
   }
 
@@ -210,7 +209,9 @@ final class Requests<Q, R> extends ServerCall.Listener<Incoming> {
 
   private void fail(Status status) {
     failed = true;
-    replies.close(status, new Metadata());
+    try (Scope scope = zone.bind()) {
+      replies.close(status, new Metadata());
+    }
   }
 
   private boolean live() {

@@ -206,12 +206,12 @@ final class Responses<R> extends ClientCall.Listener<Incoming> {
     }
   }
 
-  /** Call before the application sees anything. Gives null if the thread is in the zone already. */
+  /** Call before the application sees anything. Gives null for a call that had no zone. */
   private @Nullable Scope enter() {
     if (readers != null) {
       readers.arrived();
     }
-    return zone == null ? null : Peer.enter(zone);
+    return zone == null ? null : zone.bind();
   }
 
   private String name() {

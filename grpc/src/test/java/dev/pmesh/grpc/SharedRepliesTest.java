@@ -125,7 +125,9 @@ class SharedRepliesTest extends MeshFixture {
       shared =
           ClientCalls.blockingServerStreamingCall(channel, Rig.DOWNLOAD, CallOptions.DEFAULT, "");
     }
-    handler.join().onNext("public");
+    try (Scope feeder = profiles.enter("entry")) {
+      handler.join().onNext("public");
+    }
     Thread reader = Thread.currentThread();
 
     try (Scope second = profiles.enter("entry")) {

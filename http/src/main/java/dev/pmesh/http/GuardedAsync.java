@@ -1,7 +1,7 @@
 package dev.pmesh.http;
 
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.exits.Peer;
+import dev.pmesh.enforcer.Zone;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
@@ -15,12 +15,13 @@ import java.io.IOException;
 record GuardedAsync(AsyncContext container, Reply reply) implements AsyncContext {
   @Override
   public void start(Runnable task) {
-    container.start(Peer.sendingZone(reply.zone()).wrap(task));
+    container.start(reply.sendingZone().wrap(task));
   }
 
   @Override
   public void complete() {
-    try {
+    // Completing adds nothing to the response, so any thread may do it.
+    try (Scope scope = Zone.find().isPresent() ? null : reply.zone().bind()) {
       reply.finish();
     } catch (IOException gone) {
       // The container has seen it too, and closes the connection.
@@ -96,7 +97,7 @@ record GuardedAsync(AsyncContext container, Reply reply) implements AsyncContext
     }
 
     private void run(Callback callback, AsyncEvent event) throws IOException {
-      try (Scope scope = async.reply().zone().attach()) {
+      try (Scope scope = async.reply().zone().bind()) {
         callback.on(
             new AsyncEvent(
                 async,

@@ -2,6 +2,7 @@ package dev.pmesh.http;
 
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.HandOver;
 import dev.pmesh.exits.Peer;
@@ -161,14 +162,21 @@ final class Leg<T> {
   /** Gives the label for a piece of the request's body, or throws if that may not go. */
   private Label checkPiece() {
     Zone from = Peer.sendingZone(zone);
+    if (from == null) {
+      throw stopped(peer.gate().refuse(RefusedException.Reason.NO_ZONE));
+    }
     Label label = from.label();
     HandOver exit = handOver;
     Denial denial = exit == null ? peer.send(from, label) : exit.widen(from, label);
     if (denial != null) {
-      outcome = denial.settled();
-      throw new CancellationException("stopped by the mesh");
+      throw stopped(denial);
     }
     return label;
+  }
+
+  private CancellationException stopped(Denial denial) {
+    outcome = denial.settled();
+    return new CancellationException("stopped by the mesh");
   }
 
   private BodySubscriber<T> receive(ResponseInfo response) {

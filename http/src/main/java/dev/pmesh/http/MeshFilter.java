@@ -130,7 +130,7 @@ public final class MeshFilter extends HttpFilter {
   private static void serve(
       HttpServletRequest request, HttpServletResponse response, Reply reply, FilterChain chain)
       throws IOException {
-    try (Scope scope = reply.zone().attach()) {
+    try (Scope scope = reply.zone().bind()) {
       try {
         if (!reply.broken()) {
           chain.doFilter(request, response);

@@ -223,7 +223,13 @@ public final class MeshHttpClient extends HttpClient {
               () -> {
                 HttpClient.Builder builder = HttpClient.newBuilder();
                 settings.andThen(tls).accept(builder);
-                return new Route(peer, builder.followRedirects(Redirect.NEVER).build());
+                HttpClient client = builder.followRedirects(Redirect.NEVER).build();
+                Preconditions.checkArgument(
+                    client.cookieHandler().isEmpty(),
+                    "a cookie handler would carry values from one request to another without their"
+                        + " labels: read Set-Cookie and write the Cookie header yourself, and keep"
+                        + " the value in a Sealed between requests");
+                return new Route(peer, client);
               });
       for (URI origin : origins) {
         Preconditions.checkArgument(

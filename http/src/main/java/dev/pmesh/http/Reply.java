@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Interruption;
 import dev.pmesh.exits.Peer;
@@ -46,9 +47,30 @@ final class Reply extends ServletOutputStream {
     this.headers = headers;
   }
 
+  /** The zone that this thread sends in. If it has none, the response ends with a refusal. */
+  Zone sendingZone() {
+    Zone from = Peer.sendingZone(zone);
+    if (from != null) {
+      return from;
+    }
+    FlowException refused = caller.gate().refuse(RefusedException.Reason.NO_ZONE).await();
+    stopIfOpen(refused);
+    throw refused;
+  }
+
+  private synchronized void stopIfOpen(FlowException denied) {
+    try {
+      if (!closed) {
+        stop(denied);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Records that this thread's zone adds to the response, and gives that zone. */
   private Zone touch() {
-    Zone from = Peer.sendingZone(zone);
+    Zone from = sendingZone();
     label = label.join(from.label());
     return from;
   }
@@ -63,11 +85,7 @@ final class Reply extends ServletOutputStream {
     Denial denial =
         caller.plain() && !closed && !before.equals(label) ? caller.send(from, label) : null;
     if (denial != null) {
-      try {
-        stop(denial.await());
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      stopIfOpen(denial.await());
     }
   }
 
@@ -112,7 +130,6 @@ final class Reply extends ServletOutputStream {
   @Override
   public synchronized void close() throws IOException {
     if (!closed) {
-
       send(true);
     }
   }
@@ -235,7 +252,6 @@ final class Reply extends ServletOutputStream {
   /** Drops the body so far. */
   synchronized void discard() {
     Preconditions.checkState(!committed, "the response is committed");
-
     held.reset();
   }
 

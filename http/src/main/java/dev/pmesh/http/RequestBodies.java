@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.Peer;
 import dev.pmesh.policy.Label;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
@@ -55,7 +54,7 @@ final class RequestBodies {
               Preconditions.checkArgument(
                   total.addAndGet(piece.remaining()) <= MAX_FORM, "a form may have at most 64 MB");
               // The whole body gets one label, whichever zones its pieces came from.
-              zone.join(Peer.sendingZone(zone).label(), "a request body");
+              zone.join(Zone.current().label(), "a request body");
               return List.of(piece);
             })
         .subscribe(bytes);
@@ -112,7 +111,7 @@ final class RequestBodies {
       implements Flow.Publisher<T> {
     @Override
     public void subscribe(Flow.Subscriber<? super T> subscriber) {
-      try (Scope scope = Peer.enter(zone)) {
+      try (Scope scope = zone.bind()) {
         body.subscribe(new Mapping<>(this, subscriber));
       }
     }
@@ -138,7 +137,7 @@ final class RequestBodies {
     /** Most publishers do their reading in here, on a thread of the client. */
     @Override
     public void request(long count) {
-      try (Scope scope = Peer.enter(pieces.zone())) {
+      try (Scope scope = pieces.zone().bind()) {
         requireNonNull(upstream).request(count);
       }
     }

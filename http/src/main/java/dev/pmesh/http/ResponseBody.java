@@ -44,7 +44,7 @@ final class ResponseBody<T> implements BodySubscriber<T> {
       String reference,
       Supplier<@Nullable Label> headerLabel,
       boolean framed) {
-    try (Scope scope = Peer.enter(zone)) {
+    try (Scope scope = zone.bind()) {
       this.application = application.get();
     }
     this.peer = peer;
@@ -87,7 +87,7 @@ final class ResponseBody<T> implements BodySubscriber<T> {
   @Override
   public void onSubscribe(Flow.Subscription given) {
     subscription = given;
-    try (Scope scope = Peer.enter(zone)) {
+    try (Scope scope = zone.bind()) {
       application.onSubscribe(given);
     }
   }
@@ -102,7 +102,7 @@ final class ResponseBody<T> implements BodySubscriber<T> {
         frames == null ? acceptWhole(bytes, accepted) : acceptFrames(frames, bytes, accepted);
     readers.arrived();
     if (!accepted.isEmpty()) {
-      try (Scope scope = Peer.enter(zone)) {
+      try (Scope scope = zone.bind()) {
         application.onNext(accepted);
       }
     } else if (stop == null) {
@@ -166,7 +166,7 @@ final class ResponseBody<T> implements BodySubscriber<T> {
       onError(new EOFException("the body ended before its last frame"));
     } else if (!over) {
       over = true;
-      try (Scope scope = Peer.enter(zone)) {
+      try (Scope scope = zone.bind()) {
         application.onComplete();
       }
     }

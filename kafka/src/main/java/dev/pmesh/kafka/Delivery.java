@@ -148,7 +148,7 @@ final class Delivery<K, V> implements AutoCloseable {
   /** Whether the batch is done with. */
   private boolean run(Label joined) {
     Zone zone = gate.open(joined, batch.get(0).lane.topic.name, null);
-    try (Scope scope = zone.attach()) {
+    try (Scope scope = zone.bind()) {
       try {
         return handOver();
       } catch (Transaction.Failed notTheRecordsFault) {

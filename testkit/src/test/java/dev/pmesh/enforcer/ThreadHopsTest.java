@@ -175,9 +175,9 @@ class ThreadHopsTest extends MeshFixture {
 
   @Test
   void aScopeLeftOpenDoesNotTaintTheNextRequestOrOutliveIt() throws Exception {
-    bare.submit(() -> enforcer.enter("home", religion)).get();
+    pool.submit(() -> enforcer.enter("home", religion)).get();
     Future<List<String>> next =
-        bare.submit(
+        pool.submit(
             () -> {
               try (Scope request = enforcer.enter("home")) {
                 return sendTo("ads");

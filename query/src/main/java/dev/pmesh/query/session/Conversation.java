@@ -36,7 +36,7 @@ final class Conversation {
   /** Runs a step of the protocol. If it fails, the client is told and the result is false. */
   boolean attempt(Step step) {
     zone = client.newZone();
-    try (Scope scope = zone.attach()) {
+    try (Scope scope = zone.bind()) {
       step.run();
       return true;
     } catch (SQLException | RuntimeException e) {
@@ -50,7 +50,7 @@ final class Conversation {
   private void in(Portal portal, Step step) throws SQLException {
     Zone outer = zone;
     zone = portal.zone;
-    try (Scope scope = zone.attach()) {
+    try (Scope scope = zone.bind()) {
       step.run();
     }
     zone = outer;

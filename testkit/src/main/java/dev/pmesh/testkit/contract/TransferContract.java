@@ -12,6 +12,7 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.testkit.TestMesh;
+import io.grpc.Context;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -170,6 +171,67 @@ public abstract class TransferContract {
   protected void codeInNoZoneIsRefused() throws Exception {
     assertThat(outcome(() -> transfer(ADS, "faith"))).containsInstanceOf(RefusedException.class);
     assertOnlyTheAllowedFlowArrives(ADS, "faith");
+  }
+
+  @Test
+  protected void enteringAgainKeepsTheLabel() throws Exception {
+    assertKeepsTheLabel(
+        step -> {
+          try (Scope helper = sender.enter("entry")) {
+            step.run();
+          }
+        });
+  }
+
+  @Test
+  protected void aContextOfAnEarlierRequestKeepsTheLabel() throws Exception {
+    Context earlier;
+    try (Scope first = sender.enter("entry")) {
+      earlier = Context.current();
+    }
+    assertThat(outcome(() -> runIn(earlier, () -> transfer(ADS, "faith"))))
+        .containsInstanceOf(RefusedException.class);
+    assertKeepsTheLabel(step -> runIn(earlier, step));
+  }
+
+  @Test
+  protected void attachingAnotherZoneKeepsTheLabel() throws Exception {
+    Zone other = sender.gate().open(Label.PUBLIC, "entry", null);
+    assertKeepsTheLabel(
+        step -> {
+          try (Scope attached = other.attach()) {
+            step.run();
+          }
+        });
+  }
+
+  private static void runIn(Context context, Step step) throws Exception {
+    context.call(
+        () -> {
+          step.run();
+          return null;
+        });
+  }
+
+  /** A roundabout way in which application code comes to run a step. */
+  @FunctionalInterface
+  protected interface Detour {
+    void take(Step step) throws Exception;
+  }
+
+  /** By way of the detour, public data reaches ads, and religion reaches only matchmaking. */
+  protected final void assertKeepsTheLabel(Detour detour) throws Exception {
+    try (Scope scope = sender.enter("entry")) {
+      detour.take(() -> transfer(ADS, "weather"));
+    }
+    awaitArrival(ADS, "weather");
+    withReligion(() -> detour.take(() -> transfer(MATCHMAKING, "faith")));
+    awaitArrival(MATCHMAKING, "faith");
+    assertOutcome(
+        BlockedException.class,
+        () -> withReligion(() -> detour.take(() -> transfer(ADS, "faith"))));
+    awaitBlockAt(ADS);
+    assertNoArrival(ADS, "faith");
   }
 
   @Test

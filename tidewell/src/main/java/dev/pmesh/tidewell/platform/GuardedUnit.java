@@ -14,14 +14,14 @@ record GuardedUnit(Enforcer enforcer, Zone zone, Beliefs categories) implements 
 
   @Override
   public <T> T call(Callable<T> code) throws Exception {
-    try (Scope scope = zone.attach()) {
+    try (Scope scope = zone.bind()) {
       return code.call();
     }
   }
 
   @Override
   public void callAdding(List<String> added, Callable<?> code) throws Exception {
-    try (Scope scope = zone.attach()) {
+    try (Scope scope = zone.bind()) {
       if (added.isEmpty()) {
         code.call();
       } else {
@@ -45,7 +45,7 @@ record GuardedUnit(Enforcer enforcer, Zone zone, Beliefs categories) implements 
 
   @Override
   public CompletableFuture<Unit> declassify(String declassifier) {
-    try (Scope scope = zone.attach()) {
+    try (Scope scope = zone.bind()) {
       return enforcer
           .declassifyAsync(declassifier)
           .thenApply(lowered -> new GuardedUnit(enforcer, lowered, categories));
