@@ -155,6 +155,9 @@ class AdminApiTest {
         new WardenLink(plane.credentials(Role.SERVICE, "gateway"), plane.seeds())) {
       link.start(
           new Leaseholder() {
+            @Override
+            public void rollCall(long number) {}
+
             private int failuresLeft = 3;
 
             @Override

@@ -5,6 +5,7 @@ import dev.pmesh.policy.Declassifier;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -25,6 +26,7 @@ record Declassification(Gate gate, Zone zone, Label label, String name) {
   /** The policy may have changed while the record was written. The stricter result stands. */
   private CompletableFuture<Zone> release(Label recorded, Declassifier declassifier) {
     Label lowered = recorded.join(declassifier.apply(label));
+    gate.tallies().flows().count(service(), gate.target(name), label, Outcome.DECLASSIFIED);
     return CompletableFuture.completedFuture(zone.lowered(lowered, "declassifier " + name));
   }
 

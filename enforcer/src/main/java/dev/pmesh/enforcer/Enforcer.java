@@ -58,9 +58,11 @@ public final class Enforcer implements AutoCloseable {
     Credentials own = Credentials.load(credentials);
     requireService(own);
     WardenLink link = new WardenLink(own, controlAddresses);
-    Enforcer enforcer = start(own, link, new AuditClient(own, link));
+    AuditClient audit = new AuditClient(own, link);
+    Enforcer enforcer = start(own, link, audit);
     try {
       if (enforcer.awaitLease(FIRST_LEASE)) {
+        audit.awaitFirstCounts();
         return enforcer;
       }
     } catch (InterruptedException e) {

@@ -14,6 +14,7 @@ import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.audit.AuditSink;
+import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -37,7 +38,7 @@ public final class Gate {
 
   Gate(String service, ControlLink link, AuditSink audit) {
     this.self = target(service);
-    this.lease = new Lease(self);
+    this.lease = new Lease(self, () -> tallies().report(false));
     this.tallies = new Tallies(self, lease, audit);
     this.flows = tallies.flows();
     this.denials = new Denials(link, audit, tallies);
@@ -146,6 +147,11 @@ public final class Gate {
     return judge(held, label, target, source, null, reference);
   }
 
+  /** Counts a flow that needs no check of its own, as it is part of one that was allowed. */
+  public void count(Origin origin, Target target, Label label, Outcome outcome) {
+    flows.count(origin, target, label, outcome);
+  }
+
   /** Like {@link #send}, for a transfer that stays in flight until it is closed. */
   @CheckReturnValue
   public Transfer begin(Zone zone, Target target) {
@@ -210,7 +216,7 @@ public final class Gate {
     if (verdict == Verdict.UNKNOWN_ID) {
       return denials.refuse(Reason.STALE_POLICY);
     }
-    flows.count(source, to, label, verdict == Verdict.ALLOW);
+    flows.count(source, to, label, verdict == Verdict.ALLOW ? Outcome.ALLOWED : Outcome.BLOCKED);
     if (verdict == Verdict.ALLOW) {
       return null;
     }

@@ -11,15 +11,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The policy that an enforcer holds now, and the transfers in flight under it. */
 final class Lease implements Leaseholder {
+  static final long NO_ROLL_CALL = -1;
+
   private final Target self;
+  private final Runnable onRollCall;
   private final Flights flights = new Flights();
   private volatile Held held = Held.NOTHING;
   private volatile @Nullable Policy candidate;
+  private volatile long rollCall = NO_ROLL_CALL;
   private Held longest = held;
   private boolean surrendered;
 
-  Lease(Target self) {
+  Lease(Target self, Runnable onRollCall) {
     this.self = self;
+    this.onRollCall = onRollCall;
   }
 
   Held held() {
@@ -60,6 +65,18 @@ final class Lease implements Leaseholder {
   @Override
   public void shadow(@Nullable Policy candidate) {
     this.candidate = candidate;
+  }
+
+  long rollCall() {
+    return rollCall;
+  }
+
+  @Override
+  public void rollCall(long number) {
+    if (number > rollCall) {
+      rollCall = number;
+      Ticker.THREAD.execute(onRollCall);
+    }
   }
 
   synchronized boolean awaitValid(Duration limit) throws InterruptedException {

@@ -2,10 +2,10 @@ package dev.pmesh.enforcer;
 
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Policy;
-import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.audit.AuditSink;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
+import dev.pmesh.protocol.audit.Retrial;
 import dev.pmesh.protocol.audit.Tally;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +25,7 @@ final class Tallies {
   private final Lease lease;
   private final AuditSink audit;
   private long fromMillis = System.currentTimeMillis();
+  private long answered = Lease.NO_ROLL_CALL;
 
   Tallies(Target self, Lease lease, AuditSink audit) {
     this.self = self;
@@ -40,8 +41,10 @@ final class Tallies {
     refusals.computeIfAbsent(reason, first -> new LongAdder()).increment();
   }
 
-  /** Sends what was counted. An idle enforcer reports seldom, unless this is its last report. */
+  /** Sends what was counted. An idle enforcer reports seldom, unless it is called or stops. */
   synchronized void report(boolean last) {
+    // Read first: an answer holds all that was counted before the call was heard.
+    long rollCall = lease.rollCall();
     Policy policy = lease.held().policy();
     List<FlowCount> counts = flowCounts(policy);
     Map<String, Long> refused = new HashMap<>();
@@ -52,8 +55,17 @@ final class Tallies {
     long uncounted = flows.collectUncounted();
     long now = Math.max(fromMillis, System.currentTimeMillis());
     boolean idle = counts.isEmpty() && refused.isEmpty() && uncounted == 0;
-    if (last || !idle || now - fromMillis >= IDLE_REPORT_MILLIS) {
-      audit.report(new Tally(fromMillis, now, policy.version(), counts, uncounted, refused));
+    if (last || !idle || rollCall != answered || now - fromMillis >= IDLE_REPORT_MILLIS) {
+      audit.report(
+          new Tally(
+              fromMillis,
+              now,
+              policy.version(),
+              counts,
+              uncounted,
+              refused,
+              Math.max(0, rollCall)));
+      answered = rollCall;
       fromMillis = now;
     }
   }
@@ -61,24 +73,22 @@ final class Tallies {
   private List<FlowCount> flowCounts(Policy policy) {
     Policy candidate = lease.candidate();
     List<FlowCount> counts = new ArrayList<>();
-    for (FlowCounter.Count flow : flows.collect()) {
-      boolean toOtherService =
-          flow.target() != self && flow.target().under(policy).kind() == Kind.SERVICE;
-      if (flow.allowed() && toOtherService) {
+    for (FlowCount flow : flows.collect()) {
+      if (flow.outcome() == Outcome.ALLOWED
+          && !flow.destination().equals(self.name())
+          && policy.destination(flow.destination()).kind() == Kind.SERVICE) {
         continue; // The receiver counts what really arrived.
       }
-      counts.add(count(flow, flow.allowed() ? Outcome.ALLOWED : Outcome.BLOCKED));
+      counts.add(flow);
       if (candidate != null) {
-        Verdict shadow = candidate.destination(flow.target().name()).check(flow.label());
-        if ((shadow == Verdict.ALLOW) != flow.allowed()) {
-          counts.add(count(flow, flow.allowed() ? Outcome.SHADOW_BLOCKED : Outcome.SHADOW_ALLOWED));
+        Retrial shadow = new Retrial(policy, candidate);
+        if (shadow.breaks(flow).isPresent()) {
+          counts.add(flow.with(Outcome.SHADOW_BLOCKED, flow.count()));
+        } else if (shadow.opens(flow).isPresent()) {
+          counts.add(flow.with(Outcome.SHADOW_ALLOWED, flow.count()));
         }
       }
     }
     return counts;
-  }
-
-  private static FlowCount count(FlowCounter.Count flow, Outcome outcome) {
-    return new FlowCount(flow.source(), flow.target().name(), flow.label(), outcome, flow.count());
   }
 }

@@ -5,6 +5,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.FlowCount;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -33,7 +34,22 @@ public record FlowsView(List<FlowRow> flows, Map<String, Long> refusals, Blindne
   public static Stream<FlowCount> matching(
       FlowReport report, Policy names, @Nullable String category) {
     List<Label> wanted = Categories.under(names, category);
-    return report.total().flows().stream()
-        .filter(flow -> category == null || wanted.stream().anyMatch(flow.label()::covers));
+    return byTable(
+        report.total().flows().stream()
+            .filter(flow -> flow.outcome().isTransfer())
+            .filter(flow -> category == null || wanted.stream().anyMatch(flow.label()::covers)));
+  }
+
+  /** Adds up the flows that differ only in the columns that they read. */
+  static Stream<FlowCount> byTable(Stream<FlowCount> flows) {
+    Map<FlowCount, Long> sums = new LinkedHashMap<>();
+    flows.forEach(
+        flow ->
+            sums.merge(
+                new FlowCount(flow.source(), flow.destination(), flow.label(), flow.outcome(), 0),
+                flow.count(),
+                Long::sum));
+    return sums.entrySet().stream()
+        .map(sum -> sum.getKey().with(sum.getKey().outcome(), sum.getValue()));
   }
 }

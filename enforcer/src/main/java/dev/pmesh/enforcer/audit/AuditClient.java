@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 /** Writes an enforcer's audit to the wardens. It owns no thread, and connects on first use. */
 public final class AuditClient implements AuditSink {
   private static final int CLOSE_SECONDS = 2;
+  private static final int SIGN_IN_SECONDS = 2;
 
   private final GrpcEnvironment environment;
   private final AuditWriter writer;
@@ -39,6 +40,14 @@ public final class AuditClient implements AuditSink {
   /** The incarnation in the ids of all its records. */
   public long incarnation() {
     return writer.incarnation();
+  }
+
+  /**
+   * Waits until the first counts are stored, so that an early death shows as a gap in the flows. It
+   * gives up after two seconds, since transfers that need no record must not need the audit.
+   */
+  public void awaitFirstCounts() {
+    writer.firstCountsStored().completeOnTimeout(null, SIGN_IN_SECONDS, SECONDS).join();
   }
 
   @Override

@@ -30,10 +30,12 @@ final class TallyQueue {
   private final Incarnation incarnation;
 
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
+  private final CompletableFuture<Void> firstStored = new CompletableFuture<>();
   private @Nullable TallySum waiting;
   private @Nullable Tally latest;
   private @Nullable Runnable cancelPause;
   private boolean sending;
+  private boolean answersRollCall;
   private boolean closed;
 
   TallyQueue(AuditEnvironment environment, Courier courier, Incarnation incarnation) {
@@ -46,10 +48,17 @@ final class TallyQueue {
     if (closed) {
       return;
     }
+    answersRollCall |= latest != null && tally.rollCall() > latest.rollCall();
     // An empty tally at the end of this one, which is all that close needs.
     latest =
         new Tally(
-            tally.toMillis(), tally.toMillis(), tally.policyVersion(), List.of(), 0, Map.of());
+            tally.toMillis(),
+            tally.toMillis(),
+            tally.policyVersion(),
+            List.of(),
+            0,
+            Map.of(),
+            tally.rollCall());
     if (waiting == null) {
       waiting = new TallySum(MAX_FLOWS);
     }
@@ -57,7 +66,13 @@ final class TallyQueue {
     if (!sending) {
       sending = true;
       environment.schedule(this::sendNext, 0);
+    } else if (answersRollCall) {
+      endPause();
     }
+  }
+
+  CompletableFuture<Void> firstStored() {
+    return firstStored.copy();
   }
 
   /** Marks the end of the counts, so that the silence after it is not taken for a gap. */
@@ -73,7 +88,8 @@ final class TallyQueue {
   }
 
   private synchronized void pause() {
-    cancelPause = environment.schedule(this::endPause, closed ? 0 : environment.countsPauseNanos());
+    long nanos = closed || answersRollCall ? 0 : environment.countsPauseNanos();
+    cancelPause = environment.schedule(this::endPause, nanos);
   }
 
   private synchronized void endPause() {
@@ -91,6 +107,7 @@ final class TallyQueue {
       sum = waiting;
       last = closed;
       waiting = null;
+      answersRollCall = false;
       sending = sum != null;
     }
     if (sum != null) {
@@ -115,6 +132,7 @@ final class TallyQueue {
             .whenComplete(
                 (done, failure) -> {
                   if (failure == null) {
+                    firstStored.complete(null);
                     pause();
                   } else {
                     retry(request, cells.isEmpty() ? failures : failures + 1);

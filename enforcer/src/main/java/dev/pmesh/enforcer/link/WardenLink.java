@@ -163,6 +163,7 @@ public final class WardenLink implements ControlLink {
     public void directory(Directory directory) {
       learn(directory);
       updateShadow();
+      enforcer().rollCall(directory.getRollCall());
     }
 
     /** A candidate is a delta from one version, and means nothing under another. */

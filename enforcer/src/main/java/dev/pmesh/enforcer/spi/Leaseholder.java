@@ -19,4 +19,7 @@ public interface Leaseholder {
 
   /** Also judges the counted flows under a candidate, without enforcing it. Null stops that. */
   void shadow(@Nullable Policy candidate);
+
+  /** Reports the counts of flows at once, if this number is higher than any before. */
+  void rollCall(long number);
 }

@@ -85,9 +85,27 @@ final class Clearance {
     labels[inputs.size()] = sources.views();
     label = inputs.size() == 1 ? labels[0].join(labels[1]) : Label.joinAll(Arrays.asList(labels));
     for (Target reader : readers.targets()) {
-      boolean allowed = reader.under(policy).check(label) == Verdict.ALLOW;
-      String source = allowed ? footprint.origin() : culprit(policy, reader);
-      gate.check(label, reader, source, zone.id());
+      if (reader.under(policy).check(label) != Verdict.ALLOW) {
+        gate.check(label, reader, culprit(policy, reader), zone.id());
+      }
+    }
+    for (Target reader : readers.targets()) {
+      countInto(reader);
+    }
+  }
+
+  /** Counts a flow from each input to a reader, or to a table that is written. Check first. */
+  void countInto(Target target) {
+    Origins origins = footprint.origins(readers.gate());
+    int inputs = labels.length - 1;
+    boolean seenWhole = inputs == 0;
+    for (int i = 0; i < inputs; i++) {
+      Label part = labels[i].join(labels[inputs]);
+      origins.count(i, target, part);
+      seenWhole = seenWhole || part.covers(label);
+    }
+    if (!seenWhole) {
+      origins.countWhole(target, label);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.store.Access;
 import dev.pmesh.jdbc.store.Table;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Verdict;
 import dev.pmesh.sql.Analysis.Kind;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -94,7 +95,10 @@ final class Conflicts {
     Zone zone = gate.zone();
     Label label = clearance.check(zone).join(others.label());
     for (Target reader : session.readers().targets()) {
-      gate.check(label, reader, footprint.origin(), zone.id());
+      if (reader.under(gate.policy()).check(label) != Verdict.ALLOW) {
+        gate.check(label, reader, footprint.origin(), zone.id());
+      }
+      footprint.origins(gate).countWhole(reader, label);
     }
     clearance.deliver();
     zone.join(label, footprint.origin());

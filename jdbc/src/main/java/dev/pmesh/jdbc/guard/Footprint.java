@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.guard;
 
 import com.google.common.base.Suppliers;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.PerVersion;
 import dev.pmesh.jdbc.store.Table;
 import dev.pmesh.policy.Label;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** All that can influence a result, and how to ask the database for the labels of those rows. */
 final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
@@ -21,6 +23,7 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
   private final String origin;
   private final LooseKeys looseKeys;
   private final Supplier<Sql> probe;
+  private volatile @Nullable Origins origins;
 
   /**
    * What one version of the policy says about a footprint.
@@ -37,7 +40,7 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
     this.inputs = List.copyOf(inputs);
     this.views = List.copyOf(views);
     List<String> names = inputs.stream().map(input -> input.table().name()).distinct().toList();
-    this.origin = names.size() == 1 ? names.get(0) : "query";
+    this.origin = describe(names);
     this.looseKeys = new LooseKeys(inputs);
     this.probe =
         Suppliers.memoize(
@@ -45,6 +48,13 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
               Sql labels = labelList(stamp, inputs.stream().map(Input::label).toList());
               return Sql.builder().add("SELECT ").add(labels).build();
             });
+  }
+
+  private static String describe(List<String> tables) {
+    if (tables.size() > FEW) {
+      return describe(tables.subList(0, FEW)) + " + " + (tables.size() - FEW) + " more";
+    }
+    return tables.isEmpty() ? "no table" : String.join(" + ", tables);
   }
 
   /** An expression that is null, and fails if the schema or the server is no longer that one. */
@@ -78,7 +88,17 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
     return views;
   }
 
-  /** Where results come from, for the counts of flows. */
+  /** A footprint serves one enforcer. A race makes two that count alike. */
+  Origins origins(Gate gate) {
+    Origins known = origins;
+    if (known == null) {
+      known = new Origins(gate, inputs, views);
+      origins = known;
+    }
+    return known;
+  }
+
+  /** Its tables in a few words, for the audit. */
   String origin() {
     return origin;
   }

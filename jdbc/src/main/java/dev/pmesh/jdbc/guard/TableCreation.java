@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Verdict;
 import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Sql;
 import java.sql.SQLException;
@@ -23,9 +24,13 @@ record TableCreation(
     Relation created = Objects.requireNonNull(plan.analysis().created());
     Gate gate = session.readers().gate();
     Target table = gate.target(created.displayName());
-    Label before = clearance(runner.probe(plan.footprint(), parameters)).check(gate.zone());
+    Clearance inputs = clearance(runner.probe(plan.footprint(), parameters));
+    Label before = inputs.check(gate.zone());
     Label label = gate.send(table).join(before);
-    gate.check(label, table, plan.footprint().origin(), gate.zone().id());
+    if (table.under(gate.policy()).check(label) != Verdict.ALLOW) {
+      gate.check(label, table, plan.footprint().origin(), gate.zone().id());
+    }
+    inputs.countInto(table);
     String text = StoredLabel.text(label);
     return session
         .transaction()

@@ -31,7 +31,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
 
   Outcome run(Parameters parameters) throws SQLException {
     Transaction transaction = session.transaction();
-    Label label = prepare(plan.isRowLocal() ? Label.PUBLIC : influence(parameters));
+    Label label = plan.isRowLocal() ? prepareRowLocal() : prepareCopy(parameters);
     if (plan.isSelfLabelled() && transaction.isAbsent()) {
       Outcome outcome =
           autoCommitted(
@@ -51,7 +51,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
 
   /** For a self-labelled plan without RETURNING. All entries are written under one label. */
   long[] runBatch(List<Parameters> entries) throws SQLException {
-    Label label = prepare(Label.PUBLIC);
+    Label label = prepareRowLocal();
     if (session.transaction().isAbsent() && combined(entries, label)) {
       long[] ones = new long[entries.size()];
       Arrays.fill(ones, 1);
@@ -139,11 +139,22 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     return label;
   }
 
-  /** The label of the rows that the new ones are derived from, as they are now. */
-  private Label influence(Parameters parameters) throws SQLException {
+  /** A row's new values may still come from its other columns. */
+  private Label prepareRowLocal() throws SQLException {
+    Label label = prepare(Label.PUBLIC);
+    if (plan.target() >= 0) {
+      plan.footprint().origins(gate()).count(plan.target(), plan.whole().store(), label);
+    }
+    return label;
+  }
+
+  /** New rows take the label of those that they are derived from, as these are now. */
+  private Label prepareCopy(Parameters parameters) throws SQLException {
     RowLabels before = session.transaction().ownWrites(plan.footprint());
-    return clearance(before.addList(runner.probe(plan.footprint(), parameters)))
-        .check(gate().zone());
+    Clearance inputs = clearance(before.addList(runner.probe(plan.footprint(), parameters)));
+    Label label = prepare(inputs.check(gate().zone()));
+    inputs.countInto(plan.whole().store());
+    return label;
   }
 
   /**

@@ -15,8 +15,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A table or a view, as one schema has it. */
 public final class Table {
@@ -30,6 +32,7 @@ public final class Table {
   private final List<String> names;
   private final StoredLabel floor;
   private final AtomicReference<Label> highWater;
+  private final AtomicBoolean listed = new AtomicBoolean();
   private final Slot slot;
   private final List<String> enrolledColumns;
   private final List<String> generatedColumns;
@@ -165,9 +168,7 @@ public final class Table {
    */
   public Label source(Policy policy, Collection<String> columns) throws SQLException {
     List<Label> labels = new ArrayList<>();
-    // A generated column may be made from any other.
-    boolean all = columns.stream().anyMatch(generatedColumns::contains);
-    for (String column : all ? relation.columnNames() : columns) {
+    for (String column : behind(columns)) {
       // Its operators are out of reach, and a cast to a built-in type would quietly stand in.
       if (extendedColumns.contains(column)) {
         throw new SQLException(name() + "." + column + " has a type from an extension", "42000");
@@ -179,13 +180,35 @@ public final class Table {
             UNCLASSIFIED);
       }
       labels.addAll(own);
-      for (List<String> renamed : formerNames) {
-        if (renamed.get(0).equals(column)) {
-          labels.addAll(sources(policy, renamed.get(1)));
-        }
-      }
+      formerNamesOf(column).forEach(former -> labels.addAll(sources(policy, former)));
     }
     return Label.joinAll(labels);
+  }
+
+  /** Every name but its own under which a policy's sources would label a read of these columns. */
+  public List<String> sourceNames(Collection<String> columns) {
+    List<String> all = new ArrayList<>(names);
+    all.remove(displayName);
+    behind(columns).stream()
+        .flatMap(column -> Stream.concat(Stream.of(column), formerNamesOf(column)))
+        .forEach(column -> names.forEach(name -> all.add((name + "." + column).intern())));
+    return all;
+  }
+
+  /** The {@link #sourceNames} of all columns that can be read with no source, when first asked. */
+  public Optional<List<String>> listOnce() {
+    return listed.compareAndSet(false, true)
+        ? Optional.of(sourceNames(enrolledColumns))
+        : Optional.empty();
+  }
+
+  /** A generated column may be made from any other. */
+  private Collection<String> behind(Collection<String> columns) {
+    return columns.stream().anyMatch(generatedColumns::contains) ? relation.columnNames() : columns;
+  }
+
+  private Stream<String> formerNamesOf(String column) {
+    return formerNames.stream().filter(pair -> pair.get(0).equals(column)).map(pair -> pair.get(1));
   }
 
   private List<Label> sources(Policy policy, String column) {

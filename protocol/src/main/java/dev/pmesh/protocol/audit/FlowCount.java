@@ -1,10 +1,36 @@
 package dev.pmesh.protocol.audit;
 
 import dev.pmesh.policy.Label;
+import java.util.List;
 
-/** How many transfers with one label went, or tried to go, from a source to a destination. */
+/**
+ * How many transfers with one label went, or tried to go, from a source to a destination.
+ *
+ * @param through the other names under which a policy could label what was read:
+ *     a table's columns, the views over it, and its former names
+ */
 public record FlowCount(
-    String source, String destination, Label label, Outcome outcome, long count) {
+    String source,
+    List<String> through,
+    String destination,
+    Label label,
+    Outcome outcome,
+    long count) {
+
+  /** Copies the list. */
+  public FlowCount {
+    through = List.copyOf(through);
+  }
+
+  /** A flow whose source has one name. */
+  public FlowCount(String source, String destination, Label label, Outcome outcome, long count) {
+    this(source, List.of(), destination, label, outcome, count);
+  }
+
+  /** The same flow with another outcome and count. */
+  public FlowCount with(Outcome other, long times) {
+    return new FlowCount(source, through, destination, label, other, times);
+  }
 
   /** What became of the transfers. Shadow outcomes are counted beside the real one. */
   public enum Outcome {
@@ -13,6 +39,17 @@ public record FlowCount(
     /** Allowed now, but the candidate policy would block it. */
     SHADOW_BLOCKED,
     /** Blocked now, but the candidate policy would allow it. */
-    SHADOW_ALLOWED
+    SHADOW_ALLOWED,
+    /** The source used the declassifier that the destination names, on this label. */
+    DECLASSIFIED,
+    /** Made of data that was there already: a join's whole result, or a table's own values. */
+    DERIVED,
+    /** No data moved. {@code through} has all of a table's columns that need no source. */
+    LISTED;
+
+    /** Whether it says that data went, or tried to go, from one place to another. */
+    public boolean isTransfer() {
+      return this != DECLASSIFIED && this != DERIVED && this != LISTED;
+    }
   }
 }

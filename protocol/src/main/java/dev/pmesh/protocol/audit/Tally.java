@@ -9,6 +9,7 @@ import java.util.Map;
  *
  * @param uncounted transfers that did not fit the enforcer's bounded table of flows
  * @param refusals how many transfers were refused, by cause
+ * @param rollCall the newest roll call that the enforcer had heard when it took these counts
  */
 public record Tally(
     long fromMillis,
@@ -16,11 +17,23 @@ public record Tally(
     long policyVersion,
     List<FlowCount> flows,
     long uncounted,
-    Map<String, Long> refusals) {
+    Map<String, Long> refusals,
+    long rollCall) {
 
   /** Copies the collections. */
   public Tally {
     flows = List.copyOf(flows);
     refusals = Map.copyOf(refusals);
+  }
+
+  /** Counts from before any roll call. */
+  public Tally(
+      long fromMillis,
+      long toMillis,
+      long policyVersion,
+      List<FlowCount> flows,
+      long uncounted,
+      Map<String, Long> refusals) {
+    this(fromMillis, toMillis, policyVersion, flows, uncounted, refusals, 0);
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 /** Converts a tally to and from its dictionary-coded message. */
 public final class TallyCodec {
   private static final int MAX_FLOW_BYTES = 48;
+  private static final int MAX_POSITION_BYTES = 3;
 
   private TallyCodec() {}
 
@@ -18,14 +19,17 @@ public final class TallyCodec {
     Vocabulary vocabulary = new Vocabulary();
     Counts.Builder counts = Counts.newBuilder();
     long uncounted = tally.uncounted();
+    long flowBytes = 0;
     for (FlowCount flow : tally.flows()) {
-      if (vocabulary.bytes() + (long) counts.getFlowsCount() * MAX_FLOW_BYTES > maxBytes) {
+      if (vocabulary.bytes() + flowBytes > maxBytes) {
         uncounted += flow.count();
         continue;
       }
+      flowBytes += MAX_FLOW_BYTES + (long) flow.through().size() * MAX_POSITION_BYTES;
       counts.addFlows(
           Flow.newBuilder()
               .setSource(vocabulary.names.positionOf(flow.source()))
+              .addAllThrough(flow.through().stream().map(vocabulary.names::positionOf).toList())
               .setDestination(vocabulary.names.positionOf(flow.destination()))
               .setLabel(vocabulary.labels.positionOf(flow.label()))
               .setOutcome(flow.outcome().name())
@@ -37,6 +41,7 @@ public final class TallyCodec {
         .setFromMillis(tally.fromMillis())
         .setToMillis(tally.toMillis())
         .setPolicyVersion(tally.policyVersion())
+        .setRollCall(tally.rollCall())
         .setUncounted(uncounted)
         .putAllRefusals(tally.refusals())
         .build();
@@ -55,6 +60,7 @@ public final class TallyCodec {
         flows.add(
             new FlowCount(
                 counts.getNames(flow.getSource()),
+                flow.getThroughList().stream().map(counts::getNames).toList(),
                 counts.getNames(flow.getDestination()),
                 labels.get(flow.getLabel()),
                 FlowCount.Outcome.valueOf(flow.getOutcome()),
@@ -66,7 +72,8 @@ public final class TallyCodec {
           counts.getPolicyVersion(),
           flows,
           counts.getUncounted(),
-          counts.getRefusalsMap());
+          counts.getRefusalsMap(),
+          counts.getRollCall());
     } catch (IndexOutOfBoundsException | LabelFormatException e) {
       throw new IllegalArgumentException("malformed tally: " + e.getMessage(), e);
     }

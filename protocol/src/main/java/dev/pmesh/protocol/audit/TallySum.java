@@ -1,6 +1,5 @@
 package dev.pmesh.protocol.audit;
 
-import dev.pmesh.policy.Label;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,19 +7,17 @@ import java.util.Map;
 
 /** Adds tallies up in bounded memory. Flows past the bound are added to the uncounted. */
 public final class TallySum {
-  private record Key(String source, String destination, Label label, FlowCount.Outcome outcome) {
-    FlowCount with(long count) {
-      return new FlowCount(source, destination, label, outcome, count);
-    }
-  }
-
   private final int maxFlows;
-  private final Map<Key, Long> flows = new LinkedHashMap<>();
+
+  /** The keys' own counts are zero. */
+  private final Map<FlowCount, Long> flows = new LinkedHashMap<>();
+
   private final Map<String, Long> refusals = new HashMap<>();
   private long fromMillis = Long.MAX_VALUE;
   private long toMillis;
   private long policyVersion;
   private long uncounted;
+  private long rollCall;
 
   /** Keeps at most {@code maxFlows} distinct flows. */
   public TallySum(int maxFlows) {
@@ -32,10 +29,11 @@ public final class TallySum {
     fromMillis = Math.min(fromMillis, tally.fromMillis());
     toMillis = Math.max(toMillis, tally.toMillis());
     policyVersion = Math.max(policyVersion, tally.policyVersion());
+    rollCall = Math.max(rollCall, tally.rollCall());
     uncounted += tally.uncounted();
     tally.refusals().forEach((cause, count) -> refusals.merge(cause, count, Long::sum));
     for (FlowCount flow : tally.flows()) {
-      Key key = new Key(flow.source(), flow.destination(), flow.label(), flow.outcome());
+      FlowCount key = flow.with(flow.outcome(), 0);
       if (flows.size() < maxFlows || flows.containsKey(key)) {
         flows.merge(key, flow.count(), Long::sum);
       } else {
@@ -47,7 +45,9 @@ public final class TallySum {
   /** The sum, spanning all that was added, under the newest policy version seen. */
   public Tally total() {
     List<FlowCount> counts =
-        flows.entrySet().stream().map(flow -> flow.getKey().with(flow.getValue())).toList();
-    return new Tally(fromMillis, toMillis, policyVersion, counts, uncounted, refusals);
+        flows.entrySet().stream()
+            .map(flow -> flow.getKey().with(flow.getKey().outcome(), flow.getValue()))
+            .toList();
+    return new Tally(fromMillis, toMillis, policyVersion, counts, uncounted, refusals, rollCall);
   }
 }

@@ -1,0 +1,73 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.protocol.audit.FlowCount;
+import dev.pmesh.protocol.audit.FlowCount.Outcome;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the privacy team is told of statements. */
+class FlowCountsTest extends OnDatabase {
+  @Test
+  void copiesWithinTheDatabaseAreCountedFromTableToTable() throws SQLException {
+    site.create("CREATE TABLE t_filled (id bigint PRIMARY KEY, body text)");
+    site.write("INSERT INTO notes (id, body) VALUES (1, 'plain')");
+    site.write("INSERT INTO t_filled SELECT id, faith FROM members");
+    site.write("UPDATE notes SET body = m.faith FROM members m WHERE m.id = notes.id");
+    site.write("CREATE TABLE t_made AS SELECT faith FROM members");
+    assertBlocked(() -> site.write("INSERT INTO ads_picks SELECT id, faith FROM members"));
+
+    assertThat(counted(Outcome.ALLOWED))
+        .filteredOn(flow -> flow.source().equals("members"))
+        .allMatch(flow -> flow.label().covers(site.mesh.label("religion")))
+        .allMatch(flow -> flow.through().contains("members.faith"))
+        .extracting(FlowCount::destination)
+        .containsOnly("app", "t_filled", "notes", "t_made");
+  }
+
+  @Test
+  void joinIsCountedFromEachTableWithItsOwnLabel() throws SQLException {
+    site.write("INSERT INTO notes (id, body) VALUES (1, 'plain')", "clicks");
+    site.ask("app", "SELECT faith, body FROM members JOIN notes USING (id)");
+
+    assertThat(counted(Outcome.ALLOWED))
+        .filteredOn(flow -> flow.destination().equals("app") && !flow.source().equals("job"))
+        .map(flow -> flow.through() + " " + site.mesh.policy().describe(flow.label()))
+        .containsOnly(
+            "[members.faith, members.id] profile, religion", "[notes.body, notes.id] clicks");
+    assertThat(counted(Outcome.DERIVED))
+        .extracting(FlowCount::label)
+        .contains(site.mesh.label("clicks", "profile", "religion"));
+  }
+
+  @Test
+  void readNamesItsViewsAndFormerNamesButNoOtherColumn() throws SQLException {
+    site.admin("ALTER TABLE notes RENAME TO t_notes; CREATE VIEW v AS SELECT body FROM t_notes");
+    site.ask("app", "SELECT body FROM v");
+
+    assertThat(counted(Outcome.ALLOWED))
+        .filteredOn(flow -> flow.source().equals("t_notes"))
+        .flatExtracting(FlowCount::through)
+        .containsOnly("notes", "notes.body", "t_notes.body", "v", "v.body");
+  }
+
+  @Test
+  void onlyColumnsThatNeedNoSourceAreListed() throws SQLException {
+    site.admin("ALTER TABLE notes ADD later text");
+    site.ask("app", "SELECT id FROM notes");
+
+    assertThat(counted(Outcome.LISTED))
+        .flatExtracting(FlowCount::through)
+        .containsOnly("notes.id", "notes.body", "notes.n");
+  }
+
+  private List<FlowCount> counted(Outcome outcome) {
+    site.mesh.enforcer("app").close();
+    return site.mesh.tallies().stream()
+        .flatMap(tally -> tally.flows().stream())
+        .filter(flow -> flow.outcome() == outcome)
+        .toList();
+  }
+}
