@@ -2,6 +2,7 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.Array;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.List;
@@ -33,7 +34,7 @@ class KeyRangeTest extends OnDatabase {
     twoKeysThatRoundAlike();
     assertBlocked(() -> site.ask("ads", sql, sql.contains("::") ? "9007199254740992" : 0x1p53));
     assertThat(site.labelOf("notes", 1L << 53)).isEmpty();
-    assertThat(site.labelOf("notes", 5.0)).isEmpty();
+    assertThat(site.labelOf("notes", 5.0)).containsExactly("religion");
   }
 
   @Test
@@ -58,7 +59,13 @@ class KeyRangeTest extends OnDatabase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2 ^ 53", "@ '9007199254740992'", "+ '9007199254740992'"})
+  @ValueSource(
+      strings = {
+        "2 ^ 53",
+        "@ '9007199254740992'",
+        "+ '9007199254740992'",
+        "'9007199254740992'::money / '1'::money"
+      })
   void anOperatorThatGivesAFloatTellsOfBothKeys(String key) throws SQLException {
     twoKeysThatRoundAlike();
     assertBlocked(() -> site.ask("ads", "SELECT id FROM notes WHERE n = 0 AND id = " + key));
@@ -150,6 +157,25 @@ class KeyRangeTest extends OnDatabase {
     site.write("INSERT INTO t_visits VALUES (now(), 'temple')", "religion");
     assertBlocked(() -> streamed("SELECT place" + range));
     assertThat(site.ask("matcher", "SELECT place" + range).rows()).containsExactly("temple");
+  }
+
+  @Test
+  void aParameterThatReadsTheClockNamesNoKeys() throws SQLException {
+    site.create("CREATE TABLE t_days (day date PRIMARY KEY)");
+    site.write("INSERT INTO t_days VALUES ('2020-01-01')", "religion");
+    String query = "SELECT day FROM t_days WHERE day = ?::date";
+    assertBlocked(() -> site.ask("ads", query, "today"));
+    assertThat(site.ask("ads", query, "2020-01-02").rows()).isEmpty();
+  }
+
+  @Test
+  void anArrayNamesKeysOnlyIfItsElementsHaveTheirType() throws SQLException {
+    twoKeysThatRoundAlike();
+    String query = "SELECT n FROM notes WHERE id = ANY (?) AND n = 0";
+    Array ints = site.connection("ads").createArrayOf("bigint", new Long[] {1L << 53});
+    assertThat(site.ask("ads", query, ints).rows()).containsExactly("0");
+    assertThat(site.ask("ads", query, new long[] {1L << 53}).rows()).containsExactly("0");
+    assertBlocked(() -> site.ask("ads", query, new double[] {0x1p53}));
   }
 
   private List<String> streamed(String query) throws SQLException {

@@ -6,13 +6,28 @@ import java.util.List;
  * The only rows of a table that can influence a statement: bounds on its primary key.
  *
  * @param bounds one for each of the key's leading columns; at least one
+ * @param parameters those in the bounds. The range holds only for runs that give each a value which
+ *     its {@link KeyType} takes.
  */
-public record KeyRange(List<Bound> bounds) {
+public record KeyRange(List<Bound> bounds, List<Parameter> parameters) {
   public KeyRange {
     bounds = List.copyOf(bounds);
+    parameters = parameters.stream().distinct().toList();
   }
 
-  /** What one key column is limited to. Values are made of literals and parameters only. */
+  /** For printing bounds that were derived from a range which holds. */
+  public KeyRange(List<Bound> bounds) {
+    this(bounds, List.of());
+  }
+
+  /**
+   * A parameter that stands for a key.
+   *
+   * @param cast whether the statement casts it to the key's type
+   */
+  public record Parameter(int number, KeyType type, boolean cast) {}
+
+  /** What one key column is limited to. Each value is a literal or a parameter of its type. */
   public sealed interface Values {}
 
   /** Equality, with one value, or {@code IN}. */

@@ -27,7 +27,22 @@ class AnalyzerTest {
       SELECT 1 FROM members m WHERE 3 = id AND city = 'x' | m.id = (3)
       SELECT 1 FROM members m WHERE id IN (1, ?) | m.id IN (1, ?)
       SELECT 1 FROM members m WHERE id = ANY (?) | m.id = ANY (?)
-      SELECT 1 FROM members m WHERE id >= 1 AND id < $1 + 5 | m.id >= (1) AND m.id < (? + 5)
+      SELECT 1 FROM members m WHERE id >= 1 AND id < $1 | m.id >= (1) AND m.id < (?)
+      SELECT 1 FROM members m WHERE id IN (-1, '2', (3), ?::int, CAST(? AS bigint), int8 '4') | m.id IN (- 1, '2', 3, ? :: int, cast ( ? as bigint ), int8 '4')
+      SELECT 1 FROM members m WHERE id = ANY (ARRAY[1, ?]) | m.id = ANY (array [ 1 , ? ])
+      SELECT 1 FROM members m WHERE id = ANY ('{1}'::bigint[]) | m.id = ANY ('{1}' :: bigint [ ])
+      SELECT 1 FROM members m WHERE id = ANY (ARRAY[1, 2.0]) | all
+      SELECT 1 FROM members m WHERE id = ANY (?::float8[]) | all
+      SELECT 1 FROM members m WHERE id = ALL (?) | all
+      SELECT 1 FROM members m WHERE id >= 1 AND id < $1 + 5 | all
+      SELECT 1 FROM members m WHERE id = 1.0 | all
+      SELECT 1 FROM members m WHERE id = 9223372036854775808 | all
+      SELECT 1 FROM members m WHERE id = '1'::money / '1'::money | all
+      SELECT 1 FROM members m WHERE id = ?::float8::bigint | all
+      SELECT 1 FROM members m WHERE id = - ? | all
+      SELECT 1 FROM members m WHERE id = B'1' | all
+      SELECT 1 FROM members m WHERE id IN (1, 2::real) | all
+      SELECT 1 FROM members m JOIN visits v ON m.id = v.value WHERE v.value = 1 | all; all
       SELECT 1 FROM members m WHERE id > 1 | all
       SELECT 1 FROM members m WHERE id = random() | all
       SELECT 1 FROM members m WHERE id = 'Today'::date - '2020-01-01' | all

@@ -141,7 +141,14 @@ final class QueryGenerator {
 
   private String constant() {
     int n = random.nextInt(8);
-    return pick("" + n, "" + n, "(" + n + ")::bigint", "1 + " + n, "CAST('" + n + "' AS int)");
+    return random.nextInt(20) == 0
+        ? "1 + " + n
+        : pick(
+            "" + n,
+            "(" + n + ")",
+            "(" + n + ")::bigint",
+            "int8 '" + n + "'",
+            "CAST('" + n + "' AS int)");
   }
 
   private static List<String> concat(List<String> first, List<String> second) {

@@ -6,12 +6,14 @@ import dev.pmesh.enforcer.PerVersion;
 import dev.pmesh.jdbc.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that can influence a result, and how to ask the database for the labels of those rows. */
@@ -21,7 +23,7 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
   private final List<Input> inputs;
   private final List<Table> views;
   private final String origin;
-  private final LooseKeys looseKeys;
+  private final KeyRange.Parameter[] keys;
   private final Supplier<Sql> probe;
   private volatile @Nullable Origins origins;
 
@@ -41,7 +43,12 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
     this.views = List.copyOf(views);
     List<String> names = inputs.stream().map(input -> input.table().name()).distinct().toList();
     this.origin = describe(names);
-    this.looseKeys = new LooseKeys(inputs);
+    this.keys =
+        inputs.stream()
+            .flatMap(input -> Stream.ofNullable(input.range()))
+            .flatMap(range -> range.parameters().stream())
+            .distinct()
+            .toArray(KeyRange.Parameter[]::new);
     this.probe =
         Suppliers.memoize(
             () -> {
@@ -79,9 +86,14 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
     return inputs;
   }
 
-  /** Whether a value that the ranges take for one key could equal several. */
-  boolean isBlurredBy(Parameters parameters) {
-    return looseKeys.anyIn(parameters);
+  /** Whether the inputs' ranges hold for these values. */
+  boolean rangesHold(Parameters parameters, Runner runner) throws SQLException {
+    for (KeyRange.Parameter key : keys) {
+      if (!parameters.fits(key, runner)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   List<Table> views() {

@@ -5,11 +5,14 @@ import com.google.common.io.CharStreams;
 import com.google.common.primitives.Longs;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
+import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.KeyType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
 import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
+import java.sql.Array;
 import java.sql.Blob;
 import java.sql.Clob;
 import java.sql.PreparedStatement;
@@ -18,6 +21,7 @@ import java.sql.Types;
 import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PGobject;
 
 /** The caller's parameters, kept so that they can be bound to several statements. */
 final class Parameters {
@@ -33,6 +37,7 @@ final class Parameters {
   private record Value(
       Binder binder,
       @Nullable Object plain,
+      @Nullable Object given,
       @Nullable String type,
       @Nullable ArrayType arrayType,
       Label label) {}
@@ -65,9 +70,15 @@ final class Parameters {
     Binder binder = binder(setter, arguments);
     Object plain =
         setter.getName().equals("setNull") || isCutShort(arguments) ? null : arguments[1];
-    String type = LooseKeys.declaredType(setter.getName(), arguments);
+    String type = ParameterTypes.of(setter.getName(), arguments);
     values[number - 1] =
-        new Value(binder, plain, type, ArrayType.of(setter.getName(), arguments), zoneLabel());
+        new Value(
+            binder,
+            plain,
+            arguments[1],
+            type,
+            ArrayType.of(setter.getName(), arguments),
+            zoneLabel());
   }
 
   /** Whether the driver is asked for a type or a scale that may not hold an integer whole. */
@@ -102,7 +113,7 @@ final class Parameters {
   /** A parameter's value, if it is an integer or spells one. */
   @Nullable Long integer(int number) {
     Value value = find(number);
-    Object plain = value == null || value.type != null ? null : value.plain;
+    Object plain = value == null || value.type == null ? null : value.plain;
     if (plain instanceof Long exact) {
       return exact;
     }
@@ -122,16 +133,24 @@ final class Parameters {
     return value == null ? null : value.plain;
   }
 
-  /** See {@link LooseKeys#declaredType}. */
-  @Nullable String declaredType(int number) {
-    Value value = find(number);
-    return value == null ? null : value.type;
+  /** Whether a parameter has a value that its key takes, so that its range holds. */
+  boolean fits(KeyRange.Parameter parameter, Runner runner) throws SQLException {
+    Value value = find(parameter.number());
+    if (value == null || value.type == null) {
+      return false;
+    }
+    KeyType key = parameter.type();
+    boolean fits =
+        key.takesType(value.type)
+            || value.type.equals(ParameterTypes.UNTYPED)
+            || (parameter.cast() && KeyType.TEXT.takesType(value.type))
+            || (value.arrayType == ArrayType.VARCHAR && !runner.typesStrings());
+    return fits && (!key.isTime() || isInFigures(key, value.given));
   }
 
-  /** Whether it is a double so small that only one integer can round to it. */
-  boolean isSmallDouble(int number) {
-    Value value = find(number);
-    return value != null && value.plain instanceof Double real && Math.abs(real) < 0x1p52;
+  private static boolean isInFigures(KeyType key, @Nullable Object time) {
+    boolean text = time instanceof String || time instanceof PGobject || time instanceof Array;
+    return text ? key.takesText(String.valueOf(time)) : !(time instanceof Object[]);
   }
 
   private @Nullable Value find(int number) {

@@ -4,8 +4,8 @@ import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.sql.Analysis;
-import dev.pmesh.sql.Column;
 import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.KeyType;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.Sql;
@@ -149,7 +149,7 @@ final class ReadPlan implements Plan {
                 bound.values() instanceof KeyRange.OneOf
                     || scan.table().columns().stream()
                         .filter(column -> column.name().equals(bound.column()))
-                        .allMatch(Column::isInteger));
+                        .allMatch(column -> KeyType.of(column) == KeyType.INTEGER));
   }
 
   private static long count(KeyRange.Values values, Parameters parameters) {

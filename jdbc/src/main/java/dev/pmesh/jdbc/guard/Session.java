@@ -93,9 +93,9 @@ final class Session {
                 yield Outcome.count(0);
               }
               default -> {
-                boolean blurred = plan.footprint().isBlurredBy(parameters);
+                boolean keyed = plan.footprint().rangesHold(parameters, runner);
                 yield touchData(
-                    runner, plans, blurred ? plan(plans, Plans.UNKEYED + sql) : plan, parameters);
+                    runner, plans, keyed ? plan : plan(plans, Plans.UNKEYED + sql), parameters);
               }
             });
   }
@@ -105,11 +105,14 @@ final class Session {
       throws SQLException {
     return planned(
         sql,
-        (plans, plan) -> {
-          if (!(plan instanceof WritePlan write)
-              || !write.isSelfLabelled()
-              || plan.width() > 0
-              || entries.stream().anyMatch(plan.footprint()::isBlurredBy)) {
+        (plans, keyed) -> {
+          Plan plan = keyed;
+          for (Parameters entry : entries) {
+            if (!plan.footprint().rangesHold(entry, runner)) {
+              plan = plan(plans, Plans.UNKEYED + sql);
+            }
+          }
+          if (!(plan instanceof WritePlan write) || !write.isSelfLabelled() || plan.width() > 0) {
             return Optional.empty();
           }
           Zone zone = gate.zone();

@@ -50,6 +50,7 @@ public final class Table {
     List<String> types = strings(row.getArray("types"));
     extendedColumns = strings(row.getArray("extended"));
     List<String> exact = strings(row.getArray("exact"));
+    List<String> enumerated = strings(row.getArray("enumerated"));
     List<Column> columns =
         IntStream.range(0, types.size())
             .mapToObj(
@@ -57,7 +58,8 @@ public final class Table {
                     new Column(
                         columnNames.get(i).intern(),
                         types.get(i).intern(),
-                        exact.contains(columnNames.get(i))))
+                        exact.contains(columnNames.get(i)),
+                        enumerated.contains(columnNames.get(i))))
             .toList();
     List<String> primaryKey = strings(row.getArray("primary_key"));
     String definition = row.getString("definition");

@@ -4,7 +4,7 @@ SELECT
   relname, t.id, t.key, t.names, t.high_water, t.floor || ',' || t.doubt AS floor,
   CASE WHEN relkind = 'v' AND relnamespace <> 'pg_catalog'::regnamespace
     THEN pg_get_viewdef(c.oid) END AS definition,
-  a.names AS columns, a.types, a.exact, a.generated, own.extended,
+  a.names AS columns, a.types, a.exact, a.enumerated, a.generated, own.extended,
   ARRAY(SELECT ARRAY[key, former] FROM jsonb_each(t.columns),
     jsonb_array_elements_text(value) former) AS former_names,
   ARRAY(SELECT key FROM jsonb_each(t.columns) WHERE value = '[]') AS enrolled_columns,
@@ -79,6 +79,8 @@ LATERAL (
     coalesce(array_agg(attname::text) FILTER (WHERE attname <> ALL (own.extended || own.scripted)
       AND (attcollation = 0
         OR (SELECT collisdeterministic FROM pg_collation WHERE oid = attcollation))), '{}') AS exact,
+    coalesce(array_agg(attname::text) FILTER (WHERE atttypid >= 16384
+      AND (SELECT typtype = 'e' FROM pg_type WHERE oid = atttypid)), '{}') AS enumerated,
     coalesce(array_agg(attname::text) FILTER (WHERE attgenerated <> ''), '{}') AS generated
   FROM pg_attribute
   WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attname <> 'pmesh_label') a,

@@ -28,7 +28,7 @@ public final class Outline {
   private final Template template;
   private final List<Leaf> leaves = new ArrayList<>();
   private final BitSet unbound = new BitSet();
-  private final List<String> customTypes = new ArrayList<>();
+  private final List<TypeName> customTypes = new ArrayList<>();
   boolean locking;
   boolean skipsLocked;
   boolean regroupsRows;
@@ -79,8 +79,8 @@ public final class Outline {
     }
   }
 
-  /** The names of the types in casts that are not built in. */
-  public List<String> customTypes() {
+  /** The types in casts that are not built in. */
+  public List<TypeName> customTypes() {
     return customTypes;
   }
 

@@ -1,8 +1,6 @@
 package dev.pmesh.sql.syntax;
 
 import dev.pmesh.sql.Limits;
-import dev.pmesh.sql.Relation;
-import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.syntax.Leaf.Role;
 import java.util.ArrayDeque;
@@ -115,13 +113,10 @@ final class Sketch {
   TypeName type(int from) {
     TypeName type = TypeName.read(tokens, from);
     if (!type.builtIn()) {
-      outline.customTypes().add(type.name());
+      outline.customTypes().add(type);
       if (tokens.dotted(from).size() == 1) {
         // The server looks for unqualified names among the built-in ones only.
-        outline
-            .template()
-            .replace(
-                new Span(from, from + 1), Relation.DEFAULT_SCHEMA + "." + Sql.quote(type.name()));
+        outline.template().replace(new Span(from, from + 1), type.qualified());
       }
     }
     return type;

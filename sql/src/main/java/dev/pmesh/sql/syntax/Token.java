@@ -35,6 +35,11 @@ public record Token(Type type, String text, int offset) {
     return type == Type.WORD || type == Type.QUOTED;
   }
 
+  /** Whether this is a string without a type, and so not one of bits. */
+  public boolean isText() {
+    return type == Type.STRING && (text.startsWith("'") || text.startsWith("E"));
+  }
+
   /**
    * Whether this is a string such as {@code 'today'}. As a date it means when its statement was
    * prepared, so two statements need not agree on it.

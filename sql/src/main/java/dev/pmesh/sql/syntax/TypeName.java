@@ -1,16 +1,20 @@
 package dev.pmesh.sql.syntax;
 
+import dev.pmesh.sql.Relation;
+import dev.pmesh.sql.Sql;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A type as written in a cast, a typed literal or a column definition.
  *
  * @param name the type's own name in PostgreSQL, such as {@code int4}, without schema or modifiers
+ * @param schema where the type is, if it is not built in
  * @param end the index of the token after it
  */
-public record TypeName(String name, boolean builtIn, int end) {
+public record TypeName(String name, @Nullable String schema, boolean array, int end) {
   private static final Map<String, String> SYNONYMS =
       Map.ofEntries(
           Map.entry("int", "int4"),
@@ -40,6 +44,11 @@ public record TypeName(String name, boolean builtIn, int end) {
   private static final Set<String> INTERVAL_FIELDS =
       Vocabulary.words("year month day hour minute second");
 
+  /** Reads a type as {@code format_type} prints it. */
+  public static TypeName of(String text) {
+    return read(new Tokens(new Lexer(text, Lexer.Dialect.NATIVE).nextStatement()), 0);
+  }
+
   public static TypeName read(Tokens tokens, int from) {
     List<String> parts = tokens.dotted(from);
     String name = parts.get(parts.size() - 1);
@@ -57,17 +66,25 @@ public record TypeName(String name, boolean builtIn, int end) {
       name += tokens.is(at, "with", "time", "zone") ? "tz" : "";
       at = tokens.skip(tokens.skip(at, "with", "time", "zone"), "without", "time", "zone");
     }
+    int scalar = at;
     at = tokens.skip(at, "array");
     while (tokens.is(at, "[") && onlyNumbers(tokens, at)) {
       at = tokens.partner(at) + 1;
     }
-    boolean inCatalog = parts.size() == 1 || parts.get(0).equals("pg_catalog");
-    return new TypeName(name, inCatalog && isBuiltIn(name), at);
+    String given = parts.size() == 1 ? null : parts.get(parts.size() - 2);
+    boolean builtIn = (given == null || given.equals("pg_catalog")) && BUILT_IN.contains(name);
+    String schema = builtIn ? null : given == null ? Relation.DEFAULT_SCHEMA : given;
+    return new TypeName(name, schema, at > scalar, at);
   }
 
-  /** Whether this is a built-in data type's own name, such as {@code int4}. */
-  public static boolean isBuiltIn(String name) {
-    return BUILT_IN.contains(name);
+  /** Whether it is one of the listed data types of PostgreSQL. */
+  public boolean builtIn() {
+    return schema == null;
+  }
+
+  /** A name that no other type has, and that its arrays share. */
+  public String qualified() {
+    return schema == null ? name : Sql.quote(schema) + "." + Sql.quote(name);
   }
 
   /** Skips {@code DAY} or {@code DAY TO SECOND (3)}. */

@@ -130,9 +130,7 @@ final class From {
     String either = "COALESCE(" + kept.sql() + ", " + other.sql() + ")";
     Field.Origin own = type == JoinType.FULL ? null : kept.compared();
     Field.Origin theirs = other.compared();
-    if (own == null
-        || theirs == null
-        || !trace.ranges.compareAlike(own.column(), theirs.column())) {
+    if (own == null || theirs == null || !trace.ranges.mergeAlike(own.column(), theirs.column())) {
       return new Field(
           kept.name(), either, null, type == JoinType.FULL ? null : kept.origin(), true);
     }

@@ -67,7 +67,7 @@ record InsertedRows(List<String> columns, @Nullable KeyRange keys, boolean singl
       for (Span row : tokens.split(new Span(at + 1, end))) {
         template.append(row.to() - 2, InsertedRows::printValues);
       }
-      KeyRange keys = keys(queries.outline, target, columns, (SqlCall) parsed.query());
+      KeyRange keys = keys(queries, target, columns, (SqlCall) parsed.query());
       Span row = new Span(at + 2, end - 1);
       boolean single =
           tokens.partner(at + 1) == row.to() && tokens.find(row, "default") == row.to();
@@ -103,7 +103,8 @@ record InsertedRows(List<String> columns, @Nullable KeyRange keys, boolean singl
   }
 
   private static @Nullable KeyRange keys(
-      Outline outline, Target target, List<String> columns, SqlCall values) {
+      Queries queries, Target target, List<String> columns, SqlCall values) {
+    List<KeyRange.Parameter> parameters = new ArrayList<>();
     List<KeyRange.Bound> bounds = new ArrayList<>();
     for (String key : target.table().primaryKey()) {
       List<SqlNode> cells = new ArrayList<>();
@@ -116,11 +117,13 @@ record InsertedRows(List<String> columns, @Nullable KeyRange keys, boolean singl
         }
         cells.add(((SqlCall) row).operand(columns.indexOf(key)));
       }
-      List<Sql> constants = Conditions.constants(outline, cells, target.column(key));
-      if (constants == null) {
+      KeyValues reader = queries.trace.ranges.reader(queries.outline, target.column(key));
+      List<Sql> constants = reader == null ? null : reader.of(cells);
+      if (reader == null || constants == null) {
         return null;
       }
-      // As stored: 1.6 is inserted as the integer key 2, which it does not equal.
+      parameters.addAll(reader.parameters);
+      // As stored: 1.66 is inserted into numeric(2, 1) as 1.7, which it does not equal.
       String type = target.column(key).type();
       List<Sql> stored =
           constants.stream()
@@ -128,7 +131,7 @@ record InsertedRows(List<String> columns, @Nullable KeyRange keys, boolean singl
               .toList();
       bounds.add(new KeyRange.Bound(key, new KeyRange.OneOf(stored)));
     }
-    return bounds.isEmpty() ? null : new KeyRange(bounds);
+    return bounds.isEmpty() ? null : new KeyRange(bounds, parameters);
   }
 
   private static void printColumns(List<String> columns, Rewrite rewrite, Sql.Builder out) {

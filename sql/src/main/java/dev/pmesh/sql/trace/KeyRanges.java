@@ -1,6 +1,8 @@
 package dev.pmesh.sql.trace;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.graph.Traverser;
@@ -9,9 +11,11 @@ import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.KeyRange.Between;
 import dev.pmesh.sql.KeyRange.Bound;
 import dev.pmesh.sql.KeyRange.OneOf;
+import dev.pmesh.sql.KeyRange.Parameter;
 import dev.pmesh.sql.KeyRange.Values;
+import dev.pmesh.sql.KeyType;
 import dev.pmesh.sql.Sql;
-import dev.pmesh.sql.syntax.Vocabulary;
+import dev.pmesh.sql.syntax.Outline;
 import dev.pmesh.sql.trace.Field.Origin;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,18 +36,15 @@ import org.jspecify.annotations.Nullable;
  * requires to equal it.
  */
 final class KeyRanges {
-  private static final Set<String> INTEGERS = Vocabulary.words("int2 int4 int8");
-  // Text is missing: two columns may have different collations, and so different orders.
-  private static final Set<String> ONE_ORDER =
-      Vocabulary.words("int2 int4 int8 numeric date timestamp timestamptz uuid");
+  record Edge(Sql value, boolean included, List<Parameter> parameters) {}
 
-  private record Edge(Sql value, boolean included) {}
+  private record Limit(Values values, List<Parameter> parameters) {}
 
-  private final Map<Origin, Values> limits = new LinkedHashMap<>();
+  private final Map<Origin, Limit> limits = new LinkedHashMap<>();
   private final Map<Origin, Edge> lows = new LinkedHashMap<>();
   private final Map<Origin, Edge> highs = new HashMap<>();
   private final Multimap<Origin, Origin> follows = LinkedHashMultimap.create();
-  private final Map<String, String> typeNames = new HashMap<>();
+  private final Map<Column, Optional<KeyType>> types = new HashMap<>();
 
   private boolean targetRewritten;
 
@@ -51,18 +53,27 @@ final class KeyRanges {
     targetRewritten = true;
   }
 
+  /** Null if no value can limit this column. */
+  @Nullable KeyValues reader(Outline outline, Column column) {
+    return type(column).map(type -> new KeyValues(outline, column, type)).orElse(null);
+  }
+
+  void limit(Origin column, Values values, List<Parameter> parameters) {
+    narrow(column, new Limit(values, parameters));
+  }
+
   /** Keeps the narrower of the column's limits, and says whether that is the new one. */
-  boolean limit(Origin column, Values values) {
-    Values known = limits.get(column);
-    if (known != null && breadth(known) <= breadth(values)) {
+  private boolean narrow(Origin column, Limit limit) {
+    Limit known = limits.get(column);
+    if (known != null && breadth(known.values) <= breadth(limit.values)) {
       return false;
     }
-    limits.put(column, values);
+    limits.put(column, limit);
     return true;
   }
 
-  void bound(Origin column, boolean fromBelow, Sql value, boolean included) {
-    (fromBelow ? lows : highs).putIfAbsent(column, new Edge(value, included));
+  void bound(Origin column, boolean fromBelow, Edge edge) {
+    (fromBelow ? lows : highs).putIfAbsent(column, edge);
   }
 
   /** Notes that a row of {@code follower} matters only if it equals {@code leader} in some row. */
@@ -70,16 +81,17 @@ final class KeyRanges {
     if (targetRewritten && leader.use().target) {
       return;
     }
-    if (compareAlike(leader.column(), follower.column())) {
+    Optional<KeyType> type = type(leader.column());
+    if (type.isPresent() && type.equals(type(follower.column()))) {
       follows.put(leader, follower);
     }
   }
 
-  /** Whether a condition on one column picks the same values from the other. */
-  boolean compareAlike(Column one, Column other) {
-    boolean integers = INTEGERS.contains(type(one)) && INTEGERS.contains(type(other));
-    // A join on an inexact column would match more spellings than the other's own range does.
-    return one.exact() && other.exact() && (integers || type(one).equals(type(other)));
+  /** Whether the column that USING makes of two compares as the first does. */
+  boolean mergeAlike(Column one, Column other) {
+    Optional<KeyType> integer = Optional.of(KeyType.INTEGER);
+    return (one.exact() && other.exact() && one.type().equals(other.type()))
+        || (type(one).equals(integer) && type(other).equals(integer));
   }
 
   /** Carries the limits across equalities. Call once, when all conditions are in. */
@@ -88,17 +100,21 @@ final class KeyRanges {
         (column, low) -> {
           Edge high = highs.get(column);
           if (high != null) {
-            limit(column, new Between(low.value, low.included, high.value, high.included));
+            limit(
+                column,
+                new Between(low.value, low.included, high.value, high.included),
+                ImmutableList.copyOf(Iterables.concat(low.parameters, high.parameters)));
           }
         });
     Deque<Origin> changed = new ArrayDeque<>(limits.keySet());
     while (!changed.isEmpty()) {
       Origin leader = changed.remove();
-      Values values = limits.get(leader);
-      if (values != null
-          && (!(values instanceof Between) || ONE_ORDER.contains(type(leader.column())))) {
+      Limit limit = limits.get(leader);
+      if (limit != null
+          && (!(limit.values instanceof Between)
+              || type(leader.column()).orElseThrow().hasOneOrder())) {
         follows.get(leader).stream()
-            .filter(follower -> limit(follower, values))
+            .filter(follower -> narrow(follower, limit))
             .forEach(changed::add);
       }
     }
@@ -106,14 +122,16 @@ final class KeyRanges {
 
   @Nullable KeyRange of(TableUse use) {
     List<Bound> bounds = new ArrayList<>();
+    List<Parameter> parameters = new ArrayList<>();
     for (Origin key : key(use)) {
-      Values values = limits.get(key);
-      if (values == null) {
+      Limit limit = limits.get(key);
+      if (limit == null) {
         break;
       }
-      bounds.add(new Bound(key.column().name(), values));
+      bounds.add(new Bound(key.column().name(), limit.values));
+      parameters.addAll(limit.parameters);
     }
-    return bounds.isEmpty() ? null : new KeyRange(bounds);
+    return bounds.isEmpty() ? null : new KeyRange(bounds, parameters);
   }
 
   /** Whether equalities tie the whole key of every table to that of the first. */
@@ -141,9 +159,8 @@ final class KeyRanges {
             .toList();
   }
 
-  private String type(Column column) {
-    return typeNames.computeIfAbsent(
-        column.type(), type -> Trace.typeName(column) + (type.endsWith("]") ? "[]" : ""));
+  private Optional<KeyType> type(Column column) {
+    return types.computeIfAbsent(column, unknown -> Optional.ofNullable(KeyType.of(column)));
   }
 
   private static int breadth(Values values) {

@@ -1,11 +1,9 @@
 package dev.pmesh.sql.trace;
 
 import dev.pmesh.sql.Catalog;
-import dev.pmesh.sql.Column;
 import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.UntraceableException;
-import dev.pmesh.sql.syntax.Lexer;
 import dev.pmesh.sql.syntax.Outline;
 import dev.pmesh.sql.syntax.Template;
 import dev.pmesh.sql.syntax.Token;
@@ -113,24 +111,22 @@ final class Trace {
 
   /** The checks that need the whole statement. */
   void verify() {
+    Set<String> vouched = new HashSet<>();
     for (Outline outline : outlines) {
       outline.requireAllBound();
       // A domain or a cast can run a function. A column's own type runs nothing that storing it
       // did not, so enums can be named.
-      for (String type : Set.copyOf(outline.customTypes())) {
-        if (relations.stream()
-            .flatMap(r -> r.columns().stream())
-            .noneMatch(c -> c.exact() && type.equals(typeName(c)))) {
-          throw UntraceableException.unsupported("type " + type);
+      for (TypeName type : outline.customTypes()) {
+        if (vouched.add(type.qualified()) && !isOfAColumn(type)) {
+          throw UntraceableException.unsupported("type " + type.name());
         }
       }
     }
   }
 
-  /** The type's own name, such as {@code int8}. */
-  static String typeName(Column column) {
-    return TypeName.read(
-            new Tokens(new Lexer(column.type(), Lexer.Dialect.NATIVE).nextStatement()), 0)
-        .name();
+  private boolean isOfAColumn(TypeName type) {
+    return relations.stream()
+        .flatMap(relation -> relation.columns().stream())
+        .anyMatch(c -> c.exact() && type.qualified().equals(TypeName.of(c.type()).qualified()));
   }
 }

@@ -115,7 +115,9 @@ final class Writes {
             .forEach(
                 b ->
                     queries.trace.ranges.limit(
-                        new Field.Origin(use, target.column(b.column())), b.values()));
+                        new Field.Origin(use, target.column(b.column())),
+                        b.values(),
+                        keys.parameters()));
       }
     }
     return new Write(
