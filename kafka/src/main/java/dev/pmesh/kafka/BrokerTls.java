@@ -1,6 +1,7 @@
 package dev.pmesh.kafka;
 
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.KafkaAdapterMark;
 import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -18,8 +19,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BrokerTls implements SslEngineFactory {
   static final String CREDENTIALS = "pmesh.credentials";
+  static final String PROOF = "pmesh.proof";
+
+  /** How one of the adapter's clients shows that it is one. No text in a setting stands for it. */
+  enum Proof {
+    /** The service's own certificate, with the {@link KafkaAdapterMark}. */
+    MARK,
+    /** A certificate that only adapters use. */
+    CERTIFICATE
+  }
 
   private @Nullable SSLContext context;
+  private boolean marked;
 
   public BrokerTls() {}
 
@@ -27,12 +38,16 @@ public final class BrokerTls implements SslEngineFactory {
   public void configure(Map<String, ?> settings) {
     Path folder = Path.of(String.valueOf(settings.get(CREDENTIALS)));
     context = Credentials.load(folder).sslContext(peer -> peer.role() == Role.STORE);
+    marked = settings.get(PROOF) == Proof.MARK;
   }
 
   @Override
   public SSLEngine createClientSslEngine(String host, int port, String hostNameCheck) {
     SSLEngine engine = Objects.requireNonNull(context).createSSLEngine(host, port);
     engine.setUseClientMode(true);
+    if (marked) {
+      KafkaAdapterMark.putOn(engine);
+    }
     return engine;
   }
 

@@ -1,12 +1,12 @@
 package dev.pmesh.kafka;
 
 import com.google.common.base.Throwables;
-import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.kafka.admin.Calls;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.common.errors.ProducerFencedException;
 
@@ -28,13 +28,10 @@ record Fencing(String transactionalId, long producerId, int epoch) {
         .findFirst();
   }
 
-  boolean isMistaken(Brokers brokers) {
+  boolean isMistaken(Admin admin) {
     TransactionDescription holder =
         Calls.await(
-            brokers
-                .admin()
-                .describeTransactions(List.of(transactionalId))
-                .description(transactionalId));
+            admin.describeTransactions(List.of(transactionalId)).description(transactionalId));
     return holder.producerId() == producerId && holder.producerEpoch() <= epoch;
   }
 }

@@ -2,17 +2,12 @@ package dev.pmesh.kafka;
 
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
-import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.protocol.tls.Credentials;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serializer;
@@ -22,8 +17,7 @@ public final class GuardedKafka {
   private static final int MAX_TOPICS_KEPT = 10_000;
 
   private final Gate gate;
-  private final Credentials credentials;
-  private final String bootstrap;
+  private final Clients clients;
   private final Map<String, Topic> topics = new ConcurrentHashMap<>();
 
   /** Connects to nothing yet, so there is nothing to close. */
@@ -31,10 +25,23 @@ public final class GuardedKafka {
     this(enforcer.gate(), enforcer.credentials(), bootstrap);
   }
 
-  GuardedKafka(Gate gate, Credentials credentials, String bootstrap) {
+  /**
+   * For brokers that pmesh did not start, which tell an adapter from a stock client by its
+   * certificate.
+   *
+   * @param adapter what {@code pmesh cert service .kafka} issued. Give it to no other client.
+   */
+  public GuardedKafka(Enforcer enforcer, String bootstrap, Credentials adapter) {
+    this(enforcer.gate(), new Clients(adapter, bootstrap, BrokerTls.Proof.CERTIFICATE));
+  }
+
+  GuardedKafka(Gate gate, Credentials service, String bootstrap) {
+    this(gate, new Clients(service, bootstrap, BrokerTls.Proof.MARK));
+  }
+
+  private GuardedKafka(Gate gate, Clients clients) {
     this.gate = gate;
-    this.credentials = credentials;
-    this.bootstrap = bootstrap;
+    this.clients = clients;
   }
 
   /** A producer that owns the serializers, which must be configured already. */
@@ -45,16 +52,13 @@ public final class GuardedKafka {
   /** As above, with Kafka settings on top of {@link KafkaSettings#producer}. */
   public <K, V> GuardedProducer<K, V> producer(
       Serializer<K> keys, Serializer<V> values, Map<String, ?> overrides) {
-    Map<String, Object> settings = KafkaSettings.producer(credentials, bootstrap);
-    settings.putAll(overrides);
-    ByteArraySerializer bytes = new ByteArraySerializer();
-    return new GuardedProducer<>(
-        this, () -> new KafkaProducer<>(settings, bytes, bytes), keys, values);
+    Map<String, Object> settings = new HashMap<>(overrides);
+    return new GuardedProducer<>(this, () -> clients.producer(settings), keys, values);
   }
 
   boolean isMistaken(Fencing fencing) {
-    try (Brokers brokers = Brokers.connect(credentials, bootstrap)) {
-      return fencing.isMistaken(brokers);
+    try (Admin admin = clients.admin()) {
+      return fencing.isMistaken(admin);
     }
   }
 
@@ -89,28 +93,10 @@ public final class GuardedKafka {
   }
 
   LabelReader labelReader() {
-    return new LabelReader(gate, KafkaSettings.client(credentials, bootstrap));
+    return new LabelReader(gate, clients);
   }
 
-  Consumer<byte[], byte[]> rawReader() {
-    return raw(KafkaSettings.reader(credentials, bootstrap));
-  }
-
-  Consumer<byte[], byte[]> rawConsumer(String group, Map<String, ?> overrides) {
-    refuse(overrides, ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "would commit unhandled records");
-    refuse(overrides, ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG, "would see unchecked records");
-    Map<String, Object> settings = KafkaSettings.consumer(credentials, bootstrap, group);
-    settings.putAll(overrides);
-    return raw(settings);
-  }
-
-  private static void refuse(Map<String, ?> overrides, String setting, String why) {
-    if (overrides.containsKey(setting)) {
-      throw new IllegalArgumentException(setting + " cannot be set: it " + why);
-    }
-  }
-
-  private static Consumer<byte[], byte[]> raw(Map<String, Object> settings) {
-    return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  Clients clients() {
+    return clients;
   }
 }

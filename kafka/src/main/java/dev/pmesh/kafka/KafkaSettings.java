@@ -8,7 +8,10 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.SslConfigs;
 
-/** Settings for Kafka's own clients, guarded or not. Each call returns a new map to add to. */
+/**
+ * Settings for Kafka's own clients. Each call returns a new map to add to. They make no adapter of
+ * a client: with a service's certificate, brokers take it for a plain peer.
+ */
 public final class KafkaSettings {
   private KafkaSettings() {}
 

@@ -65,9 +65,10 @@ public final class KeyedState<K, V> implements AutoCloseable {
   static <K, V> KeyedState<K, V> restore(
       GuardedKafka kafka, TopicPartition log, Serde<K> keys, Serde<V> values) {
     Map<Bytes, Entry> entries = new HashMap<>();
-    try (Consumer<byte[], byte[]> reader = kafka.rawReader();
+    try (Consumer<byte[], byte[]> reader = kafka.clients().reader();
         LabelReader labels = kafka.labelReader()) {
       reader.assign(List.of(log));
+      reader.seekToBeginning(List.of(log));
       long end = Objects.requireNonNull(reader.endOffsets(List.of(log)).get(log));
       for (long at = reader.position(log); at < end; at = reader.position(log)) {
         var records = reader.poll(STALL_LIMIT);

@@ -16,15 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** Finds the label of a fetched record, asking what admins decided if it has none. One thread. */
 final class LabelReader implements AutoCloseable {
   private final Gate gate;
-  private final Map<String, Object> adminSettings;
+  private final Clients clients;
   private final Map<String, TopicDecisions> decisions = new HashMap<>();
 
   private @Nullable Admin admin;
 
-  LabelReader(Gate gate, Map<String, Object> adminSettings) {
+  LabelReader(Gate gate, Clients clients) {
     this.gate = gate;
-    this.adminSettings = adminSettings;
-    adminSettings.put("default.api.timeout.ms", 5000);
+    this.clients = clients;
   }
 
   /** The record's own label, or the one assumed before a cut-over; null if there is neither. */
@@ -65,7 +64,7 @@ final class LabelReader implements AutoCloseable {
     TopicDecisions known = decisions.get(topic);
     if (known == null) {
       if (admin == null) {
-        admin = Admin.create(adminSettings);
+        admin = clients.admin();
       }
       known = TopicDecisions.read(gate.registry(), Calls.topicId(admin, topic));
       decisions.put(topic, known);

@@ -42,7 +42,7 @@ final class Lanes {
     this.kafka = kafka;
     this.group = group;
     this.settings = new HashMap<>(settings);
-    this.consumer = kafka.rawConsumer(group, settings);
+    this.consumer = kafka.clients().member(group, settings);
     this.transactions = transactions;
   }
 
@@ -63,7 +63,7 @@ final class Lanes {
     held.clear();
     committing = false;
     settings.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
-    consumer = kafka.rawConsumer(group, settings);
+    consumer = kafka.clients().member(group, settings);
   }
 
   Lane of(TopicPartition partition) {

@@ -1,15 +1,19 @@
 package dev.pmesh.kafka;
 
+import static dev.pmesh.kafka.SharedBroker.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.kafka.admin.KafkaDoctor;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -29,7 +33,7 @@ class AccessTest extends KafkaScenario {
   private final KafkaDoctor doctor = new KafkaDoctor(broker.brokers, SharedBroker.ACLS);
 
   @ParameterizedTest
-  @EnumSource(names = {"PLAIN", "ADMIN", "AUDITOR"})
+  @EnumSource(names = {"SERVICE", "PLAIN", "ADMIN", "AUDITOR"})
   void aClientWithoutAnEnforcerCanNeitherReadNorWrite(Role role) {
     emit("faith", RELIGION);
     // Its name is the enforcers' principal, which must not help it.
@@ -40,6 +44,62 @@ class AccessTest extends KafkaScenario {
         .isInstanceOf(AuthorizationException.class);
     assertThat(doctor.problemsFor(client, broker.bootstrap())).isEmpty();
     expect(watch("matchmaking", events), "faith [religion]");
+  }
+
+  @Test
+  void aStockAdminClientWithAServicesCertificateSeesAndChangesNothing() {
+    emit("faith", RELIGION);
+    String group = group("matchmaking", events);
+    expect(watch("matchmaking", events), "faith [religion]");
+    try (Brokers stock =
+        Brokers.connect(broker.credentials(Role.SERVICE, "ads"), broker.bootstrap())) {
+      assertThat(Calls.await(stock.admin().listTopics().names())).isEmpty();
+      var offsets = Map.of(new TopicPartition(events, 0), new OffsetAndMetadata(0));
+      assertThatThrownBy(
+              () -> Calls.await(stock.admin().alterConsumerGroupOffsets(group, offsets).all()))
+          .isInstanceOf(AuthorizationException.class);
+    }
+  }
+
+  @Test
+  void theAdaptersMarkHelpsNoOtherRoleThanAService() {
+    var impostor =
+        new GuardedKafka(
+            mesh.enforcer("gateway").gate(),
+            broker.credentials(Role.PLAIN, "crm"),
+            broker.bootstrap());
+    gateway = closing(impostor.producer(WRITE, WRITE));
+    assertThatThrownBy(() -> emit("weather")).isInstanceOf(AuthorizationException.class);
+  }
+
+  /** The way in that needs nothing of a broker but Kafka's own mapping rules. */
+  @Test
+  void anAdapterIsAlsoKnownByACertificateOfItsOwn() {
+    var kafka =
+        new GuardedKafka(
+            mesh.enforcer("gateway"),
+            broker.bootstrap(),
+            broker.credentials(Role.SERVICE, ".kafka"));
+    gateway = closing(kafka.producer(WRITE, WRITE));
+    emit("faith", RELIGION);
+    expect(watch("matchmaking", events), "faith [religion]");
+  }
+
+  @Test
+  void theDoctorTriesAServicesCertificateAndFindsTheBaselinesWayIn() {
+    Credentials ads = broker.credentials(Role.SERVICE, "ads");
+    broker.brokers.admitUnguarded(SharedBroker.ACLS);
+    try {
+      broker.sendRaw(ads, new ProducerRecord<>(events, "bare"));
+      assertThat(doctor.problemsFor(ads, broker.bootstrap()))
+          .contains(
+              "a stock client with the certificate of service:ads can read topic " + events,
+              "a stock client with the certificate of service:ads can write topic " + events);
+    } finally {
+      broker.brokers.applyAcls(SharedBroker.ACLS);
+    }
+    assertThat(doctor.problemsFor(ads, broker.bootstrap())).isEmpty();
+    assertThat(doctor.problems()).noneMatch(problem -> problem.contains("stock clients"));
   }
 
   @Test
@@ -70,7 +130,7 @@ class AccessTest extends KafkaScenario {
                 .anyMatch(p -> p.startsWith(principal + " may " + operation)));
     assertThat(values(broker.readRaw(crm, events))).containsExactly("faith");
     assertThat(doctor.problemsFor(crm, broker.bootstrap()))
-        .contains("plain:crm has no enforcer and can read topic " + events);
+        .contains("a stock client with the certificate of plain:crm can read topic " + events);
 
     assertThat(broker.brokers.applyAcls(SharedBroker.ACLS).removed()).hasSize(1);
     assertThat(doctor.problems())

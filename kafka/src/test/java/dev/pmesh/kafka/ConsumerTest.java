@@ -263,6 +263,30 @@ class ConsumerTest extends KafkaScenario {
   }
 
   @Test
+  void harmlessSettingsAreTaken() {
+    emit("weather");
+    List<String> seen = new CopyOnWriteArrayList<>();
+    closing(
+        consumer("ads", events)
+            .settings(Map.of("enable.auto.commit", "false", "interceptor.classes", ""))
+            .start(record -> seen.add(record.value())));
+    expect(seen, "weather");
+  }
+
+  @Test
+  void theNewGroupProtocolDeliversChecksAndCommits() {
+    emit("faith", RELIGION);
+    emit("weather");
+    List<String> seen = new CopyOnWriteArrayList<>();
+    closing(
+        consumer("ads", events)
+            .settings(Map.of("group.protocol", "consumer"))
+            .start(record -> seen.add(record.value())));
+    expect(seen, "weather");
+    until(() -> broker.committed(group("ads", events), events) == 2);
+  }
+
+  @Test
   void settingsThatWouldPassTheChecksByAreRefused() {
     for (String setting : List.of("enable.auto.commit", "interceptor.classes")) {
       assertThatThrownBy(

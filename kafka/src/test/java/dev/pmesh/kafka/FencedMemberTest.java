@@ -44,7 +44,7 @@ class FencedMemberTest extends KafkaScenario {
   private void claimAndVanish(String service) {
     Map<String, Object> settings =
         KafkaSettings.consumer(
-            broker.credentials(Role.SERVICE, service), broker.bootstrap(), group(service, events));
+            broker.credentials(Role.OPERATOR, "test"), broker.bootstrap(), group(service, events));
     settings.putAll(STATIC);
     try (var ghost = new KafkaConsumer<>(settings, READ, READ)) {
       ghost.subscribe(List.of(events));

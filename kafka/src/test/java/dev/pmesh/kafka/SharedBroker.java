@@ -103,9 +103,9 @@ final class SharedBroker implements AutoCloseable {
     return name;
   }
 
-  /** Sends as a faulty client would: with a service's certificate, but past the adapter. */
+  /** Sends as a faulty client would: past the adapter, which only an operator can. */
   long sendRaw(ProducerRecord<String, String> record) {
-    return sendRaw(credentials(Role.SERVICE, "copier"), record);
+    return sendRaw(credentials(Role.OPERATOR, "test"), record);
   }
 
   long sendRaw(Credentials as, ProducerRecord<String, String> record) {

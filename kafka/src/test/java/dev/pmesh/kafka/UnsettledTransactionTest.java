@@ -69,7 +69,7 @@ class UnsettledTransactionTest extends KafkaScenario {
 
   private GuardedConsumer copier(KafkaException error, boolean takesEffect) {
     Map<String, Object> settings =
-        KafkaSettings.producer(broker.credentials(Role.SERVICE, "worker"), broker.bootstrap());
+        KafkaSettings.producer(broker.credentials(Role.OPERATOR, "test"), broker.bootstrap());
     settings.put("transactional.id", out);
     var producer =
         closing(
@@ -112,7 +112,7 @@ class UnsettledTransactionTest extends KafkaScenario {
 
     @Override
     public String getMessage() {
-      var credentials = broker.credentials(Role.SERVICE, "worker");
+      var credentials = broker.credentials(Role.OPERATOR, "test");
       try (Brokers brokers = Brokers.connect(credentials, broker.bootstrap())) {
         var holder =
             Calls.await(brokers.admin().describeTransactions(List.of(out)).description(out));

@@ -70,7 +70,7 @@ public final class KafkaThroughput {
         Brokers brokers =
             Brokers.connect(mesh.credentials(Role.OPERATOR, "bench"), kafka.bootstrap())) {
       brokers.awaitReady(3, Duration.ofMinutes(3));
-      brokers.applyAcls(mesh.policy());
+      brokers.admitUnguarded(mesh.policy());
       KafkaThroughput bench = new KafkaThroughput(mesh, brokers, kafka.bootstrap());
       IntStream.of(numbers).skip(2).forEach(bytes -> bench.run(bytes, numbers[0], numbers[1]));
     } finally {

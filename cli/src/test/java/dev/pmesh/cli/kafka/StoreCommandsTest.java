@@ -107,7 +107,7 @@ class StoreCommandsTest {
     pmesh(0, "kafka", "adopt", "events", "--writer", "legacy");
     sendBare(cluster.credentials(new Identity(Role.PLAIN, "legacy")), "old");
     assertThat(pmesh(0, "kafka", "cut-over", "events")).contains("from offsets [1]");
-    sendBare(ranker, "stripped");
+    sendBare(cluster.credentials(Role.OPERATOR), "stripped");
 
     try (Enforcer enforcer = Enforcer.connect(ranker.dir(), cluster.controlAddresses())) {
       GuardedKafka kafka = new GuardedKafka(enforcer, bootstrap);

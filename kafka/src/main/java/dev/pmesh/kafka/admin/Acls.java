@@ -17,7 +17,8 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /** The broker ACLs that a policy calls for, and those that it cannot live with. */
 final class Acls {
-  private static final String ENFORCERS = "User:service";
+  static final String ENFORCERS = "User:service";
+  static final String EVERYONE = "User:*";
   private static final String PLAIN = "User:plain:";
   private static final Set<AclOperation> HARMLESS =
       Set.of(AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS, AclOperation.IDEMPOTENT_WRITE);
@@ -30,16 +31,26 @@ final class Acls {
     this.topics = policy.destinations(Kind.TOPIC).stream().map(Acls::topic).toList();
   }
 
-  /** Enforcers may use the policy's topics, since they check each record themselves. */
+  /**
+   * Enforcers may use the policy's topics, since they check each record themselves. They change a
+   * topic's settings only to keep a changelog from expiring.
+   */
   Set<AclBinding> wanted() {
-    Set<AclBinding> wanted = new HashSet<>();
-    for (ResourcePattern topic : topics) {
-      wanted.add(allow(topic, ENFORCERS, AclOperation.READ));
-      wanted.add(allow(topic, ENFORCERS, AclOperation.WRITE));
-    }
-    wanted.add(allow(any(ResourceType.GROUP), ENFORCERS, AclOperation.READ));
-    wanted.add(allow(any(ResourceType.TRANSACTIONAL_ID), ENFORCERS, AclOperation.WRITE));
+    Set<AclBinding> wanted = use(ENFORCERS);
+    topics.forEach(topic -> wanted.add(allow(topic, ENFORCERS, AclOperation.ALTER_CONFIGS)));
     return wanted;
+  }
+
+  /** What a principal needs to produce to the policy's topics and consume them. */
+  Set<AclBinding> use(String principal) {
+    Set<AclBinding> acls = new HashSet<>();
+    for (ResourcePattern topic : topics) {
+      acls.add(allow(topic, principal, AclOperation.READ));
+      acls.add(allow(topic, principal, AclOperation.WRITE));
+    }
+    acls.add(allow(any(ResourceType.GROUP), principal, AclOperation.READ));
+    acls.add(allow(any(ResourceType.TRANSACTIONAL_ID), principal, AclOperation.WRITE));
+    return acls;
   }
 
   static boolean isForEnforcers(AclBinding acl) {

@@ -125,6 +125,14 @@ public final class Brokers implements AutoCloseable {
     return new AclChanges(describe(added), describe(removed));
   }
 
+  /**
+   * Opens the policy's topics to every client with a certificate, for a measurement's baseline. The
+   * doctor reports it, and {@link #applyAcls} closes them again.
+   */
+  public void admitUnguarded(Policy policy) {
+    change(List.copyOf(new Acls(policy).use(Acls.EVERYONE)), List.of());
+  }
+
   Set<AclBinding> acls() {
     return new HashSet<>(await(admin.describeAcls(AclBindingFilter.ANY).values()));
   }

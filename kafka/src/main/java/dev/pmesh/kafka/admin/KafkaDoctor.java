@@ -6,11 +6,13 @@ import dev.pmesh.kafka.KafkaSettings;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.tls.Credentials;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
@@ -25,6 +27,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
 
 /** Looks for ways to a cluster's labelled records that pass no enforcer. It changes nothing. */
 public final class KafkaDoctor {
@@ -48,11 +51,13 @@ public final class KafkaDoctor {
   }
 
   /**
-   * Asks the brokers what a client without an enforcer may do. This also finds what the ACLs do not
-   * show, such as a super user.
+   * Connects as a stock client with these credentials, which may be a service's, and has the
+   * brokers say what it may read and write. This also finds what the ACLs do not show, such as a
+   * super user.
    */
   public List<String> problemsFor(Credentials client, String bootstrap) {
     List<String> problems = new ArrayList<>();
+    Set<AclBinding> acls = presentAcls().orElse(Set.of());
     Admin plain = Admin.create(KafkaSettings.client(client, bootstrap));
     try {
       plain
@@ -61,8 +66,15 @@ public final class KafkaDoctor {
           .topicNameValues()
           .forEach(
               (topic, answer) -> {
-                if (mayRead(answer)) {
-                  problems.add(client.identity() + " has no enforcer and can read topic " + topic);
+                Set<AclOperation> allowed = operations(answer);
+                String stock = "a stock client with the certificate of " + client.identity();
+                if (allowed.contains(AclOperation.READ)) {
+                  problems.add(stock + " can read topic " + topic);
+                }
+                // An adopted topic's writer. The ACLs show whether it may still be one.
+                if (allowed.contains(AclOperation.WRITE)
+                    && !acls.contains(Acls.plainWriter(topic, client.identity().name()))) {
+                  problems.add(stock + " can write topic " + topic);
                 }
               });
     } finally {
@@ -71,20 +83,27 @@ public final class KafkaDoctor {
     return problems.stream().sorted().toList();
   }
 
-  private static boolean mayRead(KafkaFuture<TopicDescription> answer) {
+  private static Set<AclOperation> operations(KafkaFuture<TopicDescription> answer) {
     try {
-      return await(answer).authorizedOperations().contains(AclOperation.READ);
+      return await(answer).authorizedOperations();
     } catch (TopicAuthorizationException denied) {
-      return false;
+      return Set.of();
+    }
+  }
+
+  /** Empty if the brokers have no authorizer. */
+  private Optional<Set<AclBinding>> presentAcls() {
+    try {
+      return Optional.of(brokers.acls());
+    } catch (SecurityDisabledException e) {
+      return Optional.empty();
     }
   }
 
   private void checkAcls(List<String> problems) {
     Acls rules = new Acls(policy);
-    Set<AclBinding> present;
-    try {
-      present = brokers.acls();
-    } catch (SecurityDisabledException e) {
+    Set<AclBinding> present = presentAcls().orElse(null);
+    if (present == null) {
       problems.add("the brokers have no authorizer, so every client can read every topic");
       return;
     }
@@ -100,8 +119,25 @@ public final class KafkaDoctor {
     if (!value(config, "ssl.client.auth").equals("required")) {
       problems.add("broker " + id + " takes clients that have no certificate");
     }
+    if (takesAServiceForAnAdapter(value(config, "ssl.principal.mapping.rules"))) {
+      problems.add(
+          "broker "
+              + id
+              + " answers stock clients that have a service's certificate: upgrade it, or give"
+              + " it the ssl.principal.mapping.rules in docs/kafka-operations.md");
+    }
     if (value(config, "unclean.leader.election.enable").equals("true")) {
       problems.add("broker " + id + " may elect a leader that lacks acknowledged records");
+    }
+  }
+
+  /** One broker answers a try, so this is what finds another that has not been upgraded. */
+  static boolean takesAServiceForAnAdapter(String rules) {
+    try {
+      String name = SslPrincipalMapper.fromRules(rules).getName("CN=any,OU=service");
+      return Acls.ENFORCERS.equals("User:" + name);
+    } catch (IOException noRuleApplies) {
+      return false;
     }
   }
 

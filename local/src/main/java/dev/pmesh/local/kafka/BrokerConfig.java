@@ -13,20 +13,6 @@ import java.util.stream.IntStream;
 final class BrokerConfig {
   static final String CONTROLLER_LISTENER = "CONTROLLER";
 
-  /**
-   * Certificate subject to principal. Enforcers share one principal, since each checks its own
-   * transfers: the ACLs then grow with the topics and not with the fleet. A subject that matches no
-   * rule keeps its full name, which no ACL mentions.
-   */
-  private static final String PRINCIPALS =
-      String.join(
-          ",",
-          "RULE:^CN=[^,]+,OU=store$/store/",
-          "RULE:^CN=[^,]+,OU=operator$/operator/",
-          "RULE:^CN=[^,]+,OU=service$/service/",
-          "RULE:^CN=([^,]+),OU=plain$/plain:$1/",
-          "DEFAULT");
-
   private BrokerConfig() {}
 
   static Properties of(KafkaCluster cluster, int index, Path logs, Credentials credentials)
@@ -74,7 +60,9 @@ final class BrokerConfig {
 
   private static void access(Properties config) {
     config.put("ssl.client.auth", "required");
-    config.put("ssl.principal.mapping.rules", PRINCIPALS);
+    config.put("principal.builder.class", Principals.class.getName());
+    // The builder has them already. Here the doctor can read them, as on any other broker.
+    config.put("ssl.principal.mapping.rules", Principals.RULES);
     config.put("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer");
     config.put("allow.everyone.if.no.acl.found", "false");
     config.put("super.users", "User:store;User:operator");
@@ -102,6 +90,10 @@ final class BrokerConfig {
     config.put("replica.fetch.backoff.ms", "200");
     config.put("group.initial.rebalance.delay.ms", "0");
     config.put("group.min.session.timeout.ms", "2000");
+    config.put("group.consumer.min.session.timeout.ms", "2000");
+    config.put("group.consumer.session.timeout.ms", "6000");
+    config.put("group.consumer.min.heartbeat.interval.ms", "1000");
+    config.put("group.consumer.heartbeat.interval.ms", "1000");
     config.put("initial.broker.registration.timeout.ms", "600000");
   }
 

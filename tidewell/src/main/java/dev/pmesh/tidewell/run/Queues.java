@@ -47,7 +47,11 @@ final class Queues {
   /** Topics come last, so that whoever sees them may use them. */
   void setUp(int queue, Policy policy) {
     try (Brokers brokers = connect(queue)) {
-      brokers.applyAcls(policy);
+      if (plan.options().baseline()) {
+        brokers.admitUnguarded(policy);
+      } else {
+        brokers.applyAcls(policy);
+      }
       if (plan.hosts() == 1) {
         await(brokers.admin().createTopics(dealtOut(queue)).all().thenApply(none -> true));
       }
