@@ -36,6 +36,7 @@ import dev.pmesh.cli.policy.DiffCommand;
 import dev.pmesh.cli.policy.LintCommand;
 import dev.pmesh.cli.policy.WhereCommand;
 import dev.pmesh.cli.query.ServeCommand;
+import dev.pmesh.cli.sql.CloseCommand;
 import dev.pmesh.cli.sql.CorrectCommand;
 import dev.pmesh.cli.sql.EnrolCommand;
 import dev.pmesh.cli.sql.ExplainCommand;
@@ -111,6 +112,7 @@ public final class Main {
       name = "sql",
       description = "Explain SQL and look after guarded databases.",
       subcommands = {
+        CloseCommand.class,
         CorrectCommand.class,
         EnrolCommand.class,
         ExplainCommand.class,

@@ -8,6 +8,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import javax.sql.DataSource;
 
 /**
  * Looks for ways in which a database's labelled data could be read without an enforcer, or lost.
@@ -64,15 +66,23 @@ public final class DatabaseCheck {
    * @param operator a superuser's connection to the primary
    */
   public static List<String> problems(Connection operator, Policy policy) throws SQLException {
+    return problems(operator, policy, List.of());
+  }
+
+  /** The same, and also tries to read and write through some clients that have no guard. */
+  public static List<String> problems(Connection operator, Policy policy, List<DataSource> clients)
+      throws SQLException {
     boolean empty =
         !Installation.exists(Access.on(operator)) && Queries.run(operator, ANY_TABLE).isEmpty();
-    List<String> problems = new ArrayList<>(empty ? List.of() : readers(operator, policy));
+    List<String> problems = new ArrayList<>(empty ? List.of() : readers(operator, policy, clients));
+    StandbyCheck.problem(operator).ifPresent(problems::add);
     problems.addAll(Queries.run(operator, OPEN_DOORS));
     problems.addAll(Queries.run(operator, SETTINGS));
     return problems;
   }
 
-  private static List<String> readers(Connection operator, Policy policy) throws SQLException {
+  private static List<String> readers(Connection operator, Policy policy, List<DataSource> clients)
+      throws SQLException {
     List<String> problems = new ArrayList<>();
     try {
       Installation.read(Access.on(operator));
@@ -83,12 +93,25 @@ public final class DatabaseCheck {
       return List.of(String.valueOf(e.getMessage()));
     }
     problems.addAll(Queries.run(operator, IN_DOUBT));
+    UnguardedClients unguarded = new UnguardedClients(operator);
+    List<String> services = new ArrayList<>();
     for (Reader reader :
-        Queries.list(operator, READERS, row -> new Reader(row.getString(1), row.getString(2)))) {
-      if (!Roles.belongs(reader.role, policy)) {
+        Queries.list(
+            operator,
+            READERS,
+            row -> new Reader(row.getString(1), row.getString(2)),
+            (Object) unguarded.tables().toArray(String[]::new))) {
+      if (Roles.belongs(reader.role, policy)) {
+        services.add(reader.role);
+      } else {
         problems.add("the role " + reader.role + " is no service of the policy, yet " + reader.how);
       }
     }
+    Optional<String> open = unguarded.problemAs(services);
+    for (int i = 0; open.isEmpty() && i < clients.size(); i++) {
+      open = unguarded.problemThrough(clients.get(i));
+    }
+    open.ifPresent(problems::add);
     problems.addAll(MisspeltSources.find(operator, policy));
     return problems;
   }

@@ -28,8 +28,6 @@ public final class Enrolment {
   private static final int CONNECTIONS = 4;
   private static final Executor OWN_THREAD = task -> new Thread(task, "pmesh-enrol").start();
 
-  private static final String EPOCH = "epoch.sql";
-
   private static final String NEW_TABLES =
       """
       SELECT c.oid::regclass FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -43,7 +41,9 @@ public final class Enrolment {
 
   private static final String OPEN_SCHEMAS =
       """
-      SELECT format('GRANT USAGE, CREATE ON SCHEMA %I TO pmesh_guard', nspname) FROM pg_namespace n
+      SELECT format('GRANT USAGE, CREATE ON SCHEMA %1$I TO pmesh_guard;'
+        || ' GRANT USAGE ON ALL SEQUENCES IN SCHEMA %1$I TO pmesh_guard', nspname)
+      FROM pg_namespace n
       WHERE nspname = 'public' OR EXISTS (
         SELECT FROM pmesh.tables JOIN pg_class c ON c.oid = rel WHERE relnamespace = n.oid)
       """;
@@ -107,21 +107,31 @@ public final class Enrolment {
     return enrolled;
   }
 
+  /**
+   * Brings a database that an earlier release enrolled up to date, as {@link #enrol} also does. Its
+   * guards go on working until it is {@linkplain Closing closed}.
+   *
+   * @return whether there was anything to do
+   */
+  @CanIgnoreReturnValue
+  public static boolean migrate(Connection operator) throws SQLException {
+    return Scripts.migrate(operator);
+  }
+
   private static void prepare(Connection operator, String name) throws SQLException {
     if (!name.matches("[\\w.-]{1,100}")) {
       throw new IllegalArgumentException(
           "a database's name has 1 to 100 letters, digits, dots, hyphens and underscores");
     }
-    if (!Installation.exists(Access.on(operator))) {
-      Roles.createGroup(operator);
-      Queries.inTransaction(operator, () -> install(operator, name));
+    if (Installation.exists(Access.on(operator))) {
+      migrate(operator);
+    } else {
+      Scripts.install(operator, name);
     }
     String known = Installation.read(Access.on(operator)).name();
     if (!known.equals(name)) {
       throw new SQLException("the database is enrolled as " + known + ", not " + name, "55000");
     }
-    Queries.inTransaction(
-        operator, () -> Queries.run(operator, Queries.resource(Enrolment.class, EPOCH)));
   }
 
   private static List<Enrolled> finish(Connection operator) throws SQLException {
@@ -150,14 +160,5 @@ public final class Enrolment {
               operator.createArrayOf("text", some.toArray())));
     }
     return enrolled;
-  }
-
-  private static List<String> install(Connection operator, String name) throws SQLException {
-    for (String script :
-        List.of("labels.sql", EPOCH, "catalog.sql", "migrations.sql", "restores.sql")) {
-      Queries.run(operator, Queries.resource(Enrolment.class, script));
-    }
-    return Queries.run(
-        operator, "INSERT INTO pmesh.state VALUES (?, ?)", Installation.VERSION, name);
   }
 }

@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.jdbc.guard.Guard;
 import dev.pmesh.jdbc.store.Database;
+import dev.pmesh.jdbc.store.GuardRole;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -57,12 +58,12 @@ public final class GuardedDataSource implements DataSource, AutoCloseable {
 
   @Override
   public Connection getConnection() throws SQLException {
-    return guard.guard(source().getConnection());
+    return guard.guard(GuardRole.take(source().getConnection()));
   }
 
   @Override
   public Connection getConnection(String user, String password) throws SQLException {
-    return guard.guard(source().getConnection(user, password));
+    return guard.guard(GuardRole.take(source().getConnection(user, password)));
   }
 
   private DataSource source() {

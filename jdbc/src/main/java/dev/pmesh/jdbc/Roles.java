@@ -3,6 +3,8 @@ package dev.pmesh.jdbc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.jdbc.store.Access;
+import dev.pmesh.jdbc.store.Installation;
 import dev.pmesh.jdbc.store.Queries;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Policy;
@@ -13,32 +15,46 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
- * Who may log in to a database. Only the group {@code pmesh_guard} can read enrolled tables, and
- * its members are the roles {@code service:NAME} of services that have an enforcer.
+ * Who may log in to a database. Only the role {@code pmesh_guard} can read enrolled tables. The
+ * roles {@code service:NAME} are members of {@code pmesh_service}, which may switch to that role
+ * but does not inherit its rights.
  */
 public final class Roles {
   private static final String PREFIX = new Identity(Role.SERVICE, "").toString();
   private static final int MAX_NAME_BYTES = 63;
   private static final List<String> DUPLICATE = List.of("23505", "42710");
   private static final String MEMBERS =
-      "SELECT pg_get_userbyid(member) FROM pg_auth_members WHERE roleid = 'pmesh_guard'::regrole";
+      """
+      SELECT DISTINCT pg_get_userbyid(member) FROM pg_auth_members
+      WHERE roleid = ?::text::regrole AND member <> 'pmesh_service'::regrole
+      """;
+
+  private static final String GUARD = "pmesh_guard";
+  private static final String SERVICES = "pmesh_service";
 
   private Roles() {}
 
   /** Lets services in, through a connection in auto-commit mode. */
   public static void admit(Connection operator, Collection<String> services) throws SQLException {
-    createGroup(operator);
-    List<String> members = Queries.run(operator, MEMBERS);
-    for (String service : services) {
-      String role = PREFIX + service;
-      if (role.getBytes(UTF_8).length > MAX_NAME_BYTES) {
-        throw new SQLException("the role name " + role + " is over 63 bytes", "42622");
-      }
-      if (!members.contains(role)) {
-        unlessDone(operator, "CREATE ROLE " + Sql.quote(role) + " LOGIN");
-        unlessDone(operator, "GRANT pmesh_guard TO " + Sql.quote(role));
+    createGroups(operator);
+    Access access = Access.on(operator);
+    // The guards of format 1 do not switch roles.
+    boolean inheriting = Installation.exists(access) && Installation.servesFormatOne(access);
+    for (String group : inheriting ? List.of(SERVICES, GUARD) : List.of(SERVICES)) {
+      List<String> members = Queries.run(operator, MEMBERS, group);
+      for (String service : services) {
+        String role = PREFIX + service;
+        if (role.getBytes(UTF_8).length > MAX_NAME_BYTES) {
+          throw new SQLException("the role name " + role + " is over 63 bytes", "42622");
+        }
+        if (!members.contains(role)) {
+          unlessDone(operator, "CREATE ROLE " + Sql.quote(role) + " LOGIN");
+          unlessDone(operator, "GRANT " + group + " TO " + Sql.quote(role));
+        }
       }
     }
   }
@@ -58,20 +74,42 @@ public final class Roles {
             .toList());
 
     List<String> strangers =
-        Queries.run(operator, MEMBERS).stream().filter(role -> !belongs(role, policy)).toList();
+        members(operator).stream().filter(role -> !belongs(role, policy)).toList();
     for (String role : strangers) {
-      Queries.run(operator, "REVOKE pmesh_guard FROM " + Sql.quote(role));
+      Queries.run(operator, "REVOKE " + GUARD + ", " + SERVICES + " FROM " + Sql.quote(role));
+      // A session keeps the role that it has switched to.
+      Queries.run(
+          operator,
+          "SELECT pg_terminate_backend(pid, 1000) FROM pg_stat_activity"
+              + " WHERE usename = ? AND pid <> pg_backend_pid()",
+          role);
     }
     return strangers;
   }
 
+  /** Leaves the roles that inherit the guard's rights only the right to switch to it. */
+  static void stopInheritance(Connection operator) throws SQLException {
+    createGroups(operator);
+    for (String role : Queries.run(operator, MEMBERS, GUARD)) {
+      Queries.run(
+          operator,
+          "GRANT %1$s TO %3$s; REVOKE %2$s FROM %3$s".formatted(SERVICES, GUARD, Sql.quote(role)));
+    }
+  }
+
+  private static Set<String> members(Connection operator) throws SQLException {
+    Set<String> members = new TreeSet<>(Queries.run(operator, MEMBERS, SERVICES));
+    members.addAll(Queries.run(operator, MEMBERS, GUARD));
+    return members;
+  }
+
   /** Lets admitted services use every table in {@code public} of a database that has no labels. */
   public static void grantAll(Connection operator) throws SQLException {
-    createGroup(operator);
+    createGroups(operator);
     Queries.run(
         operator,
-        "GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA public TO pmesh_guard;"
-            + " GRANT USAGE ON ALL SEQUENCES IN SCHEMA public TO pmesh_guard");
+        "GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA public TO pmesh_service;"
+            + " GRANT USAGE ON ALL SEQUENCES IN SCHEMA public TO pmesh_service");
   }
 
   /** Whether a role is that of a service in the policy. Only its enforcer has its certificate. */
@@ -80,8 +118,14 @@ public final class Roles {
         && policy.destination(role.substring(PREFIX.length())).kind() == Kind.SERVICE;
   }
 
-  static void createGroup(Connection operator) throws SQLException {
-    unlessDone(operator, "CREATE ROLE pmesh_guard NOLOGIN");
+  static void createGroups(Connection operator) throws SQLException {
+    unlessDone(operator, "CREATE ROLE pmesh_guard NOLOGIN BYPASSRLS");
+    unlessDone(operator, "CREATE ROLE pmesh_service NOLOGIN NOINHERIT");
+    unlessDone(operator, "GRANT pmesh_guard TO pmesh_service");
+    String bypasses = "SELECT 1 FROM pg_roles WHERE rolname = 'pmesh_guard' AND rolbypassrls";
+    if (Queries.run(operator, bypasses).isEmpty()) {
+      Queries.run(operator, "ALTER ROLE pmesh_guard BYPASSRLS");
+    }
   }
 
   /** Roles belong to the whole server, so the enrolment of another database may come first. */

@@ -40,6 +40,7 @@ BEGIN
   EXECUTE format('ALTER TABLE %1$s ALTER pmesh_label SET NOT NULL, ALTER pmesh_label DROP DEFAULT;
     REVOKE ALL ON %1$s FROM PUBLIC;
     GRANT SELECT, INSERT, UPDATE, DELETE ON %1$s TO pmesh_guard', target);
+  PERFORM pmesh.close_table(target) WHERE NOT EXISTS (SELECT FROM pmesh.state WHERE version = 1);
   FOR sequence IN
     SELECT refobjid FROM pg_attrdef d
     JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
@@ -58,6 +59,12 @@ DECLARE
   has_rows boolean;
   label text;
 BEGIN
+  -- Dropping the schema pmesh took the policy of an earlier enrolment along.
+  IF EXISTS (SELECT FROM pg_class, aclexplode(relacl)
+      WHERE oid = target AND relrowsecurity AND grantee = 'pmesh_guard'::regrole)
+    AND NOT EXISTS (SELECT FROM pg_policy WHERE polrelid = target) THEN
+    EXECUTE format('ALTER TABLE %s DISABLE ROW LEVEL SECURITY', target);
+  END IF;
   EXECUTE format(
     'ALTER TABLE %s ADD IF NOT EXISTS pmesh_label text COLLATE "C" NOT NULL DEFAULT ''*''', target);
   EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM %s', target) INTO label;
@@ -73,8 +80,8 @@ END $$;
 CREATE FUNCTION pmesh.adopt(target regclass, label text) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET pmesh.busy = on AS $$
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_class WHERE oid = target AND pg_get_userbyid(relowner) = session_user)
-  THEN
+  IF NOT EXISTS (SELECT FROM pg_class WHERE oid = target AND
+    pg_get_userbyid(relowner) IN (session_user, 'pmesh_guard')) THEN
     RAISE insufficient_privilege;
   END IF;
   EXECUTE format('ALTER TABLE %s OWNER TO CURRENT_USER', target);

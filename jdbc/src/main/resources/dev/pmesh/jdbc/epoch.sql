@@ -1,4 +1,4 @@
--- Gives the schema a new stamp. Every enrolment runs this file, so that older databases get it too.
+-- Gives the schema a new stamp.
 
 SELECT pg_advisory_xact_lock(hashtext('pmesh.epoch')), set_config('pmesh.busy', 'on', true);
 

@@ -1,17 +1,5 @@
 -- Each role that can log in and get at labelled data, with one way in which it can.
-WITH RECURSIVE labelled (rel) AS (
-  SELECT rel::oid FROM pmesh.tables
-  UNION SELECT 'pmesh.tombstones'::regclass::oid
-  -- A view reads with its owner's rights.
-  UNION SELECT ev_class FROM labelled
-  JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = rel
-  JOIN pg_rewrite r ON classid = r.tableoid AND objid = r.oid),
--- Tables with the same owner and grants need asking about only once.
-kinds AS (
-  SELECT min(c.oid) AS rel FROM labelled JOIN pg_class c ON c.oid = rel
-  GROUP BY relowner, relacl::text,
-    CASE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attacl IS NOT NULL)
-      THEN c.oid END),
+WITH kinds AS (SELECT unnest(?::text[]::regclass[]) AS rel),
 powers AS (
   SELECT r.oid, 'can read ' || pmesh.name_of(rel) AS how FROM pg_roles r, kinds
   WHERE has_any_column_privilege(r.oid, rel, 'SELECT')

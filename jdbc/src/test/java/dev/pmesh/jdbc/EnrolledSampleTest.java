@@ -2,6 +2,9 @@ package dev.pmesh.jdbc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.protocol.tls.Role;
@@ -12,23 +15,70 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The sample is a dump of a {@link Site} whose notes have clicks, religion and a tombstone. */
+/**
+ * The sample is a dump, in format 1, of a {@link Site} whose notes have clicks, religion and a
+ * tombstone.
+ */
 class EnrolledSampleTest extends OnDatabase {
-  private String database;
+  /** What a guard of format 1 sends, without its stamp. */
+  private static final String OLD_HELLO = "SELECT name FROM pmesh.state WHERE version = 1";
 
-  @Test
-  void aDatabaseEnrolledInFormatOneIsReadAndWritten() throws IOException, SQLException {
+  private static final String OLD_DELETE =
+      "DELETE FROM t_likes t WHERE member = ? AND other = ?"
+          + " RETURNING pmesh.bury(%d, t.member, pmesh.joined(t.pmesh_label, ?))";
+  private static final String OLD_INSERT =
+      "INSERT INTO t_likes AS t VALUES (?, ?, '-')"
+          + " RETURNING pmesh.revive(%d, t.member, t.ctid, t.pmesh_label, NULL)";
+  private static final String OLD_MISS =
+      "SELECT (SELECT label FROM pmesh.tombstones g WHERE tbl = %d AND slot = ?)";
+
+  private static final String OBJECTS =
+      """
+      SELECT pg_get_functiondef(oid) || has_function_privilege('pmesh_guard', oid, 'EXECUTE')
+        || has_function_privilege('public', oid, 'EXECUTE')
+      FROM pg_proc WHERE pronamespace = 'pmesh'::regnamespace AND proname <> 'at'
+      UNION ALL SELECT concat_ws(' ', c.oid::regclass, relacl, relrowsecurity, attnum, attname,
+        atttypid, attnotnull, pg_get_expr(adbin, adrelid))
+      FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+      LEFT JOIN pg_attrdef ON adrelid = c.oid AND adnum = attnum
+      WHERE relnamespace = 'pmesh'::regnamespace OR attname = 'pmesh_label'
+      UNION ALL SELECT concat_ws(' ', evtname, evtevent, evtfoid::regproc, evttags)
+      FROM pg_event_trigger
+      UNION ALL SELECT concat_ws(' ', tablename, policyname, qual) FROM pg_policies
+      """;
+
+  private String database;
+  private String name;
+  private Connection operator;
+
+  @BeforeEach
+  void restore() throws IOException, SQLException {
     database = Site.newDatabase(server);
     try (InputStream dump =
             new GZIPInputStream(getClass().getResourceAsStream("/format-1.sql.gz"));
-        Connection operator = server.plain(database, Role.OPERATOR, "ops").getConnection();
-        Statement restore = operator.createStatement()) {
+        Connection restoring = server.plain(database, Role.OPERATOR, "ops").getConnection();
+        Statement restore = restoring.createStatement()) {
       restore.execute(new String(dump.readAllBytes(), UTF_8));
-      Vouching.vouch(operator, site.mesh.registry(), site.mesh.policy(), "ops", event -> {});
     }
+    operator = server.plain(database, Role.OPERATOR, "ops").getConnection();
+    name = Site.run(operator, OLD_HELLO).get(0);
+    Site.run(operator, "GRANT pmesh_guard TO \"service:app\"");
+  }
 
+  @AfterEach
+  void leave() throws SQLException {
+    operator.close();
+  }
+
+  @Test
+  void aMigratedDatabaseKeepsItsLabelsAndEndsLikeANewOne() throws SQLException {
+    assertThatThrownBy(() -> ask("ads", "SELECT name FROM members"))
+        .hasMessageContaining("pmesh sql enrol");
+    migrate();
     Site.Answer note = ask("matcher", "SELECT body FROM notes WHERE id = 2");
     assertThat(note.rows()).containsExactly("prayer");
     assertThat(note.label()).contains("religion");
@@ -42,20 +92,91 @@ class EnrolledSampleTest extends OnDatabase {
     assertThat(ask("app", "DELETE FROM notes WHERE id BETWEEN 1 AND 3").rows())
         .containsExactly("3");
 
-    try (Connection operator = server.plain(database, Role.OPERATOR, "ops").getConnection()) {
-      Enrolment.enrol(operator, Site.run(operator, "SELECT name FROM pmesh.state").get(0));
-      String source = "SELECT prosrc FROM pg_proc WHERE proname = 'new_epoch'";
-      assertThat(Site.run(operator, source)).isEqualTo(site.admin(source));
-    }
+    assertThat(Enrolment.migrate(operator)).isFalse();
+    Closing.close(operator);
+    assertThat(Site.run(operator, OBJECTS))
+        .containsExactlyInAnyOrderElementsOf(site.admin(OBJECTS));
     assertThat(ask("ads", "SELECT name FROM members WHERE id = 1").rows()).containsExactly("Ann");
   }
 
-  private Site.Answer ask(String service, String sql) throws SQLException {
-    try (var source =
-            new GuardedDataSource(
-                site.mesh.enforcer(service), server.plain(database, Role.SERVICE, service));
+  @Test
+  void guardsOfBothFormatsShareItUntilItIsClosed() throws SQLException {
+    Site.run(
+        operator,
+        "CREATE TABLE t_likes (member int, other int, PRIMARY KEY (member, other));"
+            + " SELECT pmesh.enrol('t_likes')");
+    int id =
+        Integer.parseInt(
+            Site.run(operator, "SELECT id FROM pmesh.tables WHERE key = 't_likes'").get(0));
+    String religion = StoredLabel.text(site.mesh.label("religion"));
+    try (Connection old = server.plain(database, Role.SERVICE, "app").getConnection()) {
+      Site.run(old, OLD_INSERT.formatted(id), 1, 1);
+      Site.run(old, OLD_DELETE.formatted(id), 1, 1, religion);
+      migrate();
+      assertThat(Site.run(old, OLD_HELLO)).containsExactly(name);
+      Site.run(old, OLD_INSERT.formatted(id), 2, 1);
+      Site.run(old, OLD_DELETE.formatted(id), 2, 1, religion);
+      ask("app", "INSERT INTO t_likes VALUES (2, 1), (3, 1), (3, 2)");
+      assertThat(labelOfLike(2, 1)).containsExactly("religion");
+      ask("app", "DELETE FROM t_likes WHERE member = 3", "religion");
+      assertThat(Site.run(old, OLD_MISS.formatted(id), 3).get(0)).contains(religion);
+      assertThat(Site.run(old, OLD_INSERT.formatted(id), 3, 1).get(0)).contains(religion);
+
+      assertThat(DatabaseCheck.problems(operator, site.mesh.policy()))
+          .singleElement()
+          .asString()
+          .contains("upgrade every guard", "pmesh sql close");
+      String young =
+          "SELECT FROM pg_stat_activity WHERE usename = 'service:app'"
+              + " AND backend_start > now() - interval '1 s'";
+      await().until(() -> Site.run(operator, young).isEmpty());
+      assertThatThrownBy(() -> Closing.close(operator)).hasMessageContaining("service:app from");
+      assertThat(Site.run(old, "SELECT FROM t_likes")).isNotEmpty();
+    }
+    await().untilAsserted(this::closeBesideAGuard);
+    assertThat(DatabaseCheck.problems(operator, site.mesh.policy())).isEmpty();
+    try (Connection old = server.plain(database, Role.SERVICE, "app").getConnection()) {
+      assertFails("42501", () -> Site.run(old, OLD_HELLO));
+      assertThatThrownBy(() -> Site.run(old, "TABLE t_likes"))
+          .hasMessageContaining("GuardedDataSource");
+    }
+    assertThat(labelOfLike(3, 2)).containsExactly("religion");
+    ask("app", "INSERT INTO t_likes VALUES (1, 1), (4, 1)");
+    assertThat(labelOfLike(1, 1)).containsExactly("religion");
+    ask("app", "DELETE FROM t_likes WHERE member = 4", "religion");
+    assertThat(labelOfLike(4, 1)).containsExactly("religion");
+    assertThat(labelOfLike(4, 2)).isEmpty();
+  }
+
+  private void closeBesideAGuard() throws SQLException {
+    try (var source = source("app");
         Connection connection = source.getConnection();
-        Scope request = site.enter(service)) {
+        Scope request = site.enter("app")) {
+      Site.run(connection, "SELECT id FROM notes");
+      assertThatCode(() -> Closing.close(operator)).doesNotThrowAnyException();
+      assertThat(Site.run(connection, "SELECT id FROM notes")).isNotEmpty();
+    }
+  }
+
+  private void migrate() throws SQLException {
+    Enrolment.enrol(operator, name);
+    Vouching.vouch(operator, site.mesh.registry(), site.mesh.policy(), "ops", event -> {});
+  }
+
+  private List<String> labelOfLike(int member, int other) throws SQLException {
+    return ask("app", "SELECT 1 FROM t_likes WHERE member = " + member + " AND other = " + other)
+        .label();
+  }
+
+  private GuardedDataSource source(String service) {
+    return new GuardedDataSource(
+        site.mesh.enforcer(service), server.plain(database, Role.SERVICE, service));
+  }
+
+  private Site.Answer ask(String service, String sql, String... categories) throws SQLException {
+    try (var source = source(service);
+        Connection connection = source.getConnection();
+        Scope request = site.enter(service, categories)) {
       return new Site.Answer(Site.run(connection, sql), site.zoneLabel());
     }
   }

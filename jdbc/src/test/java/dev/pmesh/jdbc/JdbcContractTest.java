@@ -79,7 +79,7 @@ class JdbcContractTest extends HopContract {
           case DOUBLED -> religion + "," + StoredLabel.text(sender.label());
           case COPIED -> religion;
         };
-    try (Connection plain = server.plain(database, Role.SERVICE, SENDER).getConnection();
+    try (Connection plain = server.plain(database, Role.OPERATOR, "ops").getConnection();
         Connection connection = guarded(SENDER).getConnection();
         Scope zone = sender.enter("entry")) {
       Site.run(plain, "INSERT INTO mail VALUES (0, ?, ?)", payload, label);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.jdbc.store.GuardRole;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.tls.Role;
@@ -105,7 +106,7 @@ class OperationsTest extends OnDatabase {
       for (String opening :
           List.of(
               "GRANT SELECT (faith) ON members TO \"plain:bi\"",
-              "GRANT SELECT ON v TO PUBLIC",
+              "GRANT SELECT ON v TO \"plain:bi\"",
               "GRANT pmesh_guard TO \"plain:bi\"",
               "GRANT pg_read_all_data TO \"plain:bi\"",
               "ALTER ROLE \"plain:bi\" REPLICATION",
@@ -116,6 +117,12 @@ class OperationsTest extends OnDatabase {
         assertThat(DatabaseCheck.problems(operator, site.mesh.policy())).as(opening).hasSize(1);
         operator.rollback();
       }
+      Site.run(operator, "GRANT SELECT ON v TO PUBLIC");
+      assertThat(DatabaseCheck.problems(operator, site.mesh.policy()))
+          .satisfiesExactly(
+              stranger -> assertThat(stranger).contains("plain:bi", "can read v"),
+              services -> assertThat(services).contains("service:ads", "can read v"));
+      operator.rollback();
     }
   }
 
@@ -123,13 +130,15 @@ class OperationsTest extends OnDatabase {
   void serviceThatLeavesThePolicyLosesItsAccess() throws SQLException {
     site.mesh.apply(Site.POLICY.replace("matcher: {kind: service", "matcher: {kind: sink"));
     try (Connection operator = site.operator();
-        Connection former = site.plain(Role.SERVICE, "matcher").getConnection()) {
+        Connection former = GuardRole.take(site.plain(Role.SERVICE, "matcher").getConnection())) {
+      assertThat(Site.run(former, "SELECT * FROM members")).isNotEmpty();
       assertThat(DatabaseCheck.problems(operator, site.mesh.policy()))
           .singleElement()
           .asString()
           .contains("service:matcher");
       assertThat(Roles.follow(operator, site.mesh.policy())).containsExactly("service:matcher");
-      assertFails("42501", () -> Site.run(former, "SELECT * FROM members"));
+      assertFails("57P01", () -> Site.run(former, "SELECT * FROM members"));
+      assertFails("55000", () -> site.source("matcher").getConnection());
       assertThat(DatabaseCheck.problems(operator, site.mesh.policy())).isEmpty();
     }
   }

@@ -80,6 +80,11 @@ public final class UpCommand implements Subcommand {
       output.note("Starting " + nodes.places().size() + " nodes in " + folder.dir());
       nodes.start();
       nodes.awaitReady();
+      if (!fresh
+          && topology.shape().hosts().size() == 1
+          && StoreAccess.migrate(topology, folder.credentials(Role.OPERATOR)) > 0) {
+        output.note("Migrated. Once every service has the new guard, run 'pmesh sql close'.");
+      }
       if (policy != null) {
         apply(policy, topology, folder);
       } else if (fresh && topology.shape().hosts().size() == 1) {

@@ -4,20 +4,19 @@ import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.cli.kafka.BrokerOptions;
-import dev.pmesh.cluster.Topology;
+import dev.pmesh.cli.sql.Databases;
 import dev.pmesh.jdbc.DatabaseCheck;
-import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.kafka.admin.KafkaDoctor;
+import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import javax.sql.DataSource;
 import org.apache.kafka.common.KafkaException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,22 +26,18 @@ import picocli.CommandLine.Option;
 @Command(
     name = "doctor",
     description =
-        "Fail if data in Kafka or PostgreSQL can be read past the guard, or can lose its label.")
+        "Fail if data in Kafka or PostgreSQL can be read past the guard, or can lose its label, or if a database cannot commit.")
 public final class DoctorCommand implements Subcommand {
   record Finding(String store, List<String> problems) {}
 
   @Option(
-      names = "--database",
-      paramLabel = "HOST:PORT,...",
-      description = "A database's servers, in place of the local cluster's. May be repeated.")
-  private List<String> databases = new ArrayList<>();
-
-  @Option(
       names = "--as",
       paramLabel = "DIR",
-      description = "Also ask the brokers what these credentials may read. May be repeated.")
+      description =
+          "Also try to read and write with these credentials, and no guard. May be repeated.")
   private List<Path> clients = new ArrayList<>();
 
+  @Mixin private Databases databases;
   @Mixin private ControlOptions control;
   @Mixin private BrokerOptions kafka;
   @Mixin private Output output;
@@ -50,22 +45,15 @@ public final class DoctorCommand implements Subcommand {
   @Override
   public Integer call() {
     Policy policy = control.policy();
-    boolean named = kafka.given() || !databases.isEmpty();
+    boolean named = kafka.given() || !databases.given().isEmpty();
     List<Finding> findings = new ArrayList<>();
     if (kafka.given() || !named) {
       kafka.clusters(control).forEach(cluster -> findings.add(examineKafka(cluster, policy)));
     }
-    (named ? databases : localDatabases())
+    (named ? databases.given() : Databases.local(control))
         .forEach(servers -> findings.add(examineDatabase(servers, policy)));
     findings.forEach(this::print);
     return findings.stream().allMatch(finding -> finding.problems().isEmpty()) ? OK : FAILED;
-  }
-
-  private List<String> localDatabases() {
-    Topology topology = control.cluster().topology();
-    return IntStream.range(0, topology.shape().shards())
-        .mapToObj(shard -> String.join(",", topology.shard(shard)))
-        .toList();
   }
 
   private Finding examineKafka(String bootstrap, Policy policy) {
@@ -73,29 +61,42 @@ public final class DoctorCommand implements Subcommand {
     try (Brokers brokers = Brokers.connect(kafka.operator(control), bootstrap)) {
       KafkaDoctor doctor = new KafkaDoctor(brokers, policy);
       problems.addAll(doctor.problems());
-      plainClients().forEach(client -> problems.addAll(doctor.problemsFor(client, bootstrap)));
+      plainClients(policy)
+          .forEach(client -> problems.addAll(doctor.problemsFor(client, bootstrap)));
     } catch (KafkaException e) {
       problems.add("cannot be examined: " + e.getMessage());
     }
     return new Finding("Kafka at " + bootstrap, problems);
   }
 
-  /** An admin has no enforcer and needs no ACL, so it shows what any stranger may do. */
-  private List<Credentials> plainClients() {
+  /**
+   * An admin has no enforcer and needs no ACL, so it shows what any stranger may do. A local
+   * cluster also lends a service's certificate, which shows what a forgotten wrapper lets through.
+   */
+  private List<Credentials> plainClients(Policy policy) {
     List<Credentials> all = new ArrayList<>(List.of(control.credentials(Role.ADMIN)));
     clients.forEach(folder -> all.add(Credentials.load(folder)));
+    if (control.local()) {
+      policy.destinations(Kind.SERVICE).stream()
+          .filter(name -> !name.endsWith("*"))
+          .findFirst()
+          .ifPresent(name -> all.add(control.credentials(new Identity(Role.SERVICE, name))));
+    }
     return all;
   }
 
   private Finding examineDatabase(String servers, Policy policy) {
-    String store = "PostgreSQL at " + servers;
-    try (Connection operator =
-        Postgres.dataSource(List.of(servers.split(",", -1)), kafka.operator(control))
-            .getConnection()) {
-      return new Finding(store, DatabaseCheck.problems(operator, policy));
-    } catch (SQLException e) {
-      return new Finding(store, List.of("cannot be examined: " + e.getMessage()));
-    }
+    List<DataSource> unguarded =
+        plainClients(policy).stream()
+            .filter(client -> client.identity().role() == Role.SERVICE)
+            .map(client -> Databases.source(servers, client))
+            .toList();
+    return new Finding(
+        "PostgreSQL at " + servers,
+        Databases.examine(
+            servers,
+            kafka.operator(control),
+            operator -> DatabaseCheck.problems(operator, policy, unguarded)));
   }
 
   private void print(Finding finding) {

@@ -2,13 +2,10 @@ package dev.pmesh.jdbc.guard;
 
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
-import dev.pmesh.jdbc.store.Slot;
 import dev.pmesh.jdbc.store.Table;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Sql;
 import java.util.Collection;
-import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,45 +36,25 @@ record Input(
     if (range == null) {
       return Sql.of("(SELECT high_water FROM pmesh.tables WHERE id = " + table.id() + ")");
     }
-    Sql buried = buried();
     String present = "SELECT r." + StoredLabel.COLUMN + " l";
     if (range.isSingleRow(table.relation())) {
       // A row has taken in the tombstone of its key.
-      return Sql.builder()
-          .add("coalesce((" + present)
-          .add(rows())
-          .add("), (")
-          .add(buried)
-          .add("), '-')")
-          .build();
+      Tombstones tombstones = new Tombstones(table);
+      String label = tombstones.slotIsWholeKey() ? "label" : "string_agg(DISTINCT label, ',')";
+      return Sql.concat(
+          "coalesce((" + present, rows(), "), (SELECT " + label, tombstones.in(range), "), '-')");
     }
     return Sql.builder()
         .add("(SELECT coalesce(string_agg(DISTINCT l, ','), '-') FROM (" + present)
         .add(rows())
         .add(" UNION ALL ")
-        .add(buried)
+        .add(buried())
         .add(") k)")
         .build();
   }
 
   /** A query for the labels of the tombstones in range. */
   Sql buried() {
-    return Sql.builder()
-        .add("SELECT label FROM pmesh.tombstones g WHERE tbl = " + table.id())
-        .add(tombstones(Objects.requireNonNull(range).bounds().get(0).values()))
-        .build();
-  }
-
-  private Sql tombstones(KeyRange.Values keys) {
-    Slot slot = table.slot();
-    KeyRange.Values slots = keys;
-    if (slot != Slot.INTEGER) {
-      if (!(keys instanceof KeyRange.OneOf listed)) {
-        return Sql.of("");
-      }
-      slots = new KeyRange.OneOf(listed.values().stream().map(slot::of).toList());
-    }
-    Sql inRange = new KeyRange(List.of(new KeyRange.Bound("slot", slots))).predicate("g");
-    return Sql.builder().add(" AND ").add(inRange).build();
+    return Sql.concat("SELECT label", new Tombstones(table).in(range));
   }
 }

@@ -185,7 +185,7 @@ final class WritePlan implements Plan {
     String own = write.alias() + "." + StoredLabel.COLUMN;
     Sql given = analysis.kind() == Kind.INSERT ? EXCLUDED : LABEL;
     Sql raised = Sql.concat("pmesh.joined(" + own + ", ", given, ")");
-    Sql buried = Sql.concat("pmesh.bury(" + table().id() + ", ", slot(), ", ", raised, ")");
+    Sql buried = new Tombstones(table()).bury(write.alias(), given);
     Sql label = deletes() ? buried : revived(own, capped ? CEILING : Sql.of("NULL"));
     Sql result =
         Sql.concat(
@@ -236,20 +236,12 @@ final class WritePlan implements Plan {
     if (keyless || (analysis.kind() == Kind.UPDATE && !write.changesKey())) {
       return Sql.of(own);
     }
-    String rest = ", " + write.alias() + ".ctid, " + own + ", ";
-    Sql revived = Sql.concat("pmesh.revive(" + table().id() + ", ", slot(), rest, ceiling, ")");
+    Sql revived = new Tombstones(table()).revive(write.alias(), ceiling);
     if (write.onConflict() != OnConflict.DO_UPDATE || write.changesKey()) {
       return revived;
     }
     // An upsert leaves its lock on the rows that it updates, and those have no tombstone to take.
     return Sql.concat(
         "CASE WHEN " + write.alias() + ".xmax = 0 THEN ", revived, " ELSE " + own + " END");
-  }
-
-  private Sql slot() {
-    List<String> key = write.table().primaryKey();
-    return table()
-        .slot()
-        .of(Sql.of(key.isEmpty() ? "" : write.alias() + "." + Sql.quote(key.get(0))));
   }
 }

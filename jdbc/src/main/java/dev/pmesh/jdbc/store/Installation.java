@@ -6,11 +6,31 @@ import java.util.List;
 /** What enrolment left in a database. */
 public record Installation(String name, String stamp) {
   /** Of the schema {@code pmesh}, and of labels as rows hold them. */
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   /** Whether the database was ever enrolled. */
   public static boolean exists(Access access) throws SQLException {
     return !access.run("SELECT 1 FROM pg_namespace WHERE nspname = 'pmesh'").isEmpty();
+  }
+
+  /** Whether an enrolled database still lets in the guards of format 1. */
+  public static boolean servesFormatOne(Access access) throws SQLException {
+    return versions(access).contains("1");
+  }
+
+  /** Whether an enrolled database is in format 1. */
+  public static boolean awaitsMigration(Access access) throws SQLException {
+    return versions(access).equals(List.of("1"));
+  }
+
+  /** None in the middle of a restore. */
+  private static List<String> versions(Access access) throws SQLException {
+    String triggers =
+        "SELECT 1 FROM pg_event_trigger"
+            + " WHERE evtname IN ('pmesh_ddl', 'pmesh_drop') AND evtenabled IN ('O', 'A')";
+    return access.run(triggers).size() == 2
+        ? access.run("SELECT version FROM pmesh.state")
+        : List.of();
   }
 
   /**
@@ -19,11 +39,12 @@ public record Installation(String name, String stamp) {
    * @throws SQLException if it is absent, or not whole, as in the middle of a restore
    */
   public static Installation read(Access access) throws SQLException {
-    String triggers =
-        "SELECT 1 FROM pg_event_trigger"
-            + " WHERE evtname IN ('pmesh_ddl', 'pmesh_drop') AND evtenabled IN ('O', 'A')";
-    if (access.run(triggers).size() != 2) {
+    List<String> versions = versions(access);
+    if (versions.isEmpty()) {
       throw unusable("is not enrolled, or has lost its event triggers: see 'pmesh sql enrol'");
+    }
+    if (versions.equals(List.of("1"))) {
+      throw unusable("is in an earlier format: migrate it with 'pmesh sql enrol'");
     }
     List<Installation> found =
         access.list(

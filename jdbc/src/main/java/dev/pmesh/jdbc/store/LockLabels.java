@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class LockLabels {
   private static final String RAISE =
-      "SELECT pmesh.bury(-id, 0, ?) FROM unnest(?::int[]) id WHERE pmesh.at(?) IS NULL";
+      "SELECT pmesh.bury(-id, 0, 0, '-', ?) FROM unnest(?::int[]) id WHERE pmesh.at(?) IS NULL";
   private static final String READ =
       "SELECT label FROM pmesh.tombstones WHERE tbl = ANY (?::int[])";
 

@@ -38,15 +38,26 @@ final class SpareConnection implements Access {
           drop();
         }
       }
-      Connection fresh = servers.primary().getConnection();
+      Connection fresh = connect();
       open = fresh;
-      fresh.setAutoCommit(true);
-      fresh.setNetworkTimeout(Runnable::run, 2_000 * TIMEOUT_SECONDS);
-      // As on a guarded connection, so that views and types are printed with their schemas.
-      Queries.run(fresh, "SET search_path = pg_catalog");
       return task.run(fresh);
     } finally {
       lock.unlock();
+    }
+  }
+
+  private Connection connect() throws SQLException {
+    Connection fresh = servers.primary().getConnection();
+    try {
+      fresh.setAutoCommit(true);
+      fresh.setNetworkTimeout(Runnable::run, 2_000 * TIMEOUT_SECONDS);
+      GuardRole.take(fresh);
+      // As on a guarded connection, so that views and types are printed with their schemas.
+      Queries.run(fresh, "SET search_path = pg_catalog");
+      return fresh;
+    } catch (SQLException e) {
+      GuardRole.close(fresh);
+      throw e;
     }
   }
 
@@ -86,8 +97,12 @@ final class SpareConnection implements Access {
   }
 
   private void drop() {
-    try (Connection last = open) {
-      open = null;
+    Connection last = open;
+    open = null;
+    try {
+      if (last != null) {
+        GuardRole.close(last);
+      }
     } catch (SQLException e) {
       log.debug("Could not close a connection", e);
     }

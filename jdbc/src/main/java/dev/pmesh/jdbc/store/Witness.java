@@ -35,7 +35,7 @@ record Witness(List<DataSource> standbys) {
       return false;
     }
     for (DataSource source : standbys) {
-      try (Connection connection = source.getConnection()) {
+      try (Connection connection = GuardRole.take(source.getConnection())) {
         Access standby = Access.on(connection);
         if (!standby.run(RAN_THROUGHOUT, mark.standby(), mark.standbyMillis()).isEmpty()) {
           return replays(standby, checkpoint);

@@ -20,7 +20,7 @@ SELECT
     WHEN NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'pmesh_label'
       AND attnotnull) THEN 'it has lost its label column'
     WHEN relpersistence <> 'p' THEN 'a crash would empty it'
-    WHEN relrowsecurity THEN 'it has row security'
+    WHEN relrowsecurity AND ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = c.oid) <> '{pmesh_guard_only}' THEN 'it has row security'
     WHEN relispartition OR relhassubclass AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
       OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid) THEN 'it uses inheritance'
   END AS unreadable,

@@ -1,0 +1,61 @@
+package dev.pmesh.cli.sql;
+
+import dev.pmesh.cli.ControlOptions;
+import dev.pmesh.cluster.Topology;
+import dev.pmesh.jdbc.Postgres;
+import dev.pmesh.protocol.tls.Credentials;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import javax.sql.DataSource;
+import org.postgresql.ds.PGSimpleDataSource;
+import picocli.CommandLine.Option;
+
+/**
+ * A mixin for commands that examine several databases. Each is its servers, with commas between.
+ */
+public final class Databases {
+  private static final int LOGIN_SECONDS = 10;
+  private static final int ANSWER_SECONDS = 120;
+
+  /** Looks at one database through a superuser's connection to its primary. */
+  public interface Examination {
+    List<String> problems(Connection operator) throws SQLException;
+  }
+
+  @Option(
+      names = "--database",
+      paramLabel = "HOST:PORT,...",
+      description = "A database's servers, in place of the local cluster's. May be repeated.")
+  private List<String> given = new ArrayList<>();
+
+  public List<String> given() {
+    return given;
+  }
+
+  public static List<String> local(ControlOptions control) {
+    Topology topology = control.cluster().topology();
+    return IntStream.range(0, topology.shape().shards())
+        .mapToObj(shard -> String.join(",", topology.shard(shard)))
+        .toList();
+  }
+
+  /** A database that cannot be examined has that as its problem. */
+  public static List<String> examine(String servers, Credentials operator, Examination look) {
+    try (Connection connection = source(servers, operator).getConnection()) {
+      return look.problems(connection);
+    } catch (SQLException e) {
+      return List.of("cannot be examined: " + e.getMessage());
+    }
+  }
+
+  /** A frozen server would otherwise hang the command. */
+  public static DataSource source(String servers, Credentials credentials) {
+    PGSimpleDataSource source = Postgres.dataSource(List.of(servers.split(",", -1)), credentials);
+    source.setLoginTimeout(LOGIN_SECONDS);
+    source.setSocketTimeout(ANSWER_SECONDS);
+    return source;
+  }
+}

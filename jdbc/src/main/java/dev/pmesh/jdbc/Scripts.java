@@ -1,0 +1,70 @@
+package dev.pmesh.jdbc;
+
+import dev.pmesh.jdbc.store.Access;
+import dev.pmesh.jdbc.store.Installation;
+import dev.pmesh.jdbc.store.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Makes the schema {@code pmesh}, or brings it up to date, in one transaction. */
+final class Scripts {
+  private static final List<String> FORMAT =
+      List.of(
+          "labels.sql",
+          "tombstones.sql",
+          "unguarded.sql",
+          "epoch.sql",
+          "catalog.sql",
+          "migrations.sql",
+          "restores.sql",
+          "grants.sql");
+
+  private Scripts() {}
+
+  static void install(Connection operator, String name) throws SQLException {
+    Roles.createGroups(operator);
+    Queries.inTransaction(
+        operator,
+        () -> {
+          run(operator, FORMAT);
+          return Queries.run(
+              operator, "INSERT INTO pmesh.state VALUES (?, ?)", Installation.VERSION, name);
+        });
+  }
+
+  /** Whether it found format 1. The guards of that format go on working. */
+  static boolean migrate(Connection operator) throws SQLException {
+    Access access = Access.on(operator);
+    if (!Installation.exists(access) || !Installation.awaitsMigration(access)) {
+      return false;
+    }
+    Roles.createGroups(operator);
+    try {
+      Queries.inTransaction(
+          operator,
+          () -> {
+            run(operator, List.of("format-1-tables.sql"));
+            run(operator, FORMAT);
+            run(operator, List.of("format-1-guards.sql"));
+            return Queries.run(
+                operator,
+                "INSERT INTO pmesh.state SELECT ?, name, migrated FROM pmesh.state",
+                Installation.VERSION);
+          });
+    } catch (SQLException e) {
+      throw Closing.ifBusy(e);
+    }
+    return true;
+  }
+
+  private static void run(Connection operator, List<String> scripts) throws SQLException {
+    for (String script : scripts) {
+      Queries.run(
+          operator,
+          Queries.resource(Scripts.class, script)
+              .replace("CREATE FUNCTION", "CREATE OR REPLACE FUNCTION")
+              .replaceAll("(?m)^(CREATE (UNLOGGED )?TABLE) pmesh", "$1 IF NOT EXISTS pmesh"));
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.pmesh.jdbc;
+
+import dev.pmesh.jdbc.store.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds out whether a primary's commits hang, for want of its synchronous standby. */
+public final class StandbyCheck {
+  private static final int PATIENCE_SECONDS = 3;
+
+  private static final String AWAITED =
+      """
+      SELECT current_setting('synchronous_standby_names'),
+        EXISTS (SELECT FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum'))
+      WHERE current_setting('synchronous_standby_names') <> ''
+      """;
+
+  /** It changes no table, but its commit is in the log and waits like any other. */
+  private static final String COMMIT = "SELECT pg_logical_emit_message(true, 'pmesh', '')";
+
+  private record Awaited(String names, boolean connected) {}
+
+  private StandbyCheck() {}
+
+  /**
+   * The cause and the cure, if commits hang.
+   *
+   * @param operator a superuser's connection to the primary, in auto-commit mode
+   */
+  public static Optional<String> problem(Connection operator) throws SQLException {
+    List<Awaited> awaited =
+        Queries.list(operator, AWAITED, row -> new Awaited(row.getString(1), row.getBoolean(2)));
+    if (awaited.isEmpty() || (awaited.get(0).connected && commits(operator))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("every write hangs, as the synchronous standby %s %s: start or rebuild it, or else stop"
+                + " it for good and take it out of synchronous_standby_names")
+            .formatted(
+                awaited.get(0).names,
+                awaited.get(0).connected
+                    ? "has confirmed no commit in " + PATIENCE_SECONDS + " s"
+                    : "is not streaming"));
+  }
+
+  /** A standby that is frozen or cut off counts as connected for a minute. */
+  private static boolean commits(Connection operator) throws SQLException {
+    try (Statement statement = operator.createStatement()) {
+      statement.setQueryTimeout(PATIENCE_SECONDS);
+      statement.execute(COMMIT);
+      Queries.requireReplicated(statement.getWarnings());
+      return true;
+    } catch (SQLException e) {
+      if (!Queries.OUTCOME_UNKNOWN.equals(e.getSQLState())) {
+        throw e;
+      }
+      return false;
+    }
+  }
+}

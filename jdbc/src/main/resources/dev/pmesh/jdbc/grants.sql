@@ -1,0 +1,9 @@
+REVOKE ALL ON ALL FUNCTIONS IN SCHEMA pmesh FROM PUBLIC;
+GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA pmesh TO pmesh_guard;
+GRANT EXECUTE ON FUNCTION pmesh.unguarded TO PUBLIC;
+DO $$
+BEGIN
+  FOR n IN 0..31 LOOP
+    EXECUTE format('GRANT SELECT, UPDATE ON %s TO pmesh_guard', pmesh.delete_bits(n));
+  END LOOP;
+END $$;

@@ -1,0 +1,14 @@
+-- The relations that hold labelled data. Those with the same owner and grants need asking about only
+-- once, so this gives one of each kind.
+WITH RECURSIVE labelled (rel) AS (
+  SELECT rel::oid FROM pmesh.tables
+  UNION SELECT 'pmesh.tombstones'::regclass::oid
+  -- A view reads with its owner's rights.
+  UNION SELECT ev_class FROM labelled
+  JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = rel
+  JOIN pg_rewrite r ON classid = r.tableoid AND objid = r.oid)
+SELECT min(c.oid)::regclass FROM labelled JOIN pg_class c ON c.oid = rel
+GROUP BY relowner, relacl::text, relkind, relrowsecurity,
+  CASE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attacl IS NOT NULL)
+    THEN c.oid END
+ORDER BY min(c.oid)

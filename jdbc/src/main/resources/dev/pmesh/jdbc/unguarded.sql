@@ -1,0 +1,28 @@
+-- A service's role has no rights until a guard switches it to pmesh_guard. On its own, that would
+-- tell a client without a guard only "permission denied". So each table also has a row security
+-- policy, which the planner evaluates first, and which names the cure. Guards bypass it.
+
+-- Claims to be immutable, so that it fails a statement that meets no row. Plans with a policy are
+-- made anew for each role. Other roles keep the rows that their grants and policies give them.
+CREATE FUNCTION pmesh.unguarded(rel regclass) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_user <> 'pmesh_guard' AND pg_has_role('pmesh_guard', 'MEMBER') THEN
+    RAISE insufficient_privilege USING MESSAGE = format(
+      '%s has labelled data and answers only a guard: wrap the data source in a GuardedDataSource',
+      rel);
+  END IF;
+  RETURN NOT EXISTS (SELECT FROM pg_policy WHERE polrelid = rel AND polname <> 'pmesh_guard_only');
+END $$;
+
+CREATE FUNCTION pmesh.close_table(target regclass) RETURNS void
+LANGUAGE plpgsql SET pmesh.busy = on AS $$
+BEGIN
+  IF NOT (SELECT relrowsecurity FROM pg_class WHERE oid = target) THEN
+    EXECUTE format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY', target);
+    IF NOT EXISTS (SELECT FROM pg_policy WHERE polrelid = target) THEN
+      EXECUTE format('CREATE POLICY pmesh_guard_only ON %s USING (pmesh.unguarded(%L))',
+        target, target);
+    END IF;
+  END IF;
+END $$;

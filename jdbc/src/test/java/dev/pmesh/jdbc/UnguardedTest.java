@@ -1,0 +1,97 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.protocol.tls.Role;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+
+/** A service's own certificate, with no guard around its data source. */
+class UnguardedTest extends OnDatabase {
+  @Test
+  void everyStatementIsTurnedAwayWithTheCureAndWorksUnderTheGuard() throws SQLException {
+    site.write("CREATE TABLE t_made AS SELECT name FROM members");
+    try (Connection bare = bare().getConnection()) {
+      for (String sql :
+          List.of(
+              "SELECT name FROM members",
+              "SELECT count(*) FROM t_made",
+              "SELECT id FROM notes WHERE id = 1",
+              "INSERT INTO notes (id) VALUES (1)",
+              "UPDATE notes SET n = 1",
+              "DELETE FROM notes")) {
+        assertFails("42501", () -> Site.run(bare, sql));
+        assertThatThrownBy(() -> Site.run(bare, sql)).hasMessageContaining("GuardedDataSource");
+        assertThat(site.ask("ads", sql)).isNotNull();
+      }
+      assertFails("42501", () -> Site.run(bare, "TABLE pmesh.tombstones"));
+      assertFails("42501", () -> Site.run(bare, "TRUNCATE notes"));
+      assertFails(
+          "42501",
+          () -> bare.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY members TO STDOUT"));
+    }
+  }
+
+  @Test
+  void theRightsAloneTurnAClientAway() throws SQLException {
+    site.admin("ALTER TABLE members DISABLE ROW LEVEL SECURITY");
+    try (Connection bare = bare().getConnection()) {
+      assertFails("42501", () -> Site.run(bare, "SELECT faith FROM members"));
+    }
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows())
+        .containsExactly("Ann");
+  }
+
+  @Test
+  void aReaderThatAwaitsAdoptionKeepsItsGrantAndItsOwnPolicies() throws SQLException {
+    site.admin("CREATE ROLE \"plain:old\" LOGIN; GRANT SELECT ON members TO \"plain:old\"");
+    try (Connection old = site.plain(Role.PLAIN, "old").getConnection()) {
+      assertThat(Site.run(old, "SELECT id FROM members")).hasSize(3);
+      site.admin("CREATE POLICY own ON members USING (city = 'Rome')");
+      assertThat(Site.run(old, "SELECT id FROM members")).containsExactly("2");
+      assertThatThrownBy(() -> site.ask("ads", "SELECT id FROM members"))
+          .hasMessageContaining("row security");
+    }
+  }
+
+  @Test
+  void theCheckFindsEachWayInByTryingIt() throws SQLException {
+    try (Connection operator = site.operator()) {
+      assertThat(problems(operator)).isEmpty();
+      for (List<String> opening :
+          List.of(
+              List.of("ALTER TABLE members OWNER TO \"service:ads\"", "read members"),
+              List.of("GRANT pmesh_guard TO \"service:ads\"", "read pmesh.tombstones"),
+              List.of(
+                  "ALTER TABLE notes DISABLE ROW LEVEL SECURITY;"
+                      + " GRANT INSERT ON notes TO \"service:ads\"",
+                  "write notes"))) {
+        operator.setAutoCommit(false);
+        Site.run(operator, opening.get(0));
+        assertThat(DatabaseCheck.problems(operator, site.mesh.policy()))
+            .singleElement()
+            .asString()
+            .contains("no guard can " + opening.get(1) + " as service:ads");
+        operator.rollback();
+        operator.setAutoCommit(true);
+      }
+      Site.run(
+          operator,
+          "ALTER ROLE \"service:ads\" IN DATABASE " + site.database + " SET role = pmesh_guard");
+      assertThat(problems(operator)).singleElement().asString().contains("as service:ads");
+    }
+  }
+
+  private List<String> problems(Connection operator) throws SQLException {
+    return DatabaseCheck.problems(operator, site.mesh.policy(), List.of(bare()));
+  }
+
+  private DataSource bare() {
+    return site.plain(Role.SERVICE, "ads");
+  }
+}
