@@ -17,8 +17,8 @@ import java.util.function.Consumer;
  * An operator's word on what no program can find out: that a server is its database's primary, and
  * that none of its crashes hid a volume that was rolled back.
  *
- * <p>It gives rows their own labels back after a crash that nothing witnessed, and opens the
- * database again after the control plane was restored. What a known restore put on rows stays.
+ * <p>It has rows served again after a crash that nothing witnessed, and opens the database again
+ * after the control plane was restored. What a known restore put on rows stays.
  */
 public final class Vouching {
   private Vouching() {}
@@ -33,9 +33,28 @@ public final class Vouching {
   public static void vouch(
       Connection operator, Registry registry, Policy policy, String who, Consumer<AuditEvent> audit)
       throws SQLException {
+    state(operator, new Control(registry, () -> policy), who, audit, false);
+  }
+
+  /**
+   * As {@link #vouch}, for a database that was or may have been rolled back. Rows that were in
+   * doubt are read under their table's high-water label from then on.
+   */
+  public static void admitLoss(
+      Connection operator, Registry registry, Policy policy, String who, Consumer<AuditEvent> audit)
+      throws SQLException {
+    state(operator, new Control(registry, () -> policy), who, audit, true);
+  }
+
+  private static void state(
+      Connection operator,
+      Control control,
+      String who,
+      Consumer<AuditEvent> audit,
+      boolean rolledBack)
+      throws SQLException {
     Access access = Access.on(operator);
     String database = Installation.read(access).name();
-    Control control = new Control(registry, () -> policy);
     new HighWater(control, database).requireMeanings(access);
     audit.accept(
         new AuditEvent(
@@ -43,11 +62,13 @@ public final class Vouching {
             null,
             who,
             database,
-            "vouched that the database was not rolled back",
-            policy.version(),
+            rolledBack
+                ? "stated that the database may have been rolled back"
+                : "vouched that the database was not rolled back",
+            control.policy().get().version(),
             "",
             List.of(),
             1));
-    new RestoreToken(control, database).vouch(access);
+    new RestoreToken(control, database).vouch(access, rolledBack);
   }
 }

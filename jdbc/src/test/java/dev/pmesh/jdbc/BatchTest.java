@@ -58,9 +58,13 @@ class BatchTest extends OnDatabase {
       String batched = outcome(service, category, sql.formatted("t_batched"), entries, true);
       combined += lastWasCombined(service) ? 1 : 0;
 
+      // A parameter that changes its type has the entries run one after another.
+      List<List<?>> mixed = new ArrayList<>(entries);
+      mixed.set(0, List.of(entries.get(0).get(0), ((Long) entries.get(0).get(1)).intValue()));
       assertThat(batched)
           .as("%s with %s", sql, entries)
-          .isEqualTo(outcome(service, category, sql.formatted("t_single"), entries, false));
+          .isEqualTo(outcome(service, category, sql.formatted("t_single"), mixed, true));
+      assertThat(lastWasCombined(service)).isFalse();
       assertThat(contents("t_batched")).as(sql).isEqualTo(contents("t_single"));
     }
     assertThat(combined).as("batches that ran as one statement").isGreaterThan(15);

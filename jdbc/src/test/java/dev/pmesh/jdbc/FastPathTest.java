@@ -185,15 +185,19 @@ class FastPathTest extends OnDatabase {
   private List<String> label(String sql, Setter setter, List<String> values, boolean streamed)
       throws SQLException {
     Connection guarded = site.connection("app");
+    List<String> label;
     try (var scope = site.enter("app");
         var statement = guarded.prepareStatement(sql)) {
       bind(statement, sql, setter, values);
       statement.setFetchSize(streamed ? 1 : 0);
       statement.execute();
-      List<String> label = new ArrayList<>(site.zoneLabel());
-      guarded.rollback();
-      return label;
+      label = new ArrayList<>(site.zoneLabel());
     }
+    // In a zone that has read nothing, so that the rows keep their labels.
+    try (var scope = site.enter("app")) {
+      guarded.rollback();
+    }
+    return label;
   }
 
   private static void bind(

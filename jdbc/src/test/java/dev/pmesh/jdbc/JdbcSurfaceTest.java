@@ -58,9 +58,9 @@ class JdbcSurfaceTest extends OnDatabase {
       for (int id = 1; id <= 3; id++) {
         try (Scope zone = site.enter("ads");
             Connection connection = pool.getConnection()) {
+          assertBlocked(() -> Site.run(connection, "SELECT faith FROM members"));
           Site.run(
               connection, "INSERT INTO ads_picks SELECT id, city FROM members WHERE id = ?", id);
-          assertBlocked(() -> Site.run(connection, "SELECT faith FROM members"));
           assertThat(connection.isWrapperFor(GuardedConnection.class)).isTrue();
           assertFails("42000", () -> connection.unwrap(PGConnection.class));
           if (id != 2) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.local.Child;
@@ -18,11 +20,13 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,12 +61,22 @@ class RecoveryTest {
   }
 
   @Test
-  void crashWithNoWitnessGivesHighWaterLabelsUntilAnOperatorVouches() throws Exception {
+  void crashWithNoWitnessRefusesDoubtfulRowsUntilAnOperatorVouches() throws Exception {
     start(false);
+    site.create("CREATE TABLE t_copy (id bigint PRIMARY KEY)");
     int acknowledged = writeUntilKilled(onA);
     server.start(a);
     site.reconnect();
-    assertThat(site.labelOf("notes", 101)).containsExactlyInAnyOrder("clicks", "religion");
+    assertInDoubt(() -> site.labelOf("notes", 101));
+    assertInDoubt(() -> site.ask("ads", "SELECT n FROM notes WHERE id = 1"));
+    assertInDoubt(() -> site.write("INSERT INTO t_copy SELECT id FROM notes WHERE id = 1"));
+    assertInDoubt(() -> site.write("UPDATE notes SET n = 1 WHERE id = 101"));
+    // What the doubt cannot change is decided now.
+    site.write("INSERT INTO notes (id) VALUES (4)");
+    assertThat(site.ask("app", "SELECT count(*) FROM notes").label()).contains("religion");
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+    assertThatThrownBy(() -> site.ask("ads", "SELECT n FROM notes WHERE id = 100"))
+        .isInstanceOf(BlockedException.class);
     try (Connection operator = site.operator()) {
       assertThat(DatabaseCheck.problems(operator, site.mesh.policy()))
           .singleElement()
@@ -70,6 +84,8 @@ class RecoveryTest {
           .contains("pmesh sql vouch");
     }
     assertThat(site.vouch().kind()).isEqualTo(AuditEvent.Kind.DECISION);
+    assertThat(site.ask("ads", "SELECT n FROM notes WHERE id IN (1, 4)").rows()).hasSize(2);
+    assertThat(site.ask("ads", "SELECT id FROM t_copy").rows()).isEmpty();
     assertExactLabels(acknowledged);
   }
 
@@ -97,7 +113,7 @@ class RecoveryTest {
       onA.stop();
       server.start(a);
     }
-    assertLostRowsKeepTheirLabels();
+    assertDoubtUntilTheLossIsAdmitted();
   }
 
   @Test
@@ -112,7 +128,34 @@ class RecoveryTest {
     server.start(b);
     onA.kill();
     server.start(a);
-    assertLostRowsKeepTheirLabels();
+    assertDoubtUntilTheLossIsAdmitted();
+  }
+
+  @Test
+  void standbyThatIsAheadOfARolledBackPrimaryIsNotRead() throws Exception {
+    start(true);
+    // After an earlier crash in doubt, the next one leaves the schema's stamp as it is.
+    site.write("INSERT INTO notes (id) VALUES (4)", "religion");
+    onB.kill();
+    onA.kill();
+    onA = server.start(a);
+    onB = server.start(b);
+    site.reconnect();
+    assertInDoubt(() -> site.labelOf("notes", 1));
+    site.admin("SELECT pg_switch_wal(); CREATE TABLE bare (x int); CHECKPOINT");
+    byte[] mark = snapshot();
+    site.admin("INSERT INTO bare SELECT generate_series(1, 100000)");
+    onA.kill();
+    rollBack(mark);
+    server.start(a);
+    site.reconnect();
+    assertInDoubt(() -> site.labelOf("notes", 1));
+    await().until(() -> site.admin("SELECT state FROM pg_stat_replication").contains("streaming"));
+    try (Connection reader = standby().getConnection();
+        Scope zone = site.enter("app")) {
+      assertThatThrownBy(() -> Site.run(reader, "SELECT count(*) FROM notes"))
+          .hasMessageContaining("has diverged");
+    }
   }
 
   @Test
@@ -288,14 +331,47 @@ class RecoveryTest {
     }
   }
 
+  /** The first try has committed on the primary alone, so each retry finds nothing left to do. */
   @Test
-  void standbyAnswersOnlyOnceItHasReplayed() throws Exception {
+  void noRetryIsAcknowledgedWithoutTheStandby() throws Exception {
     start(true);
-    DataSource standby =
-        site.source("app")
-            .standby(Postgres.standby(b.address(), server.credentials(Role.SERVICE, "app")));
+    String insert = "INSERT INTO notes (id) VALUES (7)";
+    List<String> retries =
+        List.of(
+            insert + " ON CONFLICT (id) DO NOTHING",
+            "UPDATE notes SET n = 1 WHERE id = 7 AND n = 5",
+            "DELETE FROM notes WHERE n = 5");
+    for (String retry : retries.subList(1, 3)) {
+      assertThat(site.write(retry).rows()).containsExactly("0");
+    }
+    onB.kill();
+    try (Scope zone = site.enter("app");
+        Statement write = site.connection("app").createStatement()) {
+      write.setQueryTimeout(1);
+      OnDatabase.assertFails("40003", () -> write.executeUpdate(insert));
+      OnDatabase.assertFails("40003", () -> write.executeUpdate(insert));
+      for (String retry : retries) {
+        OnDatabase.assertFails("40003", () -> write.executeUpdate(retry));
+      }
+      write.addBatch(retries.get(0));
+      OnDatabase.assertFails("40003", write::executeBatch);
+      write.execute("BEGIN");
+      assertThat(write.executeUpdate(retries.get(0))).isZero();
+      OnDatabase.assertFails("40003", () -> write.execute("COMMIT"));
+      assertThat(Site.run(site.connection("app"), "SELECT n FROM notes WHERE id = 1")).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyAnswersOnlyOnceItHasReplayed(boolean onOneSnapshot) throws Exception {
+    start(true);
     try (Connection replay = b.admin();
-        Connection reader = standby.getConnection()) {
+        Connection reader = standby().getConnection()) {
+      if (onOneSnapshot) {
+        reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+        reader.setAutoCommit(false);
+      }
       Site.run(replay, "SELECT pg_wal_replay_pause()");
       await()
           .until(
@@ -311,14 +387,40 @@ class RecoveryTest {
     }
   }
 
-  /** Copies the frozen server's files, and gives a mark whose token is among them. */
+  private DataSource standby() {
+    return site.source("app")
+        .standby(Postgres.standby(b.address(), server.credentials(Role.SERVICE, "app")));
+  }
+
+  private static void assertInDoubt(ThrowingCallable work) {
+    assertThatThrownBy(work)
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("pmesh sql vouch");
+  }
+
+  private void assertDoubtUntilTheLossIsAdmitted() throws SQLException {
+    site.reconnect();
+    assertInDoubt(() -> site.labelOf("notes", 1));
+    try (Connection operator = site.operator()) {
+      Vouching.admitLoss(operator, site.mesh.registry(), site.mesh.policy(), "ops", record -> {});
+    }
+    site.vouch();
+    assertLostRowsKeepTheirLabels();
+  }
+
   private byte[] snapshotAndLoseWrites() throws Exception {
+    byte[] mark = snapshot();
+    loseWrites();
+    return mark;
+  }
+
+  /** Copies the frozen server's files, and gives a mark whose token is among them. */
+  private byte[] snapshot() throws Exception {
     site.source("app").renewRestoreToken();
     byte[] mark = site.mesh.registry().get(TOKEN).orElseThrow();
     onA.pause();
     shell("cp -a a/data backup");
     onA.resume();
-    loseWrites();
     return mark;
   }
 

@@ -5,9 +5,11 @@ import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.enforcer.audit.AuditClient;
 import dev.pmesh.enforcer.link.RemoteRegistry;
+import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.Vouching;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
@@ -16,8 +18,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code pmesh sql vouch}. */
 @Command(
@@ -28,6 +32,13 @@ import picocli.CommandLine.Mixin;
           + " The audit gets a record first."
     })
 public final class VouchCommand implements Subcommand {
+  @Option(
+      names = "--rolled-back",
+      description =
+          "State instead that it was, or may have been. Rows in doubt then keep their table's"
+              + " high-water label.")
+  private boolean rolledBack;
+
   @Mixin private DatabaseOptions database;
   @Mixin private ControlOptions control;
   @Mixin private Output output;
@@ -40,16 +51,19 @@ public final class VouchCommand implements Subcommand {
         Connection operator = database.connect(control)) {
       List<Cell> cells = admin.cells();
       try (AuditClient audit = new AuditClient(credentials, () -> cells)) {
-        Vouching.vouch(
-            operator,
-            new RemoteRegistry(admin.registry()),
-            admin.policy(),
-            credentials.identity().toString(),
-            event -> recorded.add(audit.append(event).join()));
+        Registry registry = new RemoteRegistry(admin.registry());
+        String who = credentials.identity().toString();
+        Consumer<AuditEvent> record = event -> recorded.add(audit.append(event).join());
+        if (rolledBack) {
+          Vouching.admitLoss(operator, registry, admin.policy(), who, record);
+        } else {
+          Vouching.vouch(operator, registry, admin.policy(), who, record);
+        }
       }
     }
     String id = recorded.get(0).toString();
-    output.result(Map.of("auditId", id), "Vouched for the database (audit id " + id + ")");
+    String done = rolledBack ? "Recorded a possible rollback" : "Vouched for the database";
+    output.result(Map.of("auditId", id), done + " (audit id " + id + ")");
     return OK;
   }
 }

@@ -1,10 +1,12 @@
 package dev.pmesh.jdbc.guard;
 
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException.Reason;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.guard.Footprint.Sources;
+import dev.pmesh.jdbc.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
@@ -50,11 +52,17 @@ final class Clearance {
     return this;
   }
 
-  /** Call before each value of a row that was delivered. Only another zone needs a new check. */
-  void deliverAgain() throws SQLException {
-    if (!current || readers.gate().zone() != joined) {
+  /**
+   * Call before each value of a row that was delivered. Only another zone needs a new check.
+   *
+   * @return whether it made one
+   */
+  boolean deliverAgain() throws SQLException {
+    boolean due = !current || readers.gate().zone() != joined;
+    if (due) {
       deliver();
     }
+    return due;
   }
 
   /** Checks without delivering, and gives the result's label. */
@@ -89,8 +97,25 @@ final class Clearance {
         gate.check(label, reader, culprit(policy, reader), zone.id());
       }
     }
+    for (int i = 0; i < inputs.size(); i++) {
+      requireNoDoubt(inputs.get(i).table(), sources, i);
+    }
     for (Target reader : readers.targets()) {
       countInto(reader);
+    }
+  }
+
+  /**
+   * After a crash with no witness, rows may have had a higher label than they show. To guess at it
+   * would block allowed flows and label their copies for good, so such a result has to wait.
+   */
+  private void requireNoDoubt(Table table, Sources sources, int input) {
+    if (table.isInDoubt()
+        && !(isWhole(table.doubt(), sources, input)
+            && labels[input].covers(table.doubt().label()))) {
+      throw readers.refuse(
+          Reason.IN_DOUBT,
+          "rows of " + table.name() + " wait for an operator: see 'pmesh sql vouch'");
     }
   }
 

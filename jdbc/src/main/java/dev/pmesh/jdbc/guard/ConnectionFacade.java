@@ -10,7 +10,9 @@ import java.sql.ResultSet;
 import java.sql.SQLClientInfoException;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -18,7 +20,9 @@ import org.postgresql.PGConnection;
 final class ConnectionFacade extends Facade {
   private final Session session;
   private final Connection physical;
+  private final Runner runner;
   private @Nullable String timeZone;
+  private boolean timeZoneIsOver;
   private int isolation;
   private volatile boolean closedByCaller;
 
@@ -26,6 +30,7 @@ final class ConnectionFacade extends Facade {
   ConnectionFacade(Session session, Connection physical, String isolation) {
     this.session = session;
     this.physical = physical;
+    this.runner = new Runner(physical);
     noteIsolation(
         switch (isolation) {
           case "serializable" -> Connection.TRANSACTION_SERIALIZABLE;
@@ -42,29 +47,49 @@ final class ConnectionFacade extends Facade {
   @Override
   @Nullable Object call(Object proxy, Method method, Object[] arguments) throws SQLException {
     Connection self = (Connection) proxy;
-    if (method.getName().equals("setSavepoint")) {
-      session.transaction().forgetIfOver();
-    }
+    Transaction transaction = session.transaction();
     switch (method.getName()) {
       case "createStatement" -> {
-        requireReadOnly(arguments, 1);
-        return new StatementFacade(session, physical, self, null, null).as(Statement.class);
+        return statement(self, null, null, arguments, 0).as(Statement.class);
       }
       case "prepareStatement" -> {
-        requireReadOnly(arguments, 2);
         Object keys = arguments.length == 2 ? arguments[1] : null;
-        return new StatementFacade(session, physical, self, (String) arguments[0], keys)
+        return statement(self, (String) arguments[0], keys, arguments, 1)
             .as(PreparedStatement.class);
       }
       case "commit" -> {
         if (physical.getAutoCommit()) {
           throw new SQLException("there is nothing to commit in auto-commit mode", "25P01");
         }
-        session.commit("COMMIT");
+        commit();
+      }
+      case "rollback" -> {
+        if (arguments.length > 0) {
+          boolean failed = transaction.hasFailed();
+          forward(physical, method, arguments);
+          transaction.decision().undo(arguments[0], failed);
+        } else if (physical.getAutoCommit()) {
+          throw new SQLException("there is nothing to roll back in auto-commit mode", "25P01");
+        } else {
+          session.workFor(runner);
+          transaction.rollback();
+          endLoanIfOver();
+        }
+      }
+      case "setSavepoint" -> {
+        transaction.forgetIfOver();
+        session.awaitReplayIfIdle();
+        Object savepoint = Objects.requireNonNull(forward(physical, method, arguments));
+        transaction.decision().save(savepoint);
+        return savepoint;
+      }
+      case "releaseSavepoint" -> {
+        forward(physical, method, arguments);
+        transaction.decision().release(arguments[0]);
       }
       case "setAutoCommit" -> {
         if (!arguments[0].equals(physical.getAutoCommit())) {
-          session.commit("COMMIT");
+          commit();
           forward(physical, method, arguments);
         }
       }
@@ -77,8 +102,13 @@ final class ConnectionFacade extends Facade {
         boolean known = session.transaction().isUntouched() || physical.isClosed();
         return known && !closedByCaller ? isolation : physical.getTransactionIsolation();
       }
-      case "close", "abort" -> {
+      case "close" -> {
         closedByCaller = true;
+        transaction.close();
+      }
+      case "abort" -> {
+        closedByCaller = true;
+        transaction.noteAbort();
         forward(physical, method, arguments);
       }
       // A pool asks these around every loan.
@@ -86,12 +116,15 @@ final class ConnectionFacade extends Facade {
         return physical.isClosed();
       }
       case "beginRequest" -> physical.beginRequest();
-      case "endRequest" -> physical.endRequest();
+      case "endRequest" -> {
+        endLoan();
+        physical.endRequest();
+      }
       case "setReader" -> session.setReader((String) arguments[0]);
       case "setPermittedRowsOnly" -> session.setPermittedRowsOnly((Boolean) arguments[0]);
       case "setTimeZone" -> setTimeZone((String) arguments[0]);
       case "getMetaData" -> {
-        return Descriptions.database(physical.getMetaData(), self);
+        return Descriptions.database(physical.getMetaData(), session.visibleSchema(), self);
       }
       case "createArrayOf" -> {
         return Descriptions.value(forward(physical, method, arguments));
@@ -109,11 +142,11 @@ final class ConnectionFacade extends Facade {
       case "getClientInfo" -> {
         return arguments.length == 0 ? new Properties() : null;
       }
+      case "getTypeMap" -> {
+        return new HashMap<String, Class<?>>();
+      }
       case "isValid",
           "getAutoCommit",
-          "rollback",
-          "setSavepoint",
-          "releaseSavepoint",
           "setReadOnly",
           "isReadOnly",
           "getCatalog",
@@ -131,6 +164,60 @@ final class ConnectionFacade extends Facade {
     return null;
   }
 
+  @Override
+  void clearWarnings() throws SQLException {
+    endLoanIfOver();
+  }
+
+  private void commit() throws SQLException {
+    session.workFor(runner);
+    session.commit("COMMIT");
+  }
+
+  private void endLoanIfOver() throws SQLException {
+    boolean changed =
+        session.hasSettings()
+            || (timeZone != null && !timeZoneIsOver)
+            || !session.transaction().isUntouched();
+    if (changed && Loan.isEnding()) {
+      endLoan();
+    }
+  }
+
+  /** Leaves the next borrower nothing of this one's, which the pool does not know of. */
+  private void endLoan() throws SQLException {
+    session.setReader(null);
+    session.setPermittedRowsOnly(false);
+    timeZoneIsOver = timeZone != null;
+    session.transaction().rollback();
+  }
+
+  /** A statement whose result's type, concurrency and holdability may follow some arguments. */
+  private StatementFacade statement(
+      Connection self, @Nullable String sql, @Nullable Object keys, Object[] arguments, int from)
+      throws SQLException {
+    int given = arguments.length - from;
+    if (given >= 2 && !arguments[from + 1].equals(ResultSet.CONCUR_READ_ONLY)) {
+      throw unsupported("an updatable result set");
+    }
+    // Not before now, since the next borrower often asks for the same one.
+    if (timeZoneIsOver) {
+      session
+          .transaction()
+          .beforeItBegins(() -> Queries.run(physical, "RESET TimeZone; DISCARD PLANS"));
+      timeZone = null;
+      timeZoneIsOver = false;
+    }
+    return new StatementFacade(
+        session,
+        physical,
+        self,
+        sql,
+        keys,
+        given >= 2 ? (Integer) arguments[from] : ResultSet.TYPE_FORWARD_ONLY,
+        given == 3 ? (Integer) arguments[from + 2] : physical.getHoldability());
+  }
+
   private void noteIsolation(int level) {
     isolation = level;
     boolean serializable = level == Connection.TRANSACTION_SERIALIZABLE;
@@ -138,19 +225,13 @@ final class ConnectionFacade extends Facade {
   }
 
   private void setTimeZone(String name) throws SQLException {
+    timeZoneIsOver = false;
     // They differ after a rollback, which undoes the setting.
     String atServer = physical.unwrap(PGConnection.class).getParameterStatus("TimeZone");
     if (!name.equals(atServer) || !name.equals(timeZone)) {
       // Prepared statements hold their literals as the earlier time zone read them.
       Queries.run(physical, "SELECT set_config('TimeZone', ?, false); DISCARD PLANS", name);
       timeZone = name;
-    }
-  }
-
-  private static void requireReadOnly(Object[] arguments, int concurrency) throws SQLException {
-    if (arguments.length > concurrency
-        && !arguments[concurrency].equals(ResultSet.CONCUR_READ_ONLY)) {
-      throw unsupported("an updatable result set");
     }
   }
 }

@@ -18,14 +18,27 @@ import org.jspecify.annotations.Nullable;
 final class Descriptions {
   private Descriptions() {}
 
-  static DatabaseMetaData database(DatabaseMetaData physical, Connection guarded) {
+  static DatabaseMetaData database(
+      DatabaseMetaData physical, VisibleSchema visible, Connection guarded) {
     return new Detached(physical) {
       @Override
       @Nullable Object call(Object proxy, Method method, Object[] arguments) throws SQLException {
         return switch (method.getName()) {
           case "getConnection" -> guarded;
+          case "supportsResultSetConcurrency" ->
+              arguments[1].equals(ResultSet.CONCUR_READ_ONLY)
+                  && physical.supportsResultSetType((Integer) arguments[0]);
+          case "supportsStoredProcedures", "supportsRefCursors", "supportsMultipleResultSets" ->
+              false;
           case "getIndexInfo" -> throw unsupported("getIndexInfo, which counts rows,");
-          default -> super.call(proxy, method, arguments);
+          default -> {
+            Object result = forward(physical, method, arguments);
+            if (result instanceof ResultSet found) {
+              boolean columns = method.getName().equals("getColumns");
+              result = columns ? visible.columns(physical, found, arguments) : visible.rows(found);
+            }
+            yield value(result);
+          }
         };
       }
     }.as(DatabaseMetaData.class);

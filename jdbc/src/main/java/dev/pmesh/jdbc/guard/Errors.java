@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.guard;
 
 import com.google.common.collect.Iterables;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.jdbc.store.Access;
 import dev.pmesh.jdbc.store.Table;
 import java.sql.SQLException;
@@ -26,6 +27,11 @@ record Errors(Session session, Plans plans) {
   /** From PostgreSQL 18 on, RESTRICT has a code of its own. */
   private static final List<String> FOREIGN_KEY = List.of("23503", "23001");
 
+  /** A caller that tries a write again takes these as proof that the first try took effect. */
+  private static final List<String> DUPLICATE = List.of("23505", "23P01");
+
+  private static final String NO_SCHEMA = "3F000";
+
   private static final String TOO_LARGE =
       "a portion of the result is too large; select fewer or shorter values";
 
@@ -48,6 +54,9 @@ record Errors(Session session, Plans plans) {
       }
       return error;
     }
+    if (plan != null && session.needsNoZone(plan)) {
+      return error;
+    }
     SQLException shown = error;
     if (ABOUT_NO_ROW.stream().anyMatch(state::startsWith)) {
       // Only the detail and the context can quote anything.
@@ -66,13 +75,26 @@ record Errors(Session session, Plans plans) {
       String labels = access.run(footprint.probe().text()).get(0);
       new Clearance(session.readers(), footprint, new RowLabels(footprint).addList(labels))
           .deliver();
-      return shown;
     } catch (SQLException unlabelled) {
       if (Stop.of(unlabelled) == Stop.STALE) {
         throw unlabelled;
       }
-      return new SQLException("the statement failed, and the error could not be labelled");
+      if (NO_SCHEMA.equals(unlabelled.getSQLState())) {
+        return new SQLException("the database is not enrolled: see 'pmesh sql enrol'", "55000");
+      }
+      // That it failed may tell of a row, so no ordinary error can stand in.
+      boolean waits = Table.UNCLASSIFIED.equals(unlabelled.getSQLState());
+      throw session
+          .readers()
+          .refuse(
+              RefusedException.Reason.UNTRACEABLE,
+              "the outcome's label is not to be had: "
+                  + (waits ? unlabelled.getMessage() : "SQLSTATE " + unlabelled.getSQLState()));
     }
+    if (DUPLICATE.contains(state)) {
+      session.access().run(Transaction.CONFIRM);
+    }
+    return shown;
   }
 
   private Footprint footprint(Access access, @Nullable Plan plan, String state)

@@ -8,6 +8,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLWarning;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +37,21 @@ abstract class Facade implements InvocationHandler {
         }
         yield proxy;
       }
-      // Notices can quote rows.
-      case "getWarnings", "clearWarnings" -> null;
+      case "getWarnings" -> warning();
+      case "clearWarnings" -> {
+        clearWarnings();
+        yield null;
+      }
       default -> call(proxy, method, arguments);
     };
   }
+
+  /** Only the guard's own: the server's notices can quote rows. */
+  @Nullable SQLWarning warning() {
+    return null;
+  }
+
+  void clearWarnings() throws SQLException {}
 
   final <T> T as(Class<T> type) {
     return type.cast(Proxy.newProxyInstance(LOADER, new Class<?>[] {type}, this));

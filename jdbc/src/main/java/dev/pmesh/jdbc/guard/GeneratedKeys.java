@@ -24,8 +24,12 @@ final class GeneratedKeys {
     if (wanted instanceof int[]) {
       throw Facade.unsupported("asking for generated keys by position");
     }
+    if (wanted.equals(Statement.NO_GENERATED_KEYS)
+        || (wanted instanceof String[] none && none.length == 0)) {
+      return null;
+    }
     Write write = session.planned(sql, (plans, plan) -> plan).analysis().write();
-    if (write == null || wanted.equals(Statement.NO_GENERATED_KEYS)) {
+    if (write == null) {
       return null;
     }
     if (write.returning()) {
@@ -35,7 +39,7 @@ final class GeneratedKeys {
         wanted instanceof String[] named ? List.of(named) : write.table().primaryKey();
     String list =
         columns.stream()
-            .map(column -> write.alias() + "." + Sql.quote(column))
+            .map(column -> write.alias() + "." + (column.equals("*") ? "*" : Sql.quote(column)))
             .collect(Collectors.joining(", "));
     return END.trimTrailingFrom(sql) + "\nRETURNING " + (list.isEmpty() ? "*" : list);
   }

@@ -1,15 +1,11 @@
 package dev.pmesh.jdbc.guard;
 
 import dev.pmesh.enforcer.Gate;
-import dev.pmesh.jdbc.store.Access;
 import dev.pmesh.jdbc.store.Database;
 import dev.pmesh.jdbc.store.Queries;
 import dev.pmesh.jdbc.store.Schema;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** What the guarded connections to one server share. */
@@ -22,8 +18,6 @@ public final class Guard {
       "SELECT pg_catalog.set_config(name, pg_catalog.current_setting(name), false)"
           + " FROM (VALUES ('default_transaction_isolation')) v (name); SET search_path = pg_catalog; SET client_min_messages = warning;"
           + " SET standard_conforming_strings = on";
-
-  private static final long POLL_NANOS = 500_000;
 
   // Loading the parser takes about a second, which a service's first request should not wait for.
   static {
@@ -77,25 +71,5 @@ public final class Guard {
       plans = known;
     }
     return known;
-  }
-
-  /** On a standby, waits until it shows every commit that the primary has acknowledged. */
-  void awaitReplay(Connection physical, Plans current) throws SQLException {
-    if (!standby) {
-      return;
-    }
-    String name = Queries.run(physical, "SHOW cluster_name").get(0);
-    String ask = "SELECT coalesce(pmesh.at(?), pmesh.position_for(?)::text, '')";
-    String position = database.spare().run(ask, current.schema().stamp(), name).get(0);
-    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(Access.TIMEOUT_SECONDS);
-    while (!position.isEmpty() && System.nanoTime() - deadline < 0) {
-      List<String> caughtUp =
-          Queries.run(physical, "SELECT 1 WHERE pg_last_wal_replay_lsn() >= ?::pg_lsn", position);
-      if (!caughtUp.isEmpty()) {
-        return;
-      }
-      LockSupport.parkNanos(POLL_NANOS);
-    }
-    throw new SQLException("the standby " + name + " is behind the primary", "57P03");
   }
 }

@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.guard;
 
 import java.sql.ResultSet;
+import java.sql.SQLWarning;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,15 +9,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param count the rows that it changed, or -1 for a query
  */
-record Outcome(@Nullable Rows rows, long count) {
+record Outcome(@Nullable Rows rows, long count, @Nullable SQLWarning warning) {
   record Rows(ResultSet physical, Plan plan, Clearance clearance) {}
 
   static Outcome count(long count) {
-    return new Outcome(null, count);
+    return new Outcome(null, count, null);
   }
 
   static Outcome of(Plan plan, ResultSet rows, Clearance clearance, long count) {
     boolean none = plan instanceof WritePlan write && !write.write().returning();
-    return new Outcome(none ? null : new Rows(rows, plan, clearance), count);
+    return new Outcome(none ? null : new Rows(rows, plan, clearance), count, null);
+  }
+
+  Outcome warning(String text) {
+    return new Outcome(rows, count, new SQLWarning(text, "01000"));
   }
 }

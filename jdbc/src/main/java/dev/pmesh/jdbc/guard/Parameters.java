@@ -3,6 +3,7 @@ package dev.pmesh.jdbc.guard;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.CharStreams;
 import com.google.common.primitives.Longs;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
 import dev.pmesh.sql.KeyRange;
@@ -33,14 +34,17 @@ final class Parameters {
     void bind(PreparedStatement statement, int position) throws SQLException;
   }
 
-  /** The label is that of the zone that set it, which need not be the one that executes. */
+  /**
+   * The label is that of the zone that set it, which need not be the one that executes, or null if
+   * none did.
+   */
   private record Value(
       Binder binder,
       @Nullable Object plain,
       @Nullable Object given,
       @Nullable String type,
       @Nullable ArrayType arrayType,
-      Label label) {}
+      @Nullable Label label) {}
 
   Parameters() {
     this(new Value[4]);
@@ -92,10 +96,9 @@ final class Parameters {
         || (type == Types.INTEGER && !(arguments[1] instanceof Integer));
   }
 
-  /** The label of this thread's zone, or public if it has none. */
-  static Label zoneLabel() {
+  private static @Nullable Label zoneLabel() {
     Optional<Zone> zone = Zone.find();
-    return zone.isPresent() ? zone.get().label() : Label.PUBLIC;
+    return zone.isPresent() ? zone.get().label() : null;
   }
 
   boolean isSet(int number) {
@@ -157,12 +160,22 @@ final class Parameters {
     return number <= values.length ? values[number - 1] : null;
   }
 
-  void joinInto(Zone zone) {
+  void joinInto(Zone zone, Readers readers) {
     for (Value value : values) {
-      if (value != null) {
-        zone.join(value.label, "a statement's parameter");
+      if (value == null) {
+        continue;
       }
+      if (value.label == null) {
+        throw readers.refuse(
+            RefusedException.Reason.NO_ZONE,
+            "a parameter was set outside one; set it in the zone that its value comes from");
+      }
+      zone.join(value.label, "a statement's parameter");
     }
+  }
+
+  boolean holdNoZonesData() {
+    return Arrays.stream(values).allMatch(value -> value == null || value.label == null);
   }
 
   /** Puts copies in place of mutable arguments. The usual setters are called without reflection. */

@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.guard;
 
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -32,6 +33,12 @@ record Readers(Gate gate, List<Target> targets) {
       }
     }
     return true;
+  }
+
+  /** Counts a refusal, and gives it with its cure. */
+  RefusedException refuse(RefusedException.Reason reason, String cure) {
+    gate.refuse(reason).await();
+    return new RefusedException(reason, cure);
   }
 
   Target last() {

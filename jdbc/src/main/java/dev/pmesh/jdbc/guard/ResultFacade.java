@@ -3,6 +3,7 @@ package dev.pmesh.jdbc.guard;
 import java.lang.reflect.Method;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +14,30 @@ import org.jspecify.annotations.Nullable;
 final class ResultFacade extends Facade {
   private final Session session;
   private final Runner runner;
+  private final StatementFacade owner;
   private final Statement statement;
   private final Outcome.Rows rows;
   private final ResultSet physical;
   private final int width;
 
-  ResultFacade(Session session, Runner runner, Statement statement, Outcome.Rows rows) {
+  /** Null for a query of no table that ran in no zone, whose result is anybody's. */
+  private final @Nullable Author author;
+
+  private @Nullable SQLWarning warning;
+
+  /** What a call of {@code next} found that was then refused. Trying again must skip no row. */
+  private @Nullable Boolean undelivered;
+
+  ResultFacade(
+      Session session,
+      Runner runner,
+      StatementFacade owner,
+      Statement statement,
+      Outcome.Rows rows,
+      @Nullable Author author) {
+    this.owner = owner;
+    this.author = author;
+    this.warning = owner.warning();
     this.runner = runner;
     this.session = session;
     this.statement = statement;
@@ -48,11 +67,17 @@ final class ResultFacade extends Facade {
       }
       case "close" -> {
         physical.close();
+        owner.completed();
         return null;
+      }
+      case "getType" -> {
+        return statement.getResultSetType();
+      }
+      case "getHoldability" -> {
+        return statement.getResultSetHoldability();
       }
       case "isClosed",
           "wasNull",
-          "getType",
           "getConcurrency",
           "getFetchSize",
           "setFetchSize",
@@ -74,7 +99,9 @@ final class ResultFacade extends Facade {
           throw unsupported("ResultSet." + name);
         }
         int column = column(arguments[0]);
-        rows.clearance().deliverAgain();
+        if (author != null && rows.clearance().deliverAgain()) {
+          author.passResult(session.readers().gate());
+        }
         return Getters.get(physical, column, method, arguments);
       }
     }
@@ -84,18 +111,37 @@ final class ResultFacade extends Facade {
     Object moved;
     runner.fetching.lazySet(true);
     try {
-      moved =
-          method.getName().equals("next")
-              ? (Object) physical.next()
-              : forward(physical, method, arguments);
+      if (method.getName().equals("next")) {
+        undelivered = undelivered != null ? undelivered : (Boolean) physical.next();
+        moved = undelivered;
+      } else {
+        moved = forward(physical, method, arguments);
+      }
     } catch (SQLException e) {
+      if (author != null) {
+        author.passResult(session.readers().gate());
+      }
       throw session.explain(e, rows.plan());
     } finally {
       runner.fetching.lazySet(false);
     }
     // After the move, which may have waited for the server.
-    rows.clearance().deliver();
+    if (author != null) {
+      rows.clearance().deliver();
+      author.passResult(session.readers().gate());
+    }
+    undelivered = null;
     return moved;
+  }
+
+  @Override
+  @Nullable SQLWarning warning() {
+    return warning;
+  }
+
+  @Override
+  void clearWarnings() {
+    warning = null;
   }
 
   private int column(Object key) throws SQLException {

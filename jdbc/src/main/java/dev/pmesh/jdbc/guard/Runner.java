@@ -1,6 +1,8 @@
 package dev.pmesh.jdbc.guard;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.store.Queries;
+import dev.pmesh.jdbc.store.Queries.RowMapper;
 import dev.pmesh.sql.Sql;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -18,6 +20,8 @@ import org.postgresql.jdbc.PreferQueryMode;
 
 /** Runs the driver's statements on behalf of one of the caller's, with that one's settings. */
 final class Runner {
+  private static final Parameters NONE = new Parameters();
+
   private final Connection physical;
   private final List<Statement> open = new ArrayList<>(2);
   private volatile @Nullable Statement running;
@@ -25,6 +29,9 @@ final class Runner {
   int fetchSize;
   int maxRows;
   int timeoutSeconds;
+
+  /** Whether the caller's results must scroll or outlive a commit, which no portion does. */
+  boolean whole;
 
   /** Whether the server must parse each statement anew, however often it has run. */
   boolean unprepared;
@@ -39,6 +46,13 @@ final class Runner {
     return execute(buffered(sql), sql, parameters, own);
   }
 
+  /** Runs one of the guard's statements, which the caller's timeout and cancellation also end. */
+  void runOwn(Sql sql, Object... own) throws SQLException {
+    try (PreparedStatement statement = physical.prepareStatement(sql.text())) {
+      execute(statement, sql, NONE, own);
+    }
+  }
+
   /** Runs the caller's query, with the caller's limit on rows. */
   PreparedStatement query(Sql sql, boolean streamed, Parameters parameters, Object... own)
       throws SQLException {
@@ -51,7 +65,7 @@ final class Runner {
 
   /** Whether the caller wants rows in portions, which the driver does only in a transaction. */
   boolean streams() throws SQLException {
-    return fetchSize > 0 && !physical.getAutoCommit();
+    return fetchSize > 0 && !whole && !physical.getAutoCommit();
   }
 
   /** Whether the driver sends strings as {@code varchar}, and does not leave their type open. */
@@ -85,9 +99,9 @@ final class Runner {
   /**
    * Runs a statement once for each entry.
    *
-   * @param returned gets what each row returns, unless it is null
+   * @param returned is given each row that is returned
    */
-  long[] batch(Sql sql, List<Parameters> entries, @Nullable List<String> returned, Object... own)
+  long[] batch(Sql sql, List<Parameters> entries, RowMapper<?> returned, Object... own)
       throws SQLException {
     // Unless it is to keep the rows, the driver counts none for a statement that returns some.
     try (PreparedStatement statement =
@@ -98,10 +112,8 @@ final class Runner {
       }
       watch(statement);
       long[] counts = statement.executeLargeBatch();
-      if (returned != null) {
-        for (ResultSet rows = statement.getGeneratedKeys(); rows.next(); ) {
-          returned.add(rows.getString(1));
-        }
+      for (ResultSet rows = statement.getGeneratedKeys(); rows.next(); ) {
+        returned.map(rows);
       }
       return counts;
     }
@@ -147,6 +159,7 @@ final class Runner {
     return statement;
   }
 
+  @CanIgnoreReturnValue
   private PreparedStatement execute(
       PreparedStatement statement, Sql sql, Parameters parameters, @Nullable Object... own)
       throws SQLException {

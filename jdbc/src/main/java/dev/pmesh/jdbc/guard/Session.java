@@ -1,21 +1,24 @@
 package dev.pmesh.jdbc.guard;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.store.Access;
 import dev.pmesh.jdbc.store.Database;
+import dev.pmesh.jdbc.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.Analysis.Kind;
-import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
 
 /** One guarded connection: it plans statements, runs them, and labels their errors. */
 final class Session {
@@ -25,6 +28,9 @@ final class Session {
   private final Gate gate;
   private final Connection physical;
   private final Transaction transaction;
+  private final @Nullable Replay replay;
+  private Runner runner;
+  private @Nullable Kind kind;
   private Readers readers;
   private boolean permittedRowsOnly;
 
@@ -37,6 +43,8 @@ final class Session {
     this.gate = guard.gate();
     this.physical = physical;
     this.transaction = new Transaction(this, physical);
+    this.replay = guard.isStandby() ? new Replay(physical, transaction) : null;
+    this.runner = new Runner(physical);
     this.readers = Readers.of(gate, null);
   }
 
@@ -52,6 +60,24 @@ final class Session {
     permittedRowsOnly = only;
   }
 
+  boolean hasSettings() {
+    return permittedRowsOnly || readers.targets().size() > 1;
+  }
+
+  /** Call before each call of the caller's. Its timeout then holds for the guard's own work too. */
+  void workFor(Runner caller) {
+    runner = caller;
+    kind = null;
+  }
+
+  Runner runner() {
+    return runner;
+  }
+
+  VisibleSchema visibleSchema() throws SQLException {
+    return new VisibleSchema(physical.unwrap(BaseConnection.class));
+  }
+
   Transaction transaction() {
     return transaction;
   }
@@ -62,8 +88,12 @@ final class Session {
 
   /** For the guard's own statements: this connection if it is free for them, or else a spare. */
   Access access() throws SQLException {
-    boolean free = !guard.isStandby() && transaction.isAbsent() && !physical.isReadOnly();
-    return free ? Access.on(physical) : database().spare();
+    boolean free =
+        !guard.isStandby()
+            && !physical.isClosed()
+            && transaction.isAbsent()
+            && !physical.isReadOnly();
+    return (free ? Access.on(physical) : database().spare()).within(runner.timeoutSeconds);
   }
 
   /** For the guard's own statements that belong to the present transaction. */
@@ -76,33 +106,89 @@ final class Session {
     access().run("SELECT pmesh.at(?)", plans.schema().stamp());
   }
 
+  /** Has a table's high-water label cover a label, at the end of a transaction that wrote to it. */
+  void raiseHighWater(Table table, Label label) throws SQLException {
+    for (int tries = 1; !table.highWater().covers(label); tries++) {
+      Plans plans = guard.plans();
+      try {
+        database().raise(access(), plans.schema(), table, label);
+      } catch (SQLException e) {
+        Stop stop = recover(e, plans);
+        if (tries == TRIES) {
+          throw stop.giveUp();
+        }
+      }
+    }
+  }
+
+  /** Call before anything but a query that may begin a transaction. */
+  void awaitReplayIfIdle() throws SQLException {
+    if (transaction.isUntouched()) {
+      awaitReplay(guard.plans());
+    }
+  }
+
+  private void awaitReplay(Plans plans) throws SQLException {
+    if (replay != null) {
+      replay.await(access(), plans.schema());
+    }
+  }
+
+  /** Whether this is a query of no table by code in no zone, as pools and frameworks make. */
+  boolean needsNoZone(Plan plan) {
+    return plan.footprint().inputs().isEmpty()
+        && plan.footprint().views().isEmpty()
+        && (plan.analysis().kind() == Kind.SELECT || plan.analysis().kind() == Kind.SCHEMA_QUERY)
+        && Zone.find().isEmpty();
+  }
+
+  /**
+   * Call when a statement has thrown. As in PostgreSQL, its transaction fails with it. Only a query
+   * that the enforcer turned down before anything was written leaves nothing half done.
+   */
+  void reject(Exception cause) throws SQLException {
+    boolean query = kind == Kind.SELECT || kind == Kind.EXPLAIN || kind == Kind.SCHEMA_QUERY;
+    boolean harmless = query && cause instanceof FlowException && !transaction.hasWritten();
+    if (!harmless && kind != Kind.COMMIT && kind != Kind.ROLLBACK) {
+      transaction.reject();
+    }
+  }
+
   double serverTime(long deadlineNanos) throws SQLException {
     return database().clock().at(deadlineNanos, physical);
   }
 
-  Outcome execute(Runner runner, String sql, Parameters parameters) throws SQLException {
+  Outcome execute(String sql, Parameters parameters) throws SQLException {
     return planned(
         sql,
         (plans, plan) ->
             switch (plan.analysis().kind()) {
               case COMMIT -> commit(((ReadPlan) plan).bare().text());
-              case BEGIN, ROLLBACK, SAVEPOINT -> {
-                Sql control = ((ReadPlan) plan).bare();
-                transaction.conflicts().noteControl(control.text());
-                runner.run(control, parameters);
+              case ROLLBACK -> {
+                transaction.rollback();
                 yield Outcome.count(0);
               }
+              case BEGIN, SAVEPOINT -> control((ReadPlan) plan);
               default -> {
                 boolean keyed = plan.footprint().rangesHold(parameters, runner);
-                yield touchData(
-                    runner, plans, keyed ? plan : plan(plans, Plans.UNKEYED + sql), parameters);
+                yield touchData(plans, keyed ? plan : plan(plans, Plans.UNKEYED + sql), parameters);
               }
             });
   }
 
+  private Outcome control(ReadPlan plan) throws SQLException {
+    boolean failed = transaction.hasFailed();
+    awaitReplayIfIdle();
+    transaction.conflicts().noteControl(plan.bare().text());
+    runner.runOwn(plan.bare());
+    if (plan.analysis().kind() == Kind.SAVEPOINT) {
+      transaction.decision().noteControl(plan.bare().text(), failed);
+    }
+    return Outcome.count(0);
+  }
+
   /** Runs a batch as one pipeline, unless each entry needs its own round trips. */
-  Optional<long[]> pipeline(Runner runner, String sql, List<Parameters> entries)
-      throws SQLException {
+  Optional<long[]> pipeline(String sql, List<Parameters> entries) throws SQLException {
     return planned(
         sql,
         (plans, keyed) -> {
@@ -116,7 +202,7 @@ final class Session {
             return Optional.empty();
           }
           Zone zone = gate.zone();
-          entries.forEach(entry -> entry.joinInto(zone));
+          entries.forEach(entry -> entry.joinInto(zone, readers));
           runner.unprepared = plan.analysis().readsClock();
           requirePrimary();
           database().requireCurrent(plans.schema());
@@ -148,10 +234,14 @@ final class Session {
     for (int tries = 1; ; tries++) {
       transaction.forgetIfOver();
       boolean repeatable = transaction.isUntouched();
+      if (!transaction.hasFailed() && !transaction.isAbsent()) {
+        transaction.decision().noteStatement();
+      }
       Plans plans = guard.plans();
       SQLException error;
       try {
         Plan plan = plan(plans, sql);
+        kind = plan.analysis().kind();
         try {
           return step.run(plans, plan);
         } catch (SQLException e) {
@@ -173,10 +263,15 @@ final class Session {
     }
   }
 
-  private Outcome touchData(Runner runner, Plans plans, Plan plan, Parameters parameters)
-      throws SQLException {
-    parameters.joinInto(gate.zone());
+  private Outcome touchData(Plans plans, Plan plan, Parameters parameters) throws SQLException {
     runner.unprepared = plan.analysis().readsClock();
+    if (needsNoZone(plan) && parameters.holdNoZonesData()) {
+      awaitReplayIfIdle();
+      ResultSet rows = runner.query(((ReadPlan) plan).probed(), false, parameters).getResultSet();
+      Footprint none = plan.footprint();
+      return Outcome.of(plan, rows, new Clearance(readers, none, new RowLabels(none)), -1);
+    }
+    parameters.joinInto(gate.zone(), readers);
     database().requireCurrent(plans.schema());
     if (plan instanceof WritePlan write) {
       requirePrimary();
@@ -189,7 +284,7 @@ final class Session {
     } else {
       read.footprint().sources(gate.policy());
     }
-    guard.awaitReplay(physical, plans);
+    awaitReplay(plans);
     if (!guard.isStandby()) {
       transaction.conflicts().expect(runner, plans, plan, parameters);
     }

@@ -8,8 +8,10 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +23,17 @@ final class StatementFacade extends Facade {
   private final Runner runner;
   private final @Nullable String prepared;
   private final @Nullable Object preparedKeys;
+  private final @Nullable Author preparer;
+  private final int type;
+  private final int holdability;
   private final Parameters parameters = new Parameters();
   private @Nullable Batch batch;
   private @Nullable ResultSet rows;
   private @Nullable ResultSet keys;
+  private @Nullable Author executor;
+  private @Nullable SQLWarning warning;
   private long count = -1;
+  private boolean closesOnCompletion;
   private boolean closed;
 
   StatementFacade(
@@ -33,12 +41,19 @@ final class StatementFacade extends Facade {
       Connection physical,
       Connection connection,
       @Nullable String prepared,
-      @Nullable Object preparedKeys) {
+      @Nullable Object preparedKeys,
+      int type,
+      int holdability) {
     this.session = session;
     this.connection = connection;
     this.runner = new Runner(physical);
     this.prepared = prepared;
     this.preparedKeys = preparedKeys;
+    this.preparer = prepared == null ? null : Author.now();
+    this.type = type;
+    this.holdability = holdability;
+    runner.whole =
+        type != ResultSet.TYPE_FORWARD_ONLY || holdability == ResultSet.HOLD_CURSORS_OVER_COMMIT;
   }
 
   @Override
@@ -46,8 +61,7 @@ final class StatementFacade extends Facade {
     String name = method.getName();
     if (name.equals("close") || name.equals("isClosed")) {
       if (name.equals("close")) {
-        closed = true;
-        reset();
+        close();
       }
       return closed;
     }
@@ -68,18 +82,19 @@ final class StatementFacade extends Facade {
       }
       case "executeUpdate" -> Ints.saturatedCast(update((Statement) proxy, arguments));
       case "executeLargeUpdate" -> update((Statement) proxy, arguments);
-      case "executeBatch" -> Arrays.stream(executeBatch()).mapToInt(Ints::saturatedCast).toArray();
-      case "executeLargeBatch" -> executeBatch();
+      case "executeBatch" ->
+          Arrays.stream(executeBatch((Statement) proxy)).mapToInt(Ints::saturatedCast).toArray();
+      case "executeLargeBatch" -> executeBatch((Statement) proxy);
       case "getResultSet" -> rows;
-      case "getGeneratedKeys" -> {
-        if (keys == null) {
-          throw new SQLException("no generated keys were asked for", "02000");
-        }
-        yield keys;
-      }
-      case "getUpdateCount" -> Ints.saturatedCast(count);
-      case "getLargeUpdateCount" -> count;
+      case "getGeneratedKeys" ->
+          keys != null ? keys : Descriptions.value(session.visibleSchema().nothing());
+      case "getUpdateCount" -> Ints.saturatedCast(count());
+      case "getLargeUpdateCount" -> count();
       case "getMoreResults" -> {
+        boolean kept = arguments.length > 0 && arguments[0].equals(Statement.KEEP_CURRENT_RESULT);
+        if (rows != null && !kept) {
+          rows.close();
+        }
         rows = null;
         count = -1;
         yield false;
@@ -92,15 +107,45 @@ final class StatementFacade extends Facade {
       case "getQueryTimeout" -> runner.timeoutSeconds;
       case "getMaxFieldSize" -> 0;
       case "getFetchDirection" -> ResultSet.FETCH_FORWARD;
-      case "getResultSetType" -> ResultSet.TYPE_FORWARD_ONLY;
+      case "getResultSetType" -> type;
       case "getResultSetConcurrency" -> ResultSet.CONCUR_READ_ONLY;
-      case "getResultSetHoldability" -> ResultSet.CLOSE_CURSORS_AT_COMMIT;
-      case "isPoolable", "isCloseOnCompletion" -> false;
+      case "getResultSetHoldability" -> holdability;
+      case "isPoolable" -> false;
+      case "isCloseOnCompletion" -> closesOnCompletion;
       default -> {
         adjust(name, arguments);
         yield null;
       }
     };
+  }
+
+  @Override
+  @Nullable SQLWarning warning() {
+    return warning;
+  }
+
+  @Override
+  void clearWarnings() {
+    warning = null;
+  }
+
+  /** Call when the caller closes one of its results. */
+  void completed() throws SQLException {
+    if (closesOnCompletion) {
+      close();
+    }
+  }
+
+  private void close() throws SQLException {
+    closed = true;
+    reset();
+  }
+
+  private long count() {
+    if (executor != null && count >= 0) {
+      executor.passResult(session.readers().gate());
+    }
+    return count;
   }
 
   private void adjust(String name, Object[] arguments) throws SQLException {
@@ -111,6 +156,12 @@ final class StatementFacade extends Facade {
       }
       case "clearBatch" -> batch = null;
       case "clearParameters" -> parameters.clear();
+      case "closeOnCompletion" -> closesOnCompletion = true;
+      case "setMaxFieldSize" -> {
+        if (size(arguments) > 0) {
+          throw unsupported("a limit on the size of a field");
+        }
+      }
       case "cancel" -> runner.cancel();
       case "setFetchSize" -> runner.fetchSize = size(arguments);
       case "setMaxRows", "setLargeMaxRows" -> runner.maxRows = size(arguments);
@@ -124,15 +175,37 @@ final class StatementFacade extends Facade {
     reset();
     String sql = text(arguments);
     Object wanted = arguments.length == 2 ? arguments[1] : preparedKeys;
-    String returning = wanted == null ? null : GeneratedKeys.returning(session, sql, wanted);
-    Outcome outcome = session.execute(runner, returning == null ? sql : returning, parameters);
-    Outcome.Rows result = outcome.rows();
-    ResultSet guarded =
-        result == null ? null : new ResultFacade(session, runner, self, result).as(ResultSet.class);
+    String returning;
+    Outcome outcome;
+    try {
+      begin();
+      returning = wanted == null ? null : GeneratedKeys.returning(session, sql, wanted);
+      outcome = session.execute(returning == null ? sql : returning, parameters);
+    } catch (SQLException | RuntimeException e) {
+      session.reject(e);
+      throw e;
+    }
+    executor = Author.now();
+    warning = outcome.warning();
+    ResultSet guarded = guard(self, outcome);
     keys = returning != null ? guarded : null;
     rows = returning != null ? null : guarded;
     count = rows == null ? outcome.count() : -1;
     return rows != null;
+  }
+
+  private void begin() {
+    session.workFor(runner);
+    if (preparer != null && prepared != null && preparer.mayHaveToldIn(prepared)) {
+      preparer.passResult(session.readers().gate());
+    }
+  }
+
+  private @Nullable ResultSet guard(Statement self, Outcome outcome) {
+    Outcome.Rows result = outcome.rows();
+    return result == null
+        ? null
+        : new ResultFacade(session, runner, this, self, result, executor).as(ResultSet.class);
   }
 
   private long update(Statement self, Object[] arguments) throws SQLException {
@@ -142,18 +215,43 @@ final class StatementFacade extends Facade {
     return count;
   }
 
-  private long[] executeBatch() throws SQLException {
+  private long[] executeBatch(Statement self) throws SQLException {
     reset();
     Batch entries = batch;
     batch = null;
-    return entries == null ? new long[0] : entries.run();
+    if (entries == null) {
+      return new long[0];
+    }
+    long[] counts;
+    try {
+      begin();
+      String returning =
+          prepared == null || preparedKeys == null
+              ? null
+              : GeneratedKeys.returning(session, prepared, preparedKeys);
+      if (returning != null) {
+        entries.returnKeysBy(returning);
+      }
+      counts = entries.run();
+    } catch (SQLException | RuntimeException e) {
+      session.reject(e);
+      throw e;
+    }
+    if (!entries.keys().isEmpty()) {
+      executor = Author.now();
+      List<ResultSet> parts = entries.keys().stream().map(entry -> guard(self, entry)).toList();
+      keys = new BatchKeys(parts).as(ResultSet.class);
+    }
+    return counts;
   }
 
   private @Nullable Object describe(boolean columns) throws SQLException {
+    session.workFor(runner);
     return session
         .<Optional<Object>>planned(
             Objects.requireNonNull(prepared),
             (plans, plan) -> {
+              session.awaitReplayIfIdle();
               Sql sql = plan.analysis().render(Rewrite.NONE);
               PreparedStatement statement = runner.describe(sql, parameters);
               return Optional.ofNullable(
@@ -175,6 +273,8 @@ final class StatementFacade extends Facade {
   private void reset() throws SQLException {
     rows = null;
     keys = null;
+    executor = null;
+    warning = null;
     count = -1;
     runner.release();
   }

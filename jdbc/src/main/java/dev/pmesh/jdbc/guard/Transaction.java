@@ -2,25 +2,40 @@ package dev.pmesh.jdbc.guard;
 
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.guard.Decision.Debt;
 import dev.pmesh.jdbc.store.Queries;
 import dev.pmesh.jdbc.store.Queries.Work;
 import dev.pmesh.policy.Label;
+import dev.pmesh.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
 /** A connection's transaction, and what it has written. */
 final class Transaction {
+  /**
+   * Makes a commit wait for the standby although it changed no row. PostgreSQL waits only after a
+   * write to its log, and what this transaction found may be a commit whose own wait was cut short.
+   */
+  static final String CONFIRM =
+      "SELECT pg_logical_emit_message(true, 'pmesh', ''::text)"
+          + " WHERE current_setting('synchronous_standby_names') <> ''";
+
   private final Session session;
   private final Connection physical;
   private final BaseConnection driver;
   private final Conflicts conflicts;
+  private final Decision decision = new Decision();
   private final Map<Target, Label> labels = new HashMap<>();
   private final Map<Target, Input> tables = new HashMap<>();
+  private boolean guards;
+  private boolean unconfirmed;
+  private volatile boolean aborted;
 
   Transaction(Session session, Connection physical) throws SQLException {
     this.session = session;
@@ -31,6 +46,23 @@ final class Transaction {
 
   Conflicts conflicts() {
     return conflicts;
+  }
+
+  Decision decision() {
+    return decision;
+  }
+
+  /** Whether it is for the caller to end it, and not for the guard. */
+  boolean isCallers() throws SQLException {
+    return !guards && !isAbsent();
+  }
+
+  boolean hasFailed() {
+    return driver.getTransactionState() == TransactionState.FAILED;
+  }
+
+  boolean hasWritten() {
+    return !labels.isEmpty();
   }
 
   /** Whether a statement would commit by itself. */
@@ -49,7 +81,29 @@ final class Transaction {
       conflicts.forget();
       labels.clear();
       tables.clear();
+      decision.forget();
+      unconfirmed = false;
     }
+  }
+
+  /** Does work outside the transaction, if that has not begun. Otherwise it is a part of it. */
+  void beforeItBegins(Work<?> work) throws SQLException {
+    boolean due = isUntouched() && !physical.getAutoCommit();
+    if (due) {
+      physical.setAutoCommit(true);
+    }
+    try {
+      work.run();
+    } finally {
+      if (due && !physical.isClosed()) {
+        physical.setAutoCommit(false);
+      }
+    }
+  }
+
+  /** Call after a write that changed no row. */
+  void confirmAtCommit() {
+    unconfirmed = true;
   }
 
   void wrote(Input table, Label label) {
@@ -92,7 +146,12 @@ final class Transaction {
 
   <T> T atomically(Work<T> work, Work<?> commit) throws SQLException {
     if (isAbsent()) {
-      return Queries.inTransaction(physical, work, commit);
+      guards = true;
+      try {
+        return Queries.inTransaction(physical, work, commit);
+      } finally {
+        guards = false;
+      }
     }
     boolean done = false;
     try {
@@ -108,14 +167,22 @@ final class Transaction {
 
   /** Leaves the caller only the choice between rolling back wholly and to a savepoint. */
   void fail() throws SQLException {
-    if (driver.getTransactionState() == TransactionState.OPEN && !physical.isClosed()) {
+    if (driver.getTransactionState() == TransactionState.OPEN) {
+      reject();
+      // A driver that saves before each statement has now undone only that one.
+      if (driver.getTransactionState() == TransactionState.OPEN) {
+        physical.close();
+      }
+    }
+  }
+
+  /** Has the server do what it would have done, had it turned a statement down itself. */
+  void reject() throws SQLException {
+    if (!physical.isClosed() && !isAbsent() && !hasFailed()) {
       try {
         Queries.run(physical, "SELECT pmesh.fail('25P02')");
       } catch (SQLException intended) {
-        // A driver that saves before each statement has now undone only this one.
-        if (driver.getTransactionState() == TransactionState.OPEN) {
-          physical.close();
-        }
+        // The caller gets the error that led here.
       }
     }
   }
@@ -125,30 +192,82 @@ final class Transaction {
     if (isUntouched()) {
       return Outcome.count(0);
     }
+    List<Debt> debts = decision.debts(hasFailed());
     try {
-      if (driver.getTransactionState() == TransactionState.FAILED) {
+      if (hasFailed()) {
         throw new SQLException("the transaction had failed, and was rolled back", "25P02");
       }
+      if (!debts.isEmpty()) {
+        new Relabelling(session, debts).beforeCommit();
+      }
+      String confirm = unconfirmed ? CONFIRM + "; " : "";
       return Deadline.within(
           session,
           labels,
           deadline -> {
-            if (deadline.isInfinite()) {
-              Queries.run(physical, statement);
-            } else {
-              Queries.run(physical, "SELECT pmesh.before(?); " + statement, deadline);
-            }
+            session
+                .runner()
+                .runOwn(
+                    deadline.isInfinite()
+                        ? Sql.of(confirm + statement)
+                        : Sql.of(confirm + "SELECT pmesh.before(?); " + statement, -1),
+                    deadline);
             return Outcome.count(0);
           });
     } catch (SQLException | RuntimeException e) {
-      rollback();
+      try {
+        undo(debts);
+      } catch (SQLException alsoFailed) {
+        e.addSuppressed(alsoFailed);
+      }
       throw e;
+    } finally {
+      decision.forget();
     }
   }
 
   void rollback() throws SQLException {
-    if (!isUntouched() && !physical.isClosed()) {
+    undo(decision.debts(hasFailed()));
+  }
+
+  /** The caller has cut the connection, from any thread. */
+  void noteAbort() {
+    aborted = true;
+  }
+
+  /** Closes the connection, which is a rollback. */
+  void close() throws SQLException {
+    try (physical) {
+      List<Debt> debts = decision.debts(hasFailed());
+      if (!debts.isEmpty()) {
+        undo(debts);
+      }
+    }
+  }
+
+  private void undo(List<Debt> debts) throws SQLException {
+    decision.forget();
+    boolean broken = physical.isClosed();
+    if (!isUntouched() && !broken) {
       Queries.run(physical, "ROLLBACK");
+    }
+    // A connection that broke by itself left nothing to decide.
+    if (debts.isEmpty() || (broken && !aborted)) {
+      return;
+    }
+    Relabelling relabelling = new Relabelling(session, debts);
+    try {
+      if (broken) {
+        relabelling.afterRollback();
+      } else {
+        beforeItBegins(relabelling::afterRollback);
+      }
+    } catch (SQLException e) {
+      // A pool skips its other resets after an error, so it must not lend this connection again.
+      physical.close();
+      throw new SQLException(
+          "rolled back, but the rows did not take the zone's label: SQLSTATE " + e.getSQLState(),
+          "08007");
     }
   }
 }

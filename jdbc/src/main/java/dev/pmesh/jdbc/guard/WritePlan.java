@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,8 @@ final class WritePlan implements Plan {
   private final List<Supplier<Sql>> labelled;
   private final Supplier<Sql> batched;
   private final Supplier<Sql> probed;
+  private final Supplier<Sql> tracked;
+  private final Supplier<Sql> batchedAndTracked;
   private final Supplier<Combination> combination;
   private final PerVersion<Label, SQLException> written =
       new PerVersion<>() {
@@ -94,14 +97,28 @@ final class WritePlan implements Plan {
     // The driver pipelines a batch only if its results have a fixed size, as this type has.
     batched = Suppliers.memoize(() -> render(false, false, "::name", Rewrite.NONE));
     combination = Suppliers.memoize(() -> new Combination(this));
-    probed =
-        Suppliers.memoize(
-            () ->
-                thenProbe(
-                    write.returning()
-                        ? labelled(false, false)
-                        : Sql.concat(
-                            "WITH w AS (", labelled(false, false), ") SELECT count(*) FROM w")));
+    probed = Suppliers.memoize(() -> counted(labelled(false, false), ""));
+    String keys = ", string_agg(" + WrittenKeys.COLUMN + ", ',')";
+    tracked = Suppliers.memoize(() -> selfLabelled ? track(false) : counted(track(false), keys));
+    batchedAndTracked = Suppliers.memoize(() -> track(true));
+  }
+
+  private Sql counted(Sql statement, String more) {
+    return thenProbe(
+        write.returning()
+            ? statement
+            : Sql.concat("WITH w AS (", statement, ") SELECT count(*)" + more + " FROM w"));
+  }
+
+  private Sql track(boolean batch) {
+    WrittenKeys keys = new WrittenKeys(table());
+    boolean moves = write.changesKey() || (updates() && keys.byPlace());
+    return render(
+        false,
+        false,
+        (batch ? "::name, " : ", ") + keys.returned(write.alias(), moves, batch),
+        Rewrite.NONE,
+        label -> moves ? keys.noteFormer(write.alias(), label) : label);
   }
 
   @Override
@@ -159,8 +176,15 @@ final class WritePlan implements Plan {
   }
 
   /** Like {@link #labelled}, with labels cut short one past {@link #BATCH_LABEL_LENGTH}. */
-  Sql batched() {
-    return batched.get();
+  Sql batched(boolean tracked) {
+    return (tracked ? batchedAndTracked : batched).get();
+  }
+
+  /**
+   * Like {@link #labelled} if it is self-labelled, else {@link #probed}, with {@link WrittenKeys}.
+   */
+  Sql tracked() {
+    return tracked.get();
   }
 
   /** Gives the count, or the rows if the caller asked for any, and then the probe's result. */
@@ -182,6 +206,11 @@ final class WritePlan implements Plan {
 
   /** The statement, with the parameters and the entries that {@code source} gives. */
   Sql render(boolean late, boolean capped, String cast, Rewrite source) {
+    return render(late, capped, cast, source, UnaryOperator.identity());
+  }
+
+  private Sql render(
+      boolean late, boolean capped, String cast, Rewrite source, UnaryOperator<Sql> set) {
     String own = write.alias() + "." + StoredLabel.COLUMN;
     Sql given = analysis.kind() == Kind.INSERT ? EXCLUDED : LABEL;
     Sql raised = Sql.concat("pmesh.joined(" + own + ", ", given, ")");
@@ -213,7 +242,8 @@ final class WritePlan implements Plan {
           @Override
           public List<Assignment> updated() {
             return List.of(
-                new Assignment(StoredLabel.COLUMN, write.changesKey() ? buried : raised));
+                new Assignment(
+                    StoredLabel.COLUMN, set.apply(write.changesKey() ? buried : raised)));
           }
 
           @Override

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Runs writes, so that one that is blocked, or whose result is, changes nothing. */
@@ -43,9 +44,14 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     return transaction.atomically(
         () -> {
           transaction.wrote(plan.whole(), label);
-          return plan.isSelfLabelled()
-              ? selfLabelled(parameters, label, NO_DEADLINE, null)
-              : probed(parameters, label);
+          Outcome outcome =
+              plan.isSelfLabelled()
+                  ? selfLabelled(parameters, label, NO_DEADLINE, null)
+                  : probed(parameters, label);
+          if (outcome.count() == 0) {
+            transaction.confirmAtCommit();
+          }
+          return outcome;
         });
   }
 
@@ -62,11 +68,24 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
         .atomically(
             () -> {
               session.transaction().wrote(plan.whole(), label);
-              List<String> written = plan.isBlind() ? null : new ArrayList<>();
+              boolean tracked = session.transaction().isCallers();
+              List<String> written = new ArrayList<>();
+              List<String> keys = new ArrayList<>();
               long[] counts =
-                  runner.batch(plan.batched(), entries, written, StoredLabel.text(label));
-              if (written != null) {
+                  runner.batch(
+                      plan.batched(tracked),
+                      entries,
+                      row -> written.add(row.getString(1)) && tracked && keys.add(row.getString(2)),
+                      StoredLabel.text(label));
+              if (!plan.isBlind()) {
                 deliverCounts(entries, counts, written);
+              }
+              if (written.isEmpty()) {
+                session.transaction().confirmAtCommit();
+              } else if (tracked) {
+                boolean whole =
+                    keys.stream().allMatch(key -> key.length() <= WrittenKeys.BATCH_LENGTH);
+                leaveToCaller(label, whole ? String.join(",", keys) : null);
               }
               return counts;
             });
@@ -162,6 +181,9 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
    * meets, so the statement stops itself at a label above those known to be. Null if it cannot.
    */
   private @Nullable Outcome autoCommitted(Label label, Capped write) throws SQLException {
+    if (!plan.isBlind() && plan.table().isInDoubt()) {
+      return null;
+    }
     Policy policy = gate().policy();
     String ceiling = null;
     boolean carried =
@@ -201,23 +223,62 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
       Parameters parameters, Label label, Double deadline, @Nullable String ceiling)
       throws SQLException {
     String text = StoredLabel.text(label);
-    Sql sql = plan.labelled(!deadline.isInfinite(), ceiling != null);
+    boolean tracked = session.transaction().isCallers();
+    Sql sql = tracked ? plan.tracked() : plan.labelled(!deadline.isInfinite(), ceiling != null);
     ResultSet rows = runner.run(sql, parameters, text, deadline, ceiling).getResultSet();
     if (plan.isBlind()) {
+      if (tracked) {
+        leaveToCaller(label, keys(rows));
+      }
       return Outcome.count(rows.last() ? rows.getRow() : 0);
     }
     RowLabels labels = new RowLabels(plan.footprint());
     int count = labels.addAll(plan.target(), rows, plan.width() + 1);
     plan.table().covered(labels.get(plan.target()).label());
     if (count == 0) {
-      labels.addList(runner.probe(plan.footprint(), parameters));
+      labels.addList(probeAndConfirm(parameters));
     }
-    return Outcome.of(plan, rows, clearance(labels).deliver(), count);
+    Clearance clearance = clearance(labels).deliver();
+    if (tracked) {
+      leaveToCaller(count == 1 ? label.join(labels.get(plan.target()).label()) : label, keys(rows));
+    }
+    return Outcome.of(plan, rows, clearance, count);
+  }
+
+  /**
+   * Notes rows whose fate the caller has yet to decide.
+   *
+   * @param held what each of them holds at least
+   * @param keys as for {@link Decision#wrote}, or empty if there are none
+   */
+  private void leaveToCaller(Label held, @Nullable String keys) {
+    if (keys == null || !keys.isEmpty()) {
+      Label source = plan.table().source(gate().policy()).orElse(Label.PUBLIC);
+      Label covered = held.join(source).join(plan.table().floor().label());
+      session.transaction().decision().wrote(plan.whole(), covered, gate().zone(), keys);
+    }
+  }
+
+  private String keys(ResultSet rows) throws SQLException {
+    StringJoiner keys = new StringJoiner(",");
+    while (rows.next()) {
+      keys.add(rows.getString(plan.width() + 2));
+    }
+    rows.beforeFirst();
+    return keys.toString();
+  }
+
+  /** The labels of the rows that a write left alone. If it has committed, that is confirmed too. */
+  private String probeAndConfirm(Parameters parameters) throws SQLException {
+    return session.transaction().isAbsent()
+        ? Runner.trailingProbe(runner.run(plan.thenProbe(Sql.of(Transaction.CONFIRM)), parameters))
+        : runner.probe(plan.footprint(), parameters);
   }
 
   private Outcome probed(Parameters parameters, Label label) throws SQLException {
     String text = StoredLabel.text(label);
-    Statement both = runner.run(plan.probed(), parameters, text);
+    boolean tracked = session.transaction().isCallers();
+    Statement both = runner.run(tracked ? plan.tracked() : plan.probed(), parameters, text);
     ResultSet rows = both.getResultSet();
     RowLabels labels =
         session.transaction().ownWrites(plan.footprint()).addList(Runner.trailingProbe(both));
@@ -228,7 +289,11 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
         plan.write().returning()
             ? labels.addAll(plan.target(), rows, plan.width() + 1)
             : Long.parseLong(Runner.text(rows));
-    return Outcome.of(plan, rows, clearance(labels).deliver(), count);
+    Clearance clearance = clearance(labels).deliver();
+    if (tracked && count > 0) {
+      leaveToCaller(label, plan.write().returning() ? keys(rows) : rows.getString(2));
+    }
+    return Outcome.of(plan, rows, clearance, count);
   }
 
   private Clearance clearance(RowLabels labels) {

@@ -20,9 +20,33 @@ public interface Access {
   @CanIgnoreReturnValue
   <T> T call(Task<T> task) throws SQLException;
 
+  /** After how long each statement is cancelled. */
+  default int timeoutSeconds() {
+    return TIMEOUT_SECONDS;
+  }
+
+  /** The same way, for a caller with a timeout of its own, or with 0 for none. */
+  default Access within(int seconds) {
+    if (seconds == 0 || seconds >= timeoutSeconds()) {
+      return this;
+    }
+    Access way = this;
+    return new Access() {
+      @Override
+      public <T> T call(Task<T> task) throws SQLException {
+        return way.call(task);
+      }
+
+      @Override
+      public int timeoutSeconds() {
+        return seconds;
+      }
+    };
+  }
+
   default <T> List<T> list(String sql, RowMapper<T> mapper, @Nullable Object... arguments)
       throws SQLException {
-    return call(connection -> Queries.list(connection, TIMEOUT_SECONDS, sql, mapper, arguments));
+    return call(connection -> Queries.list(connection, timeoutSeconds(), sql, mapper, arguments));
   }
 
   /** The first column of each row, as text. */

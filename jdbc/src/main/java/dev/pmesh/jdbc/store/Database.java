@@ -147,8 +147,9 @@ public final class Database implements AutoCloseable {
     access.call(
         connection -> {
           // The raise must reach the server that the cached label describes.
-          Access.on(connection).run("SELECT pmesh.at(?)", schema.stamp());
-          highWater(schema).raise(Access.on(connection), Map.of(table.key(), label));
+          Access same = Access.on(connection).within(access.timeoutSeconds());
+          same.run("SELECT pmesh.at(?)", schema.stamp());
+          highWater(schema).raise(same, Map.of(table.key(), label));
           return true;
         });
     // A successor takes in only the raises that came before the lease on this server ended.

@@ -34,6 +34,10 @@ public final class RestoreToken {
   /** By then, a claim whose guards are alive has been settled. */
   private static final Duration ABANDONED = Takeovers.WAIT.multipliedBy(3);
 
+  private static final String KEEP_DOUBT =
+      "SELECT pg_advisory_xact_lock(hashtext('pmesh.epoch'));"
+          + " UPDATE pmesh.tables SET floor = pmesh.merge(floor, doubt) WHERE doubt <> '-'";
+
   private final Control control;
   private final Registry registry;
   private final String database;
@@ -86,19 +90,23 @@ public final class RestoreToken {
     return false;
   }
 
-  /** Takes an operator's word that this is the primary and that no crash hid a rollback. */
-  public void vouch(Access access) throws SQLException {
+  /** Takes an operator's word that this is the primary, and on whether a crash hid a rollback. */
+  public void vouch(Access access, boolean rolledBack) throws SQLException {
     Mark last = read();
     if (isForgotten(last, Place.read(access, last))) {
       new HighWater(control, database).registerAll(access);
-      Token token = begin(access, Commits.COMPLETE);
+      Token token = begin(access, rolledBack ? Commits.MAY_BE_LOST : Commits.COMPLETE);
       if (!replace(last, Mark.of(token, Place.read(access, null), List.of()))) {
         throw contended();
       }
       Takeovers.announce(registry, database);
     }
     settle(access);
-    access.run("SELECT pmesh.lift_doubt()");
+    // The standby may be down or have diverged. One that takes over is judged for itself.
+    access.run(
+        "SELECT set_config('synchronous_commit', 'local', true); "
+            + (rolledBack ? KEEP_DOUBT + "; " : "")
+            + "SELECT pmesh.lift_doubt()");
   }
 
   /** Gives the mark, once it names this run. */

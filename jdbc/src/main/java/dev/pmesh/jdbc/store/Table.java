@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A table or a view, as one schema has it. */
 public final class Table {
@@ -31,6 +32,7 @@ public final class Table {
   private final String key;
   private final List<String> names;
   private final StoredLabel floor;
+  private final @Nullable StoredLabel doubt;
   private final AtomicReference<Label> highWater;
   private final AtomicBoolean listed = new AtomicBoolean();
   private final Slot slot;
@@ -80,6 +82,8 @@ public final class Table {
     key = enrolled ? row.getString("key") : "";
     names = enrolled ? strings(row.getArray("names")) : List.of(relation.displayName());
     floor = StoredLabel.parse(Objects.requireNonNullElse(row.getString("floor"), "-"));
+    String doubted = Objects.requireNonNullElse(row.getString("doubt"), "-");
+    doubt = doubted.equals("-") ? null : StoredLabel.parse(doubted);
     highWater =
         new AtomicReference<>(
             enrolled ? StoredLabel.parse(row.getString("high_water")).label() : Label.PUBLIC);
@@ -116,6 +120,16 @@ public final class Table {
   /** What joins every read of it. */
   public StoredLabel floor() {
     return floor;
+  }
+
+  /** Whether it has been through a crash that nothing witnessed and nobody has vouched for. */
+  public boolean isInDoubt() {
+    return doubt != null;
+  }
+
+  /** What any of its rows may have had before such a crash. */
+  public StoredLabel doubt() {
+    return doubt == null ? StoredLabel.EMPTY : doubt;
   }
 
   /** A label that the high-water label is known to cover. */

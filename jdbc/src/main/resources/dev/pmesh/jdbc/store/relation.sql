@@ -1,7 +1,7 @@
 -- All that the guard must know about some tables or views of one schema, in one round trip.
 -- The server itself goes by the flags relhas..., which here save most of the look-ups.
 SELECT
-  relname, t.id, t.key, t.names, t.high_water, t.floor || ',' || t.doubt AS floor,
+  relname, t.id, t.key, t.names, t.high_water, t.floor, t.doubt,
   CASE WHEN relkind = 'v' AND relnamespace <> 'pg_catalog'::regnamespace
     THEN pg_get_viewdef(c.oid) END AS definition,
   a.names AS columns, a.types, a.exact, a.enumerated, a.generated, own.extended,

@@ -1,0 +1,105 @@
+package dev.pmesh.jdbc.guard;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.guard.Decision.Debt;
+import dev.pmesh.jdbc.store.Queries;
+import dev.pmesh.jdbc.store.Table;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Verdict;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+
+/** Gives the rows of a transaction the label of the {@link Decision} that ends it. */
+record Relabelling(Session session, List<Debt> debts) {
+  private static final int TRIES = 5;
+
+  private record Rise(Table table, Label label) {}
+
+  /** In the transaction, so that the labels and the rows take effect together. */
+  void beforeCommit() throws SQLException {
+    Gate gate = session.readers().gate();
+    for (Debt debt : debts) {
+      if (!debt.undone()) {
+        String zone = Zone.find().map(Zone::id).orElse("");
+        gate.check(debt.label(), debt.table().store(), gate.self().name(), zone);
+        session.transaction().created(debt.table().store(), debt.label());
+        if (debt.keys() == null) {
+          throw new SQLException(
+              "a batch's keys in "
+                  + debt.table().table().name()
+                  + " are too long to take the label that the zone gained since:"
+                  + " read first, and write last",
+              "54000");
+        }
+      }
+    }
+    apply(session.runner(), payable());
+  }
+
+  /** In a transaction of its own. Gives whether it was needed. */
+  @CanIgnoreReturnValue
+  boolean afterRollback() throws SQLException {
+    for (int tries = 1; ; tries++) {
+      try {
+        Map<Rise, StringJoiner> rises = payable();
+        if (!rises.isEmpty()) {
+          session.access().call(idle -> Queries.inTransaction(idle, () -> alone(idle, rises)));
+        }
+        return true;
+      } catch (RefusedException noCommitEither) {
+        // A commit would have been refused as well, so the rollback tells nothing.
+        return false;
+      } catch (SQLException e) {
+        if (tries == TRIES || !"40P01".equals(e.getSQLState())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private boolean alone(Connection idle, Map<Rise, StringJoiner> rises) throws SQLException {
+    Runner runner = new Runner(idle);
+    runner.timeoutSeconds = session.runner().timeoutSeconds;
+    Queries.run(idle, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE");
+    apply(runner, rises);
+    return true;
+  }
+
+  /**
+   * The rows to raise, once the high-water labels cover them. What a table may not hold could not
+   * have been committed there, so its absence says nothing.
+   */
+  private Map<Rise, StringJoiner> payable() throws SQLException {
+    Gate gate = session.readers().gate();
+    Map<Rise, StringJoiner> rises = new LinkedHashMap<>();
+    for (Debt debt : debts) {
+      Input table = debt.table();
+      if (debt.keys() != null
+          && (table.store().under(gate.policy()).check(debt.label()) == Verdict.ALLOW)) {
+        session.raiseHighWater(table.table(), debt.label());
+        rises
+            .computeIfAbsent(
+                new Rise(table.table(), debt.label()), rise -> new StringJoiner(",", "[", "]"))
+            .add(debt.keys());
+      }
+    }
+    return rises;
+  }
+
+  private static void apply(Runner runner, Map<Rise, StringJoiner> rises) throws SQLException {
+    for (Map.Entry<Rise, StringJoiner> rise : rises.entrySet()) {
+      runner.runOwn(
+          new WrittenKeys(rise.getKey().table).raise(),
+          StoredLabel.text(rise.getKey().label),
+          rise.getValue().toString());
+    }
+  }
+}

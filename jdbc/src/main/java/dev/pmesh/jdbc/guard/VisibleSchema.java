@@ -1,0 +1,95 @@
+package dev.pmesh.jdbc.guard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import dev.pmesh.jdbc.StoredLabel;
+import java.sql.DatabaseMetaData;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.BaseStatement;
+import org.postgresql.core.Field;
+import org.postgresql.core.Tuple;
+
+/** The driver's lists of a database's objects, as they would be had it never been enrolled. */
+record VisibleSchema(BaseConnection driver) {
+  private static final String OWN_SCHEMA = "pmesh";
+
+  /** A result with no columns and no rows. */
+  ResultSet nothing() throws SQLException {
+    return result(new Field[0], List.of());
+  }
+
+  /** Takes the arguments of {@code getColumns}. Those added after enrolment move up by one. */
+  ResultSet columns(DatabaseMetaData all, ResultSet found, Object[] arguments) throws SQLException {
+    Map<List<String>, Integer> hidden = new HashMap<>();
+    try (ResultSet own =
+        all.getColumns(
+            (String) arguments[0],
+            (String) arguments[1],
+            (String) arguments[2],
+            StoredLabel.COLUMN.replace("_", "\\_"))) {
+      while (own.next()) {
+        hidden.put(table(own), own.getInt("ORDINAL_POSITION"));
+      }
+    }
+    return without(found, hidden);
+  }
+
+  ResultSet rows(ResultSet found) throws SQLException {
+    return without(found, Map.of());
+  }
+
+  private ResultSet without(ResultSet found, Map<List<String>, Integer> hidden)
+      throws SQLException {
+    try (found) {
+      ResultSetMetaData columns = found.getMetaData();
+      Field[] fields = new Field[columns.getColumnCount()];
+      for (int i = 0; i < fields.length; i++) {
+        int type = driver.getTypeInfo().getPGType(columns.getColumnTypeName(i + 1));
+        fields[i] = new Field(columns.getColumnLabel(i + 1), type);
+      }
+      List<Tuple> kept = new ArrayList<>();
+      while (found.next()) {
+        byte[] @Nullable [] row = new byte[fields.length][];
+        boolean own = false;
+        for (int i = 0; i < fields.length; i++) {
+          String name = Ascii.toUpperCase(fields[i].getColumnLabel());
+          String value = found.getString(i + 1);
+          own |= name.endsWith("_SCHEM") && OWN_SCHEMA.equals(value);
+          own |= name.equals("COLUMN_NAME") && StoredLabel.COLUMN.equals(value);
+          if (name.equals("ORDINAL_POSITION") && !hidden.isEmpty()) {
+            int position = found.getInt(i + 1);
+            boolean later = position > hidden.getOrDefault(table(found), position);
+            value = Integer.toString(later ? position - 1 : position);
+          }
+          if (value != null) {
+            row[i] = value.getBytes(UTF_8);
+          }
+        }
+        if (!own) {
+          kept.add(new Tuple(row));
+        }
+      }
+      return result(fields, kept);
+    }
+  }
+
+  private ResultSet result(Field[] fields, List<Tuple> rows) throws SQLException {
+    Statement owner =
+        driver.createStatement(ResultSet.TYPE_SCROLL_INSENSITIVE, ResultSet.CONCUR_READ_ONLY);
+    return ((BaseStatement) owner).createDriverResultSet(fields, rows);
+  }
+
+  private static List<String> table(ResultSet row) throws SQLException {
+    return List.of(row.getString("TABLE_SCHEM"), row.getString("TABLE_NAME"));
+  }
+}

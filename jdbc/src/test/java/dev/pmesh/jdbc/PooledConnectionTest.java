@@ -1,0 +1,76 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.HikariDataSource;
+import dev.pmesh.enforcer.Scope;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A pool of one connection, so that each borrower gets what the last one left. */
+class PooledConnectionTest extends OnDatabase {
+  private static final String IDS = "SELECT id FROM notes ORDER BY 1";
+  private static final String MIDNIGHT = "SELECT timestamptz '2020-01-01 00:00Z'::text";
+
+  @Test
+  void settingsLastForOneLoan() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (1)");
+    site.write("INSERT INTO notes (id) VALUES (2)", "religion");
+    try (HikariDataSource pool = pool();
+        Scope zone = site.enter("app")) {
+      List<String> midnight;
+      try (Connection first = pool.getConnection()) {
+        midnight = Site.run(first, MIDNIGHT);
+        GuardedConnection guarded = first.unwrap(GuardedConnection.class);
+        guarded.setReader("ads");
+        guarded.setPermittedRowsOnly(true);
+        guarded.setTimeZone("Pacific/Chatham");
+        first.clearWarnings();
+        first.setAutoCommit(false);
+        first.rollback();
+        assertThat(Site.run(first, IDS)).containsExactly("1");
+        assertThat(Site.run(first, MIDNIGHT)).isNotEqualTo(midnight);
+      }
+      try (Connection next = pool.getConnection()) {
+        assertThat(Site.run(next, IDS)).containsExactly("1", "2");
+        assertThat(Site.run(next, MIDNIGHT)).isEqualTo(midnight);
+      }
+    }
+  }
+
+  @Test
+  void transactionThatThePoolDoesNotKnowOfEndsWithTheLoan() throws SQLException {
+    try (HikariDataSource pool = pool();
+        Scope zone = site.enter("app")) {
+      try (Connection first = pool.getConnection()) {
+        Site.run(first, "BEGIN");
+        Site.run(first, "INSERT INTO notes (id) VALUES (1)");
+      }
+      try (Connection next = pool.getConnection()) {
+        Site.run(next, "INSERT INTO notes (id) VALUES (2)");
+      }
+      assertThat(site.admin(IDS)).containsExactly("2");
+    }
+  }
+
+  @Test
+  void requestBoundariesEndALoanToo() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (2)", "religion");
+    Connection ads = site.connection("ads");
+    ads.unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+    assertThat(site.ask("ads", IDS).rows()).isEmpty();
+    ads.endRequest();
+    assertBlocked(() -> site.ask("ads", IDS));
+  }
+
+  private HikariDataSource pool() {
+    HikariConfig config = new HikariConfig();
+    config.setDataSource(site.source("app"));
+    config.setMaximumPoolSize(1);
+    config.setConnectionTestQuery("SELECT 1");
+    return new HikariDataSource(config);
+  }
+}
