@@ -2,6 +2,7 @@ package dev.pmesh.enforcer;
 
 import com.google.common.base.Splitter;
 import dev.pmesh.enforcer.audit.AuditClient;
+import dev.pmesh.enforcer.carry.Threads;
 import dev.pmesh.enforcer.link.WardenLink;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.enforcer.weave.Installer;
@@ -91,6 +92,7 @@ public final class Enforcer implements AutoCloseable {
   public static Enforcer start(Credentials credentials, ControlLink link, AuditSink audit) {
     requireService(credentials);
     Installer.require();
+    Threads.recogniseApplication();
     Enforcer enforcer = new Enforcer(credentials, link, audit);
     link.start(enforcer.gate.lease());
     return enforcer;

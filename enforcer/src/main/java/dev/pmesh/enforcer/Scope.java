@@ -1,6 +1,10 @@
 package dev.pmesh.enforcer;
 
+import com.google.common.collect.MapMaker;
+import dev.pmesh.enforcer.Custody.Tenure;
+import dev.pmesh.policy.Label;
 import io.grpc.Context;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Scope implements AutoCloseable {
   private static final Context.Key<Zone> KEY = Context.key("pmesh-zone");
-  private static final ThreadLocal<@Nullable Scope> INNERMOST = new ThreadLocal<>();
+  private static final ThreadLocal<@Nullable Scope> INNERMOST =
+      ThreadLocal.withInitial(Scope::inheritance);
+
+  /** For threads that have been started and have not yet asked for their zone. */
+  private static final Map<Thread, Bequest> BEQUESTS = new MapMaker().weakKeys().makeMap();
+
+  private record Bequest(@Nullable Zone zone, Label unzoned, Tenure tenure) {}
 
   /** Who opened a scope, and so whether it can have been left behind by mistake. */
   enum Opener {
@@ -30,16 +40,42 @@ public final class Scope implements AutoCloseable {
   private final Opener opener;
   private final int endsBefore;
   private final Thread thread = Thread.currentThread();
-  private final @Nullable Scope enclosing = INNERMOST.get();
+  private final @Nullable Scope enclosing;
   private final Context context;
   private final Context previous;
 
   /** The given zone, until an entry under this scope puts one of its own in its place. */
   private @Nullable Zone zone;
 
+  private Tenure tenure = Tenure.CALLBACK;
+
+  /** The label of what the code under this scope has been given without a zone. */
+  private Label unzoned = Label.PUBLIC;
+
+  /** The label of the zones that it has been in and left, which its result may come from. */
+  private Label visited = Label.PUBLIC;
+
+  private boolean consulted;
   private boolean closed;
 
+  /** The outermost scope of a new thread. It leaves alone the context, which may be in use. */
+  private Scope(Bequest bequest) {
+    this.given = null;
+    this.zone = bequest.zone;
+    this.opener = Opener.WRAPPER;
+    this.endsBefore = 0;
+    this.enclosing = null;
+    this.context = Context.ROOT;
+    this.previous = Context.ROOT;
+    this.tenure = bequest.tenure;
+    this.unzoned = bequest.unzoned;
+  }
+
   Scope(@Nullable Zone zone, Opener opener) {
+    this.enclosing = INNERMOST.get();
+    if (zone != null && opener != Opener.WRAPPER && enclosing != null) {
+      zone.join(enclosing.unzoned, Zone.ANOTHER_REQUEST);
+    }
     this.given = zone;
     this.zone = zone;
     this.opener = opener;
@@ -59,10 +95,84 @@ public final class Scope implements AutoCloseable {
     if (carried == null || carried == own) {
       return own;
     }
-    if (own == null) {
-      return carried.isOver() ? null : carried;
+    if (own != null) {
+      return own.hosting(carried);
     }
-    return own.hosting(carried);
+    if (carried.isOver()) {
+      return null;
+    }
+    if (scope != null) {
+      carried.join(scope.unzoned, Zone.ANOTHER_REQUEST);
+    }
+    return carried;
+  }
+
+  static Scope resume(@Nullable Zone zone, Label unzoned, Tenure tenure) {
+    Scope scope = new Scope(zone, Opener.WRAPPER);
+    scope.unzoned = unzoned;
+    scope.tenure = tenure;
+    return scope;
+  }
+
+  static void bequeath(Thread thread, @Nullable Zone zone, Label unzoned, Tenure tenure) {
+    BEQUESTS.put(thread, new Bequest(zone, unzoned, tenure));
+  }
+
+  private static @Nullable Scope inheritance() {
+    Bequest bequest = BEQUESTS.isEmpty() ? null : BEQUESTS.remove(Thread.currentThread());
+    return bequest == null ? null : new Scope(bequest);
+  }
+
+  static boolean hasInheritedZone() {
+    Scope scope = INNERMOST.get();
+    return scope != null && scope.tenure != Tenure.CALLBACK && scope.zone != null;
+  }
+
+  static void dropInheritedZone() {
+    Scope scope = INNERMOST.get();
+    if (scope != null) {
+      scope.dropZone();
+    }
+  }
+
+  private void dropZone() {
+    if (zone != null) {
+      unzoned = unzoned.join(zone.label());
+      zone = null;
+    }
+  }
+
+  /** For a thread in no zone: the label of what its task has been given. */
+  static Label unzonedLabel() {
+    Scope scope = INNERMOST.get();
+    Zone stale = carriedOver(scope);
+    Label label = scope == null ? Label.PUBLIC : scope.unzoned;
+    return stale == null ? label : label.join(stale.label());
+  }
+
+  static Label visitedLabel() {
+    Scope scope = INNERMOST.get();
+    return scope == null ? Label.PUBLIC : scope.visited;
+  }
+
+  static boolean gainUnzoned(Label label) {
+    Scope scope = INNERMOST.get();
+    if (scope != null) {
+      scope.unzoned = scope.unzoned.join(label);
+    }
+    return scope != null;
+  }
+
+  /** Says that the code around this scope gets a result from it. */
+  void yieldsResult() {
+    if (enclosing != null) {
+      enclosing.visited =
+          enclosing.visited.join(visited).join(zone == null ? unzoned : zone.label());
+    }
+  }
+
+  boolean wasConsulted() {
+    return consulted;
   }
 
   /** The zone of a context that was attached after the thread's innermost scope was opened. */
@@ -72,6 +182,10 @@ public final class Scope implements AutoCloseable {
   }
 
   private @Nullable Zone unlessLeftBehind() {
+    consulted = true;
+    if (tenure == Tenure.REQUEST && zone != null && zone.isOver()) {
+      dropZone();
+    }
     boolean ended = given != null && opener != Opener.WRAPPER && given.ends() != endsBefore;
     return ended || closed ? null : zone;
   }
@@ -121,6 +235,9 @@ public final class Scope implements AutoCloseable {
     closed = true;
     if (opener == Opener.ENTRY) {
       zone().markOver();
+    }
+    if (opener != Opener.WRAPPER && enclosing != null && enclosing.zone == null) {
+      yieldsResult();
     }
     INNERMOST.set(enclosing);
     context.detach(previous);

@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer;
 
 import com.google.common.collect.ImmutableList;
+import dev.pmesh.enforcer.carry.Stages;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.util.HexFormat;
@@ -106,6 +107,11 @@ public final class Zone {
     }
   }
 
+  /** Whether {@link #join} would change nothing. */
+  boolean coversForAll(Label label) {
+    return guest == null && last.label.covers(label);
+  }
+
   private synchronized void raise(Label joined, String origin) {
     Rise before = last;
     Label label = before.label.join(joined);
@@ -165,11 +171,11 @@ public final class Zone {
   }
 
   /**
-   * A future with the stage's outcome, as data of this zone. Each callback on it runs in the zone
-   * that registered the callback, whichever thread completes the stage.
+   * A future with the stage's outcome, as data of this zone. It is for a stage that a library's
+   * thread completes in no zone, which would leave it without a label.
    */
   public <T> CompletableFuture<T> adopt(CompletionStage<T> stage) {
-    return ZonedFuture.of(this, stage);
+    return Stages.adopt(stage, Custody.of(this));
   }
 
   /**

@@ -2,11 +2,7 @@ package dev.pmesh.enforcer;
 
 import java.util.List;
 import java.util.concurrent.AbstractExecutorService;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.RunnableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** An executor whose tasks run in the zone that submitted them. */
@@ -20,16 +16,6 @@ class ZonedExecutorService extends AbstractExecutorService {
   @Override
   public void execute(Runnable task) {
     executor.execute(Zones.bind(Scope.boundZone(), task));
-  }
-
-  @Override
-  protected <T> RunnableFuture<T> newTaskFor(Callable<T> task) {
-    return new Task<>(new FutureTask<>(task));
-  }
-
-  @Override
-  protected <T> RunnableFuture<T> newTaskFor(Runnable task, T value) {
-    return newTaskFor(Executors.callable(task, value));
   }
 
   @Override
@@ -55,17 +41,5 @@ class ZonedExecutorService extends AbstractExecutorService {
   @Override
   public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
     return executor.awaitTermination(timeout, unit);
-  }
-
-  private static final class Task<T> extends TaskResult<T, FutureTask<T>>
-      implements RunnableFuture<T> {
-    Task(FutureTask<T> task) {
-      super(task);
-    }
-
-    @Override
-    public void run() {
-      delegate().run();
-    }
   }
 }

@@ -10,7 +10,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries zones across threads. A task runs in the zone that submitted it, or in none if there was
+ * Carries zones where the agent does not: through executors that are not the JDK's, and into tasks
+ * that outlive their request. A task runs in the zone that submitted it, or in none if there was
  * none, whatever an earlier task left on the thread.
  */
 public final class Zones {
@@ -20,7 +21,6 @@ public final class Zones {
     return task -> executor.execute(bind(Scope.boundZone(), task));
   }
 
-  /** Also for an executor of virtual threads. Taking a task's result joins its zone's label. */
   public static ExecutorService executorService(ExecutorService executor) {
     return new ZonedExecutorService(executor);
   }
@@ -34,15 +34,21 @@ public final class Zones {
     return task -> threads.newThread(bind(Scope.boundZone(), task));
   }
 
-  /** Like {@link CompletableFuture#supplyAsync}, with the task and every callback in its zone. */
+  /** {@link CompletableFuture#supplyAsync}, refused in no zone. */
   public static <T> CompletableFuture<T> supplyAsync(Supplier<T> task, Executor executor) {
-    return Zone.current().adopt(CompletableFuture.supplyAsync(task, executor(executor)));
+    Zone unused = Zone.current();
+    return CompletableFuture.supplyAsync(task, executor);
   }
 
   static Runnable bind(@Nullable Zone zone, Runnable task) {
     return () -> {
       try (Scope scope = new Scope(zone, Scope.Opener.WRAPPER)) {
-        task.run();
+        try {
+          task.run();
+        } catch (RuntimeException | Error failure) {
+          scope.yieldsResult();
+          throw failure;
+        }
       }
     };
   }
@@ -50,15 +56,12 @@ public final class Zones {
   static <T> Callable<T> bind(@Nullable Zone zone, Callable<T> task) {
     return () -> {
       try (Scope scope = new Scope(zone, Scope.Opener.WRAPPER)) {
-        return task.call();
+        try {
+          return task.call();
+        } finally {
+          scope.yieldsResult();
+        }
       }
     };
-  }
-
-  /** Data of one zone is about to become visible in another, or in none. */
-  static void hand(@Nullable Zone from, @Nullable Zone to) {
-    if (from != null && to != null && from != to) {
-      to.join(from.label(), "the result of another task");
-    }
   }
 }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.TestMesh;
+import dev.pmesh.testkit.contract.TransferContract.Step;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 
@@ -58,6 +60,47 @@ abstract class MeshFixture {
   void assertHoldsReligion() {
     assertBlocked(() -> sendTo("ads"));
     assertThat(sendTo("ranker")).contains("religion");
+  }
+
+  void assertHoldsOnlyBasics() {
+    assertThat(sendTo("ads")).containsExactly("basics");
+  }
+
+  void assertHasNoZone() {
+    assertRefused(RefusedException.Reason.NO_ZONE, () -> sendTo("ranker"));
+  }
+
+  /** Runs a step as a request of its own. */
+  void request(Step step) throws Exception {
+    try (Scope request = enforcer.enter("home")) {
+      step.run();
+    }
+  }
+
+  /** A request that starts with basics alone holds religion after the step. */
+  void assertRaises(Step step) throws Exception {
+    request(
+        () -> {
+          step.run();
+          assertHoldsReligion();
+        });
+  }
+
+  void assertDoesNotRaise(Step step) throws Exception {
+    request(
+        () -> {
+          step.run();
+          assertHoldsOnlyBasics();
+        });
+  }
+
+  /** Runs a task to its end on a thread that gets nothing from this one, as a library's would. */
+  static void onForeignThread(Runnable task) throws Exception {
+    FutureTask<?> outcome = new FutureTask<>(task, null);
+    try (Scope none = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+      new Thread(outcome).start();
+      outcome.get();
+    }
   }
 
   static void assertBlocked(ThrowingCallable transfer) {

@@ -44,18 +44,18 @@ class ThreadHopsTest extends MeshFixture {
     try (Scope request = enforcer.enter("home")) {
       Zones.executorService(virtual).submit(this::readReligion).get();
       Zones.executorService(virtual).submit(this::assertHoldsReligion).get();
-      virtual.submit(() -> assertRefused(Reason.NO_ZONE, () -> sendTo("ads"))).get();
+      virtual.submit(this::assertHoldsReligion).get();
     } finally {
       virtual.shutdown();
     }
   }
 
   @Test
-  void theZoneRidesInGrpcContextAndNowhereElse() throws Exception {
+  void theZoneRidesInGrpcContextToAnExecutorThatTheAgentDoesNotKnow() throws Exception {
     try (Scope request = enforcer.enter("home")) {
       readReligion();
-      bare.submit(Context.current().wrap(this::assertHoldsReligion)).get();
-      bare.submit(() -> assertRefused(Reason.NO_ZONE, () -> sendTo("ads"))).get();
+      onForeignThread(Context.current().wrap(this::assertHoldsReligion));
+      onForeignThread(this::assertHasNoZone);
     }
   }
 
@@ -153,24 +153,6 @@ class ThreadHopsTest extends MeshFixture {
     shared.complete("key");
     assertThat(composed.join()).isEqualTo("a faith");
     assertThat(loader.label()).isEqualTo(mesh.label("basics"));
-  }
-
-  @Test
-  void takingAnOutcomeWithoutWaitingTaintsToo() {
-    Zone loader = gate.open(religion, "home", null);
-    Exception failure = new IllegalStateException("a faith");
-    ZonedFuture<String> value =
-        ZonedFuture.of(loader, CompletableFuture.completedFuture("a faith"));
-    ZonedFuture<String> failed = ZonedFuture.of(loader, CompletableFuture.failedFuture(failure));
-    try (Scope second = enforcer.enter("home")) {
-      assertThat(value.resultNow()).isEqualTo("a faith");
-      assertHoldsReligion();
-    }
-    try (Scope third = enforcer.enter("home")) {
-      assertThat(failed.toString()).doesNotContain("a faith");
-      assertThat(failed.exceptionNow()).isSameAs(failure);
-      assertHoldsReligion();
-    }
   }
 
   @Test

@@ -42,6 +42,10 @@ public final class Installer {
     }
   }
 
+  public static long nanosSinceAClassLoaded() {
+    return System.nanoTime() - Transformer.lastLoad();
+  }
+
   private static Instrumentation attach() {
     try {
       return ByteBuddyAgent.install();
@@ -61,6 +65,7 @@ public final class Installer {
             .toList();
     Weaver weaver = new Weaver();
     parts.forEach(part -> part.declare(weaver));
+    weaver.opened().forEach(name -> Linker.open(instrumentation, name));
     Transformer transformer = new Transformer(weaver.rules(), new Linker(instrumentation));
     // The JVM shows a transformer no class that loads while it runs. So the JDK's classes, which
     // it may need itself, are loaded first.

@@ -1,5 +1,6 @@
 package dev.pmesh.enforcer.weave;
 
+import com.google.common.collect.MoreCollectors;
 import com.google.common.io.Resources;
 import dev.pmesh.agent.Bridge;
 import java.io.IOException;
@@ -8,10 +9,13 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import net.bytebuddy.asm.Advice;
+import net.bytebuddy.asm.AsmVisitorWrapper;
 import net.bytebuddy.description.method.MethodDescription;
 import net.bytebuddy.jar.asm.ClassReader;
 import net.bytebuddy.jar.asm.ClassWriter;
@@ -28,12 +32,14 @@ final class Linker {
   private static final String COPY = "java.lang.PurposeMeshBridge";
 
   private final Method register;
+  private final Method link;
+  private final Map<Class<?>, Advice> advice = new HashMap<>();
   private final Advice.WithCustomMapping mapping;
 
   Linker(Instrumentation instrumentation) throws ReflectiveOperationException, IOException {
     Class<?> bridge = bridge(instrumentation);
     register = bridge.getMethod("register", MethodHandle.class);
-    Method link =
+    link =
         bridge.getMethod(
             "link", MethodHandles.Lookup.class, String.class, MethodType.class, int.class);
     mapping =
@@ -41,18 +47,37 @@ final class Linker {
             .with(new Advice.AssignReturned.Factory())
             .bootstrap(
                 link,
-                (advice, exit) -> {
-                  List<JavaConstant> id = List.of(JavaConstant.Simple.ofLoaded(register(advice)));
+                (described, exit) -> {
+                  Method loaded = ((MethodDescription.ForLoadedMethod) described).getLoadedMethod();
+                  List<JavaConstant> id = List.of(JavaConstant.Simple.ofLoaded(register(loaded)));
                   return (type, method) -> id;
                 });
   }
 
-  Advice advice(Class<?> advice) {
-    return mapping.to(advice);
+  AsmVisitorWrapper visitor(Weaver.Rule rule) {
+    if (rule.intercepted() == null) {
+      return advice.computeIfAbsent(rule.advice(), mapping::to).on(rule.methods());
+    }
+    Method handler =
+        Arrays.stream(rule.advice().getDeclaredMethods())
+            .filter(method -> method.getName().equals("intercept"))
+            .collect(MoreCollectors.onlyElement());
+    return new AsmVisitorWrapper.ForDeclaredMethods()
+        .method(rule.methods(), new Interception(rule.intercepted(), link, register(handler)));
   }
 
-  private int register(MethodDescription.InDefinedShape advice) {
-    Method method = ((MethodDescription.ForLoadedMethod) advice).getLoadedMethod();
+  /** Opens a package of {@code java.base} to the enforcer. */
+  static void open(Instrumentation instrumentation, String packageName) {
+    instrumentation.redefineModule(
+        Object.class.getModule(),
+        Set.of(),
+        Map.of(),
+        Map.of(packageName, Set.of(Linker.class.getModule())),
+        Set.of(),
+        Map.of());
+  }
+
+  private int register(Method method) {
     method.setAccessible(true);
     try {
       return (Integer) register.invoke(null, MethodHandles.lookup().unreflect(method));
@@ -66,13 +91,7 @@ final class Linker {
     try {
       return Class.forName(COPY, true, null);
     } catch (ClassNotFoundException firstEnforcerInThisJvm) {
-      instrumentation.redefineModule(
-          Object.class.getModule(),
-          Set.of(),
-          Map.of(),
-          Map.of("java.lang", Set.of(Linker.class.getModule())),
-          Set.of(),
-          Map.of());
+      open(instrumentation, "java.lang");
       return MethodHandles.privateLookupIn(Object.class, MethodHandles.lookup())
           .defineClass(renamedBridge());
     }

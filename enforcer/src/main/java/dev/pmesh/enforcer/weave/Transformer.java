@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.instrument.ClassFileTransformer;
 import java.security.ProtectionDomain;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import net.bytebuddy.ByteBuddy;
-import net.bytebuddy.asm.Advice;
+import net.bytebuddy.asm.AsmVisitorWrapper;
 import net.bytebuddy.description.type.TypeDescription;
 import net.bytebuddy.dynamic.ClassFileLocator;
 import net.bytebuddy.dynamic.DynamicType;
@@ -26,19 +26,25 @@ final class Transformer implements ClassFileTransformer {
   /** The JVM ignores what a transformer throws, but cannot load this. */
   private static final byte[] NO_CLASS = {0};
 
+  private static volatile long lastLoad = System.nanoTime();
+
   private final ByteBuddy byteBuddy =
       new ByteBuddy()
           .with(TypeValidation.DISABLED)
           .with(Implementation.Context.Disabled.Factory.INSTANCE);
   private final Map<String, List<Weaver.Rule>> rules;
-  private final Map<Class<?>, Advice> advice = new HashMap<>();
+  private final IdentityHashMap<Weaver.Rule, AsmVisitorWrapper> visitors = new IdentityHashMap<>();
   private volatile @Nullable Throwable failure;
 
   Transformer(Map<String, List<Weaver.Rule>> rules, Linker linker) {
     this.rules = rules;
     for (List<Weaver.Rule> ofClass : rules.values()) {
-      ofClass.forEach(rule -> advice.computeIfAbsent(rule.advice(), linker::advice));
+      ofClass.forEach(rule -> visitors.put(rule, linker.visitor(rule)));
     }
+  }
+
+  static long lastLoad() {
+    return lastLoad;
   }
 
   boolean covers(Class<?> type) {
@@ -57,6 +63,7 @@ final class Transformer implements ClassFileTransformer {
       @Nullable Class<?> loaded,
       @Nullable ProtectionDomain domain,
       byte[] bytes) {
+    lastLoad = System.nanoTime();
     List<Weaver.Rule> ofClass = rules.get(internalName);
     if (internalName == null || ofClass == null) {
       return null;
@@ -87,7 +94,7 @@ final class Transformer implements ClassFileTransformer {
       if (rule.required() && type.getDeclaredMethods().filter(rule.methods()).isEmpty()) {
         throw new IllegalStateException(name + " has no method that matches " + rule.methods());
       }
-      builder = builder.visit(requireNonNull(advice.get(rule.advice())).on(rule.methods()));
+      builder = builder.visit(requireNonNull(visitors.get(rule)));
     }
     return builder.make(pool).getBytes();
   }

@@ -2,11 +2,14 @@ package dev.pmesh.enforcer.weave;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import net.bytebuddy.asm.Advice;
 import net.bytebuddy.description.method.MethodDescription;
 import net.bytebuddy.matcher.ElementMatcher;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects which methods get which advice.
@@ -21,6 +24,8 @@ import net.bytebuddy.matcher.ElementMatcher;
 public final class Weaver {
   private final Map<String, List<Rule>> rules = new HashMap<>();
 
+  private final Set<String> opened = new HashSet<>();
+
   Weaver() {}
 
   /**
@@ -30,13 +35,35 @@ public final class Weaver {
    */
   public void advise(
       String className, ElementMatcher<? super MethodDescription> methods, Class<?> advice) {
-    add(className, new Rule(methods, advice, true));
+    add(className, new Rule(methods, advice, true, null));
   }
 
   /** As {@link #advise}, for methods that only some versions of the class have. */
   public void adviseIfPresent(
       String className, ElementMatcher<? super MethodDescription> methods, Class<?> advice) {
-    add(className, new Rule(methods, advice, false));
+    add(className, new Rule(methods, advice, false, null));
+  }
+
+  /**
+   * Within the matching methods, replaces each read of a field, or call without arguments, of the
+   * given name. The handler's one static method {@code Object intercept(Object target, Object self,
+   * MethodHandle original)} gives the value instead.
+   */
+  public void intercept(
+      String className,
+      ElementMatcher<? super MethodDescription> methods,
+      String member,
+      Class<?> handler) {
+    add(className, new Rule(methods, handler, true, member));
+  }
+
+  /** Lets advice reflect on the private members of a package of {@code java.base}. */
+  public void open(String packageName) {
+    opened.add(packageName);
+  }
+
+  Set<String> opened() {
+    return opened;
   }
 
   private void add(String className, Rule rule) {
@@ -49,5 +76,8 @@ public final class Weaver {
   }
 
   record Rule(
-      ElementMatcher<? super MethodDescription> methods, Class<?> advice, boolean required) {}
+      ElementMatcher<? super MethodDescription> methods,
+      Class<?> advice,
+      boolean required,
+      @Nullable String intercepted) {}
 }

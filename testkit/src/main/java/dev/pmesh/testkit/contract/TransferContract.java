@@ -1,8 +1,11 @@
 package dev.pmesh.testkit.contract;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
@@ -18,7 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -192,6 +199,54 @@ public abstract class TransferContract {
     assertThat(outcome(() -> runIn(earlier, () -> transfer(ADS, "faith"))))
         .containsInstanceOf(RefusedException.class);
     assertKeepsTheLabel(step -> runIn(earlier, step));
+  }
+
+  @Test
+  protected void aStockPoolKeepsTheLabel() throws Exception {
+    assertKeepsTheLabel(
+        step -> {
+          FutureTask<Optional<FlowException>> task = new FutureTask<>(() -> outcome(step));
+          ForkJoinPool.commonPool().execute(task);
+          FlowException denied = task.get().orElse(null);
+          if (denied != null) {
+            throw denied;
+          }
+        });
+  }
+
+  @Test
+  protected void aSharedCacheKeepsTheLabel() throws Exception {
+    Cache<String, String> cache = CacheBuilder.newBuilder().build();
+    assertSharingKeepsTheLabel(value -> cache.put(value, value), cache::getIfPresent);
+  }
+
+  @Test
+  protected void aSharedFutureKeepsTheLabel() throws Exception {
+    Map<String, CompletableFuture<String>> futures =
+        Map.of("weather", new CompletableFuture<>(), "faith", new CompletableFuture<>());
+    assertSharingKeepsTheLabel(
+        value -> requireNonNull(futures.get(value)).complete(value),
+        value -> requireNonNull(futures.get(value)).join());
+  }
+
+  /** What one request has shared, another may send only where the first could. */
+  private void assertSharingKeepsTheLabel(Consumer<String> give, Consumer<String> take)
+      throws Exception {
+    withReligion(() -> give.accept("faith"));
+    try (Scope scope = sender.enter("entry")) {
+      give.accept("weather");
+    }
+    try (Scope scope = sender.enter("entry")) {
+      take.accept("weather");
+      transfer(ADS, "weather");
+      awaitArrival(ADS, "weather");
+      take.accept("faith");
+      transfer(MATCHMAKING, "faith");
+      awaitArrival(MATCHMAKING, "faith");
+      assertOutcome(BlockedException.class, () -> transfer(ADS, "faith"));
+    }
+    awaitBlockAt(ADS);
+    assertNoArrival(ADS, "faith");
   }
 
   @Test

@@ -1,0 +1,149 @@
+package dev.pmesh.enforcer.carry;
+
+import com.google.common.collect.MapMaker;
+import com.google.common.collect.Sets;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.policy.Label;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Set;
+import java.util.concurrent.ConcurrentMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The label of a future's outcome or a memoized value. It is set before the value can be seen, and
+ * only rises. It never refers to its holder, which would keep that from being collected.
+ */
+final class Mark {
+  /** A class that is loaded already cannot be given a field. */
+  private static final ConcurrentMap<Object, Mark> MARKS =
+      new MapMaker().weakKeys().concurrencyLevel(32).makeMap();
+
+  private volatile Label label = Label.PUBLIC;
+
+  /** The marks of futures whose outcome may become this one's with no callback to see it. */
+  private volatile @Nullable Source sources;
+
+  private volatile @Nullable Custody owner;
+
+  /** If the holder is a task that waits in a pool. */
+  private @Nullable Ticket ticket;
+
+  private record Source(Mark mark, @Nullable Source next) {}
+
+  static @Nullable Mark find(Object holder) {
+    return holder instanceof MarkedFuture<?> marked ? marked.mark() : MARKS.get(holder);
+  }
+
+  static Mark of(Object holder) {
+    if (holder instanceof MarkedFuture<?> marked) {
+      return marked.mark();
+    }
+    Mark fresh = new Mark();
+    Mark known = MARKS.putIfAbsent(holder, fresh);
+    return known == null ? fresh : known;
+  }
+
+  /** Gives a mark to a holder that no other code has seen yet. */
+  static void assign(Object holder, Mark mark) {
+    if (holder instanceof MarkedFuture<?> marked) {
+      marked.assign(mark);
+    } else {
+      of(holder).follow(mark);
+    }
+  }
+
+  /** This thread is about to give the holder its value. */
+  static void give(Object holder) {
+    Label label = Custody.ofResults();
+    if (!Label.PUBLIC.covers(label)) {
+      of(holder).join(label);
+    }
+  }
+
+  /** The label that this thread lacks to hold the value, if any. The value must be final. */
+  static @Nullable Label lacking(Object holder) {
+    Mark mark = find(holder);
+    Label label = mark == null ? null : mark.settle();
+    return label == null || Custody.covers(label) ? null : label;
+  }
+
+  /** This thread has the holder's value. */
+  static void take(Object holder, String origin) {
+    Label label = lacking(holder);
+    if (label != null && !Callers.isForPlumbing()) {
+      Custody.gain(label, origin);
+    }
+  }
+
+  void join(Label more) {
+    if (!label.covers(more)) {
+      synchronized (this) {
+        label = label.join(more);
+      }
+    }
+  }
+
+  /** Gains whatever the source has when this one is settled. */
+  synchronized void follow(Mark source) {
+    sources = new Source(source, sources);
+  }
+
+  /** Gains whatever the zone reads, also after the value is there. */
+  void belongTo(Custody zone) {
+    owner = zone;
+  }
+
+  /** The label, once each source that bears on the value is complete. It lets go of the sources. */
+  @SuppressWarnings("ReferenceEquality")
+  Label settle() {
+    Source first = sources;
+    if (first != null) {
+      join(labelOf(first));
+      synchronized (this) {
+        if (sources == first) {
+          sources = null;
+        }
+      }
+    }
+    return own();
+  }
+
+  private Label own() {
+    Custody zone = owner;
+    return zone == null ? label : label.join(zone.label());
+  }
+
+  /** Not recursive, since a chain of stages may be longer than a stack. */
+  private static Label labelOf(Source first) {
+    Label all = Label.PUBLIC;
+    Deque<Source> pending = null;
+    Set<Mark> seen = null;
+    for (Source source = first; source != null; ) {
+      // Read before the label, which another thread raises before it lets go of these.
+      Source further = source.mark.sources;
+      all = all.join(source.mark.own());
+      if (further != null) {
+        if (pending == null || seen == null) {
+          pending = new ArrayDeque<>(4);
+          seen = Sets.newIdentityHashSet();
+        }
+        if (seen.add(source.mark)) {
+          pending.push(further);
+        }
+      }
+      source = source.next != null || pending == null ? source.next : pending.poll();
+    }
+    return all;
+  }
+
+  synchronized void enqueue(Ticket issued) {
+    ticket = ticket == null ? issued : ticket.and(issued);
+  }
+
+  synchronized @Nullable Ticket dequeue() {
+    Ticket next = ticket;
+    ticket = next == null ? null : next.rest();
+    return next;
+  }
+}
