@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
@@ -62,6 +63,27 @@ class StreamsTest extends MeshFixture {
     requests.onNext("public");
     await().atMost(PATIENCE).until(() -> !received.messages.isEmpty());
     return requests;
+  }
+
+  @Test
+  void aThreadInNoZoneDoesNotBorrowAStreamsLabel() throws Exception {
+    Channel channel = rig.connect(profiles, ads, collector());
+    Rig.Inbox reply = new Rig.Inbox();
+    StreamObserver<String> feed;
+    try (Scope startUp = profiles.enter("entry")) {
+      feed =
+          ClientCalls.asyncClientStreamingCall(
+              channel.newCall(Rig.UPLOAD, CallOptions.DEFAULT), reply);
+    }
+    try (Scope request = profiles.enter("entry")) {
+      feed.onNext("weather");
+    }
+    await().until(() -> !labels.isEmpty());
+
+    feed.onNext("pastafarian");
+
+    assertThatThrownBy(reply::join).isInstanceOf(RefusedException.class);
+    assertThat(received.messages).containsExactly("weather");
   }
 
   @Test

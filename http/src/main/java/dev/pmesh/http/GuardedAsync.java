@@ -20,6 +20,11 @@ record GuardedAsync(AsyncContext container, Reply reply) implements AsyncContext
 
   @Override
   public void complete() {
+    if (reply.awaitsErrorPage()) {
+      // The filter shows the page, on a thread of the container.
+      container.dispatch();
+      return;
+    }
     // Completing adds nothing to the response, so any thread may do it.
     try (Scope scope = Zone.find().isPresent() ? null : reply.zone().bind()) {
       reply.finish();

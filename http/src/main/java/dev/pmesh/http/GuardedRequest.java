@@ -13,6 +13,7 @@ import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
+import jakarta.servlet.http.HttpSession;
 import jakarta.servlet.http.HttpUpgradeHandler;
 import jakarta.servlet.http.Part;
 import java.io.BufferedReader;
@@ -120,6 +121,17 @@ final class GuardedRequest extends HttpServletRequestWrapper {
   }
 
   @Override
+  public HttpSession getSession() {
+    return new GuardedSession(super.getSession(), reply.caller().gate());
+  }
+
+  @Override
+  public @Nullable HttpSession getSession(boolean create) {
+    HttpSession session = super.getSession(create);
+    return session == null ? null : new GuardedSession(session, reply.caller().gate());
+  }
+
+  @Override
   public AsyncContext startAsync() {
     return startAsync(this, response);
   }
@@ -181,7 +193,7 @@ final class GuardedRequest extends HttpServletRequestWrapper {
         throw outcome;
       }
       // The reader may be in a sub-zone, which does not rise with the request's.
-      Zone.find().ifPresent(now -> now.join(reply.zone().label(), reply.caller().name()));
+      Zone.current().join(reply.zone().label(), reply.caller().name());
       return !complete;
     }
 

@@ -49,6 +49,11 @@ final class GuardedResponse extends HttpServletResponseWrapper {
   }
 
   @Override
+  public boolean isCommitted() {
+    return reply.awaitsErrorPage() || super.isCommitted();
+  }
+
+  @Override
   public void resetBuffer() {
     reply.discard();
   }
@@ -65,11 +70,14 @@ final class GuardedResponse extends HttpServletResponseWrapper {
     sendError(status, null);
   }
 
-  /** As plain text. The container would write its error page after the filter, unchecked. */
+  /** With no page of the application's, plain text: the container's own would go unchecked. */
   @Override
   public void sendError(int status, @Nullable String message) throws IOException {
     reply.discard();
     setStatus(status);
+    if (reply.awaitErrorPage(status, message, null)) {
+      return;
+    }
     setContentType("text/plain");
     setCharacterEncoding(UTF_8.name());
     setHeader("X-Content-Type-Options", "nosniff");
@@ -156,6 +164,23 @@ final class GuardedResponse extends HttpServletResponseWrapper {
   }
 
   @Override
+  public void setCharacterEncoding(String charset) {
+    reply.beforeHeader();
+    super.setCharacterEncoding(charset);
+  }
+
+  @Override
+  public void setContentLength(int length) {
+    setContentLengthLong(length);
+  }
+
+  @Override
+  public void setContentLengthLong(long length) {
+    reply.beforeHeader();
+    super.setContentLengthLong(length);
+  }
+
+  @Override
   public void setLocale(Locale locale) {
     reply.beforeHeader();
     super.setLocale(locale);
@@ -163,7 +188,10 @@ final class GuardedResponse extends HttpServletResponseWrapper {
 
   @Override
   public void setStatus(int status) {
-    reply.beforeHeader();
+    // The container sets this one itself, in no zone, after an asynchronous timeout or error.
+    if (status != SC_INTERNAL_SERVER_ERROR || !reply.abandoned()) {
+      reply.beforeHeader();
+    }
     super.setStatus(status);
   }
 

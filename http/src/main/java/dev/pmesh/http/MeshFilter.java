@@ -47,6 +47,8 @@ public final class MeshFilter extends HttpFilter {
   private final transient Enforcer enforcer;
   private final transient @Nullable Peer anonymous;
 
+  private transient volatile ErrorPage.Finder errorPages = ErrorPage.Finder.NONE;
+
   /** By connection, since Tomcat parses the certificates anew for each request that asks. */
   private final transient Cache<String, Optional<Peer>> callers =
       CacheBuilder.newBuilder().maximumSize(4096).expireAfterWrite(Duration.ofMinutes(1)).build();
@@ -77,6 +79,11 @@ public final class MeshFilter extends HttpFilter {
   }
 
   @Override
+  public void init() {
+    errorPages = TomcatErrorPages.of(getServletContext());
+  }
+
+  @Override
   protected void doFilter(
       HttpServletRequest request, HttpServletResponse response, FilterChain chain)
       throws IOException, ServletException {
@@ -84,14 +91,17 @@ public final class MeshFilter extends HttpFilter {
       admit(request, response, chain);
     } else if (request.getDispatcherType() == DispatcherType.ASYNC) {
       serve(request, response, reply, chain);
-    } else if (request.getDispatcherType() != DispatcherType.ERROR) {
-      // A forward or include, inside a dispatch that is guarded already. An error page is left out,
-      // because the container would give it the unguarded response.
+    } else if (request.getDispatcherType() != DispatcherType.ERROR
+        || ErrorPage.isShownBy(request)) {
+      // A forward, an include or the filter's own dispatch to an error page.
       chain.doFilter(request, response);
-      if (request.getDispatcherType() == DispatcherType.FORWARD && !request.isAsyncStarted()) {
+      if (request.getDispatcherType() != DispatcherType.INCLUDE && !goesOn(request)) {
         // After a forward, Tomcat closes its own response and passes the wrappers by.
-        reply.finish();
+        finish(request, reply);
       }
+    } else if (!reply.committed()) {
+      // The container's own dispatch to an error page, as after an asynchronous timeout.
+      guardAndServe(request, reply.container(), reply, chain);
     }
   }
 
@@ -106,7 +116,7 @@ public final class MeshFilter extends HttpFilter {
         new MeshHeaders(
             caller.name(), enforcer.service(), request.getMethod(), request.getRequestURI());
     Zone zone = enforcer.gate().open(Label.PUBLIC, caller.name(), null);
-    Reply reply = new Reply(response, caller, zone, headers);
+    Reply reply = new Reply(response, caller, zone, headers, errorPages);
     String frames = caller.plain() ? null : request.getHeader(MeshHeaders.FRAMES);
     // The audit gets the method only. A path may hold data.
     Denial denial =
@@ -123,8 +133,15 @@ public final class MeshFilter extends HttpFilter {
       return;
     }
     request.setAttribute(REPLY, reply);
+    guardAndServe(request, response, reply, chain);
+  }
+
+  private static void guardAndServe(
+      HttpServletRequest request, HttpServletResponse response, Reply reply, FilterChain chain)
+      throws IOException {
+    boolean framed = !reply.caller().plain() && request.getHeader(MeshHeaders.FRAMES) != null;
     GuardedResponse guarded = new GuardedResponse(response, reply);
-    serve(new GuardedRequest(request, guarded, reply, frames != null), guarded, reply, chain);
+    serve(new GuardedRequest(request, guarded, reply, framed), guarded, reply, chain);
   }
 
   private static void serve(
@@ -132,29 +149,53 @@ public final class MeshFilter extends HttpFilter {
       throws IOException {
     try (Scope scope = reply.zone().bind()) {
       try {
-        if (!reply.broken()) {
+        if (!reply.broken() && !reply.awaitsErrorPage()) {
           chain.doFilter(request, response);
         }
-        if (!request.isAsyncStarted()) {
-          reply.finish();
+        if (!goesOn(request)) {
+          finish(request, reply);
         }
       } catch (IOException | ServletException | RuntimeException | Error e) {
-        // The container would show it to the caller unchecked, and log it in no zone.
-        if (FlowException.behind(e) == null) {
-          log.error("A {} request failed", request.getMethod(), e);
-        }
-        reply.fail(e);
-        if (request.isAsyncStarted() && !reply.broken()) {
+        failed(request, reply, e);
+        if (!goesOn(request)) {
+          finish(request, reply);
+        } else if (!reply.broken()) {
           request.getAsyncContext().complete();
         }
       }
     }
-    if (!request.isAsyncStarted()) {
+    if (!goesOn(request)) {
       reply.zone().end();
     }
     if (reply.broken()) {
       throw new IOException("the response was cut short, so its connection must be closed");
     }
+  }
+
+  /** Whether the response outlasts this dispatch. An error page ends an asynchronous one too. */
+  private static boolean goesOn(HttpServletRequest request) {
+    return request.isAsyncStarted() && request.getDispatcherType() != DispatcherType.ERROR;
+  }
+
+  private static void finish(HttpServletRequest request, Reply reply) throws IOException {
+    ErrorPage page = reply.takeErrorPage();
+    if (page != null) {
+      try {
+        page.show(request, new GuardedResponse(reply.container(), reply));
+      } catch (IOException | ServletException | RuntimeException | Error e) {
+        failed(request, reply, e);
+      }
+    }
+    reply.finish();
+  }
+
+  /** The container would show the failure to the caller unchecked, and log it in no zone. */
+  private static void failed(HttpServletRequest request, Reply reply, Throwable failure)
+      throws IOException {
+    if (FlowException.behind(failure) == null) {
+      log.error("A {} request failed", request.getMethod(), failure);
+    }
+    reply.fail(failure);
   }
 
   private @Nullable Peer caller(HttpServletRequest request) {

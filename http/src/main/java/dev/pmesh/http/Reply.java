@@ -34,13 +34,22 @@ final class Reply extends ServletOutputStream {
   /** Covers every zone that has added to the response. */
   private Label label = Label.PUBLIC;
 
+  private ErrorPage.Finder errorPages;
+  private @Nullable ErrorPage errorPage;
   private @Nullable FlowException outcome;
   private boolean committed;
+  private boolean abandoned;
   private boolean framed;
   private boolean closed;
   private volatile boolean broken;
 
-  Reply(HttpServletResponse container, Peer caller, Zone zone, MeshHeaders headers) {
+  Reply(
+      HttpServletResponse container,
+      Peer caller,
+      Zone zone,
+      MeshHeaders headers,
+      ErrorPage.Finder errorPages) {
+    this.errorPages = errorPages;
     this.container = container;
     this.caller = caller;
     this.zone = zone;
@@ -99,6 +108,9 @@ final class Reply extends ServletOutputStream {
     if (outcome != null) {
       throw outcome;
     }
+    if (!isOpen()) {
+      return;
+    }
     if (length > Frame.MAX_PAYLOAD && isAllThatWasDeclared(length)) {
       send(bytes, offset, length, true);
     }
@@ -122,16 +134,42 @@ final class Reply extends ServletOutputStream {
 
   @Override
   public synchronized void flush() throws IOException {
-    if (!closed) {
+    if (isOpen()) {
       send(false);
     }
   }
 
   @Override
   public synchronized void close() throws IOException {
-    if (!closed) {
+    if (isOpen()) {
       send(true);
     }
+  }
+
+  private boolean isOpen() {
+    return !closed && errorPage == null;
+  }
+
+  /** If the application has a page for this error, drops what is written until that is taken. */
+  synchronized boolean awaitErrorPage(
+      int status, @Nullable String message, @Nullable Throwable cause) {
+    errorPage = errorPages.find(status, message, cause);
+    return awaitsErrorPage();
+  }
+
+  synchronized boolean awaitsErrorPage() {
+    return errorPage != null;
+  }
+
+  /** Gives the page to show now, if there is one. An error in that page gets none. */
+  synchronized @Nullable ErrorPage takeErrorPage() {
+    ErrorPage page = closed ? null : errorPage;
+    if (page != null) {
+      errorPages = ErrorPage.Finder.NONE;
+      container.setContentLengthLong(-1);
+    }
+    errorPage = null;
+    return page;
   }
 
   /** Like {@link #close}, where nobody is left to hear of a denial. */
@@ -170,8 +208,11 @@ final class Reply extends ServletOutputStream {
     ServletOutputStream out = container.getOutputStream();
     if (framed) {
       out.write(Frame.data(label, ByteBuffer.wrap(bytes, offset, length)));
-      out.write(last ? Frame.end(label) : new byte[0]);
-    } else {
+      if (last) {
+        out.write(Frame.end(label));
+      }
+    } else if (length > 0) {
+      // The container closes the stream at the declared length, and then rejects even no bytes.
       out.write(bytes, offset, length);
     }
     held.reset();
@@ -236,13 +277,17 @@ final class Reply extends ServletOutputStream {
       broken = true;
     } else {
       abandon();
-      container.setStatus(HttpServletResponse.SC_INTERNAL_SERVER_ERROR);
-      finish();
+      int status = HttpServletResponse.SC_INTERNAL_SERVER_ERROR;
+      container.setStatus(status);
+      if (!awaitErrorPage(status, failure.getMessage(), failure)) {
+        finish();
+      }
     }
   }
 
   /** Drops the headers and body so far, unless some have gone. */
   synchronized void abandon() {
+    abandoned = true;
     if (!committed) {
       container.reset();
       held.reset();
@@ -258,6 +303,18 @@ final class Reply extends ServletOutputStream {
   /** Whether the only way left to tell the caller of a failure is to close the connection. */
   boolean broken() {
     return broken;
+  }
+
+  synchronized boolean abandoned() {
+    return abandoned;
+  }
+
+  synchronized boolean committed() {
+    return committed;
+  }
+
+  HttpServletResponse container() {
+    return container;
   }
 
   Peer caller() {

@@ -1,27 +1,72 @@
 package dev.pmesh.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.testkit.WebServer;
+import dev.pmesh.testkit.contract.TransferContract.Step;
 import jakarta.servlet.AsyncContext;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.RequestDispatcher;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.net.CookieManager;
 import java.net.URI;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.apache.catalina.Globals;
+import org.apache.catalina.WebResourceRoot;
 import org.junit.jupiter.api.Test;
 
 /** Every part of a response, and every way to end one, is checked against the caller. */
 class ResponsesTest extends WebFixture {
   /** Asserts that ads and a plain ad server get only an id, and gives what matchmaking gets. */
   private HttpResponse<String> blockedOnlyForAds(WebServer.Handler handler) throws Exception {
-    URI uri = web.guarded(profiles, handler);
+    return blockedOnlyForAds(web.guarded(profiles, handler));
+  }
+
+  /** A server with one page for all errors, which shows what it is told of them. */
+  private URI withErrorPage(WebServer.Handler handler) throws Exception {
+    return web.start(
+        profiles.credentials(),
+        context -> {
+          var page = new org.apache.tomcat.util.descriptor.web.ErrorPage();
+          page.setLocation("/error");
+          ((WebResourceRoot) context.getAttribute(Globals.RESOURCES_ATTR))
+              .getContext()
+              .addErrorPage(page);
+          new MeshFilter(profiles).register(context);
+        },
+        (in, out) -> {
+          if (in.getDispatcherType() != DispatcherType.ERROR) {
+            handler.handle(in, out);
+            return;
+          }
+          out.getWriter()
+              .printf(
+                  "%s page for %s: %s",
+                  in.getAttribute(RequestDispatcher.ERROR_STATUS_CODE),
+                  in.getAttribute(RequestDispatcher.ERROR_REQUEST_URI),
+                  in.getAttribute(RequestDispatcher.ERROR_MESSAGE));
+        });
+  }
+
+  private HttpResponse<String> blockedOnlyForAds(URI uri) throws Exception {
     try (Scope scope = ads.enter("entry")) {
       assertThatThrownBy(() -> Web.get(client(ads, "profiles", uri), uri))
           .isInstanceOf(BlockedException.class);
@@ -93,6 +138,148 @@ class ResponsesTest extends WebFixture {
             });
     assertThat(response.statusCode()).isEqualTo(500);
     assertThat(response.body()).isEmpty();
+  }
+
+  @Test
+  void anErrorPageForAStatus() throws Exception {
+    WebServer.Handler direct =
+        (in, out) -> {
+          out.setHeader("Allow", "PUT");
+          out.sendError(405, readFaith());
+          out.getWriter().print("too late");
+          out.flushBuffer();
+        };
+    WebServer.Handler forwarded =
+        (in, out) -> {
+          if (in.getDispatcherType() == DispatcherType.REQUEST) {
+            in.getRequestDispatcher("/").forward(in, out);
+          } else {
+            direct.handle(in, out);
+          }
+        };
+    WebServer.Handler later =
+        (in, out) -> {
+          AsyncContext async = in.startAsync();
+          async.start(
+              () -> {
+                ((Step) () -> direct.handle(in, out)).runUnchecked();
+                async.complete();
+              });
+        };
+    for (WebServer.Handler handler : List.of(direct, forwarded, later)) {
+      HttpResponse<String> response = blockedOnlyForAds(withErrorPage(handler));
+      assertThat(response.statusCode()).isEqualTo(405);
+      assertThat(response.headers().firstValue("Allow")).contains("PUT");
+      assertThat(response.body()).isEqualTo("405 page for /: pastafarian");
+    }
+  }
+
+  @Test
+  void anErrorPageForAnException() throws Exception {
+    HttpResponse<String> response =
+        blockedOnlyForAds(
+            withErrorPage(
+                (in, out) -> {
+                  out.getOutputStream().print("half a page");
+                  throw new IllegalStateException(readFaith());
+                }));
+    assertThat(response.statusCode()).isEqualTo(500);
+    assertThat(response.body()).isEqualTo("500 page for /: pastafarian");
+  }
+
+  @Test
+  void anErrorPageAfterAnAsynchronousTimeout() throws Exception {
+    HttpResponse<String> response =
+        blockedOnlyForAds(
+            withErrorPage(
+                (in, out) -> {
+                  out.setHeader("Faith", readFaith());
+                  in.startAsync().setTimeout(10);
+                }));
+    assertThat(response.statusCode()).isEqualTo(500);
+    assertThat(response.body()).startsWith("500 page for /");
+  }
+
+  @Test
+  void aLargeBodyOfADeclaredLengthEndsWithoutAnError() throws Exception {
+    byte[] piece = "x".repeat(8192).getBytes(UTF_8);
+    Queue<String> endings = new ConcurrentLinkedQueue<>();
+    WebServer.Handler resource =
+        (in, out) -> {
+          readFaith();
+          out.setContentLength(20 * piece.length);
+          for (int i = 0; i < 20; i++) {
+            out.getOutputStream().write(piece);
+          }
+          try {
+            out.flushBuffer();
+            out.flushBuffer();
+            out.getOutputStream().close();
+            endings.add("clean");
+          } catch (IOException e) {
+            endings.add(e.toString());
+          }
+        };
+    assertThat(blockedOnlyForAds(resource).body()).hasSize(20 * piece.length);
+    await().untilAsserted(() -> assertThat(endings).containsExactly("clean", "clean"));
+  }
+
+  @Test
+  void aValueThatAnEarlierRequestPutInTheSession() throws Exception {
+    URI uri =
+        web.guarded(
+            profiles,
+            (in, out) -> {
+              if (in.getMethod().equals("POST")) {
+                in.getSession().setAttribute("theme", "dark");
+                in.getSession().setAttribute("faith", readFaith());
+              } else {
+                out.getWriter().print(in.getSession().getAttribute(in.getQueryString()));
+              }
+            });
+    String cookie =
+        Web.post(plain("legacy"), uri, "").headers().firstValue("Set-Cookie").orElseThrow();
+    assertThat(attribute("banner", uri, cookie, "theme").body()).isEqualTo("dark");
+    assertThat(attribute("banner", uri, cookie, "faith").statusCode()).isEqualTo(403);
+    assertThat(attribute("legacy", uri, cookie, "faith").body()).isEqualTo("pastafarian");
+  }
+
+  private HttpResponse<String> attribute(String caller, URI uri, String cookie, String name)
+      throws Exception {
+    HttpRequest.Builder get =
+        HttpRequest.newBuilder(uri.resolve("/?" + name)).header("Cookie", cookie);
+    return plain(caller).send(get.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  @Test
+  void aBodyWrittenInNoZoneIsRefused() throws Exception {
+    BlockingQueue<AsyncContext> open = new LinkedBlockingQueue<>();
+    URI uri = web.guarded(profiles, (in, out) -> open.add(in.startAsync()));
+    var reply =
+        plain("banner")
+            .sendAsync(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+    AsyncContext async = open.take();
+    assertThatThrownBy(() -> async.getResponse().getOutputStream().print("pastafarian"))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("Enforcer.enter");
+    async.complete();
+    assertThat(reply.get().statusCode()).isEqualTo(503);
+    assertThat(reply.get().body()).isEmpty();
+  }
+
+  @Test
+  void aCookieJarIsRefusedWithItsCure() {
+    MeshHttpClient.Routes routes =
+        MeshHttpClient.newBuilder(profiles).outside("banner", URI.create("http://127.0.0.1:1"));
+    assertThat(routes.build().cookieHandler()).isEmpty();
+    assertThatThrownBy(
+            () ->
+                routes
+                    .settings(client -> client.cookieHandler(new CookieManager()))
+                    .outside("legacy", URI.create("http://127.0.0.1:2"))
+                    .build())
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("Cookie header");
   }
 
   @Test

@@ -1,0 +1,40 @@
+package dev.pmesh.http;
+
+import jakarta.servlet.ServletContext;
+import jakarta.servlet.ServletException;
+import java.util.Objects;
+import org.apache.catalina.Context;
+import org.apache.catalina.Globals;
+import org.apache.catalina.WebResourceRoot;
+import org.jspecify.annotations.Nullable;
+
+/** An application's error pages on Tomcat. The Servlet API has no way to ask for them. */
+record TomcatErrorPages(Context context) implements ErrorPage.Finder {
+  private static final int ANY_STATUS = 0;
+
+  static ErrorPage.Finder of(ServletContext application) {
+    Object resources = application.getAttribute(Globals.RESOURCES_ATTR);
+    return resources == null
+        ? NONE
+        : new TomcatErrorPages(((WebResourceRoot) resources).getContext());
+  }
+
+  @Override
+  public @Nullable ErrorPage find(int status, @Nullable String message, @Nullable Throwable cause) {
+    Throwable inner =
+        cause instanceof ServletException
+            ? Objects.requireNonNullElse(cause.getCause(), cause)
+            : cause;
+    var page = cause == null ? null : context.findErrorPage(cause);
+    if (page == null && inner != null) {
+      page = context.findErrorPage(inner);
+    }
+    if (page == null) {
+      page = context.findErrorPage(status);
+    }
+    if (page == null) {
+      page = context.findErrorPage(ANY_STATUS);
+    }
+    return page == null ? null : new ErrorPage(page.getLocation(), status, message, inner);
+  }
+}
