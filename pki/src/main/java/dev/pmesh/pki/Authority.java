@@ -16,11 +16,13 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -93,7 +95,8 @@ public final class Authority {
   }
 
   /**
-   * Writes new credentials into a folder, replacing any that are there.
+   * Writes new credentials into a folder, replacing any that are there. A {@code ca.pem} that has
+   * this authority stays, as during a change of authority it has another too.
    *
    * @param hosts names and addresses, besides loopback, for clients that verify a server's address
    */
@@ -115,7 +118,9 @@ public final class Authority {
           draft(issuer, subject, pair.getPublic(), CERTIFICATE_LIFE)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
-      PemFiles.writeCertificate(dir.resolve("ca.pem"), certificate.getEncoded());
+      if (!isTrustedBy(dir.resolve("ca.pem"))) {
+        PemFiles.writeCertificate(dir.resolve("ca.pem"), certificate.getEncoded());
+      }
       PemFiles.writeKey(dir.resolve("key.pem"), pair.getPrivate());
       PemFiles.writeCertificate(dir.resolve("cert.pem"), sign(draft, key));
     } catch (IOException e) {
@@ -124,6 +129,17 @@ public final class Authority {
       throw new IllegalStateException("cannot issue a certificate for " + identity, e);
     }
     return Credentials.load(dir);
+  }
+
+  private boolean isTrustedBy(Path authorities) throws IOException {
+    if (!Files.exists(authorities)) {
+      return false;
+    }
+    try (InputStream in = Files.newInputStream(authorities)) {
+      return List.of(CertificateUtils.getX509Certificates(in)).contains(certificate);
+    } catch (CertificateException damaged) {
+      return false;
+    }
   }
 
   private static void create(Path certFile, Path keyFile)

@@ -3,8 +3,6 @@ package dev.pmesh.local.kafka;
 import static java.util.stream.Collectors.joining;
 
 import dev.pmesh.protocol.tls.Credentials;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
 import java.util.stream.IntStream;
@@ -15,8 +13,7 @@ final class BrokerConfig {
 
   private BrokerConfig() {}
 
-  static Properties of(KafkaCluster cluster, int index, Path logs, Credentials credentials)
-      throws IOException {
+  static Properties of(KafkaCluster cluster, int index, Path logs, Credentials credentials) {
     Properties config = tls(credentials);
     config.put("log.dirs", logs.toString());
     addresses(config, cluster, index);
@@ -29,15 +26,10 @@ final class BrokerConfig {
     return config;
   }
 
-  /** The key stays in memory, so that the broker's folder holds no second copy of it. */
-  static Properties tls(Credentials credentials) throws IOException {
+  static Properties tls(Credentials credentials) {
     Properties config = new Properties();
-    config.put("ssl.keystore.type", "PEM");
-    config.put("ssl.keystore.key", Files.readString(credentials.keyFile()));
-    config.put("ssl.keystore.certificate.chain", Files.readString(credentials.certFile()));
-    config.put("ssl.truststore.type", "PEM");
-    config.put("ssl.truststore.location", credentials.caFile().toString());
-    config.put("ssl.enabled.protocols", "TLSv1.3");
+    config.put("ssl.engine.factory.class", NodeTls.class.getName());
+    config.put(NodeTls.CREDENTIALS, credentials.dir().toString());
     return config;
   }
 

@@ -1,7 +1,6 @@
 package dev.pmesh.local.kafka;
 
 import dev.pmesh.protocol.tls.Credentials;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,8 +39,7 @@ final class LeaderRepair implements AutoCloseable {
   private final Properties config;
   private @Nullable Admin admin;
 
-  LeaderRepair(KafkaCluster cluster, int self, StatusPort status, Credentials credentials)
-      throws IOException {
+  LeaderRepair(KafkaCluster cluster, int self, StatusPort status, Credentials credentials) {
     this.self = self;
     this.status = status;
     this.config = BrokerConfig.tls(credentials);

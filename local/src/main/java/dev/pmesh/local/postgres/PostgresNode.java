@@ -3,6 +3,7 @@ package dev.pmesh.local.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.io.Resources;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.local.Child;
@@ -30,6 +31,7 @@ import java.util.stream.Collectors;
  */
 public final class PostgresNode {
   static final String DATABASE = "pmesh";
+  private static final String SCRIPT = "with-credentials.sh";
   private static final Duration START_LIMIT = Duration.ofMinutes(5);
 
   private final String name;
@@ -137,11 +139,20 @@ public final class PostgresNode {
   /** How to run the server on the data that it has. */
   public Launch launch() {
     try {
-      Path file = settings.write(dir.resolve("conf"), endpoint.credentials());
-      user.own(dir.resolve("conf"));
-      Programs.sync(dir.resolve("conf"));
+      Path conf = dir.resolve("conf");
+      Path file = settings.write(conf, endpoint.credentials());
+      Path script =
+          Files.write(
+              conf.resolve(SCRIPT),
+              Resources.toByteArray(Resources.getResource(PostgresNode.class, SCRIPT)));
+      user.own(conf);
+      Programs.sync(conf);
       Programs.sync(dir);
-      return new Launch(name, serverProgram("postgres", "--config-file=" + file), dir);
+      List<String> server = List.of(binaries.path("postgres"), "--config-file=" + file);
+      return new Launch(name, server, dir)
+          .through(
+              user.command(
+                  List.of("sh", "" + script, "" + endpoint.credentials().dir(), "" + conf)));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot configure " + name + ": " + e, e);
     }
