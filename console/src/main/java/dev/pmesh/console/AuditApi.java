@@ -1,5 +1,6 @@
 package dev.pmesh.console;
 
+import com.google.common.collect.Comparators;
 import dev.pmesh.audit.query.AuditRecord;
 import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.audit.query.FlowReport;
@@ -8,6 +9,7 @@ import dev.pmesh.audit.query.Search;
 import dev.pmesh.audit.report.Categories;
 import dev.pmesh.audit.report.Export;
 import dev.pmesh.audit.report.FlowsView;
+import dev.pmesh.audit.report.Misspelling;
 import dev.pmesh.audit.report.Moments;
 import dev.pmesh.audit.report.RecordView;
 import dev.pmesh.audit.report.Why;
@@ -21,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +34,26 @@ record AuditApi(Mesh mesh) {
 
   /**
    * Newest first. Unless {@code older} is null, passing it as {@code until} gives the next page.
+   * With {@code since} and {@code until} as given here, the same search can be made again later.
    */
-  record Records(List<RecordView> records, @Nullable String older, Map<String, String> unreached) {}
+  record Records(
+      List<RecordView> records,
+      @Nullable String older,
+      Map<String, String> unreached,
+      @Nullable String since,
+      String until,
+      @Nullable String hint) {}
+
+  /** A request's times, with ages counted from the moment that it came. */
+  private record Span(@Nullable Instant since, @Nullable Instant until) {
+    Span {
+      Moments.requireSpan(since, until);
+    }
+
+    static Span of(Exchange exchange) {
+      return new Span(time(exchange.parameter("since")), time(exchange.parameter("until")));
+    }
+  }
 
   void addTo(Router router) {
     router.add("GET /api/v1/audit", Audience.AUDITORS, mesh.heavy(this::search));
@@ -47,23 +69,50 @@ record AuditApi(Mesh mesh) {
         exchange.parameter("limit") == null
             ? 100
             : (int) Math.min(MAX_LIMIT, exchange.positive("limit"));
-    Page page = mesh.audit.page(filters(exchange, names).newestFirst(true).pageSize(limit));
+    Span span = Span.of(exchange);
+    Instant asked = Instant.now();
+    Page page = mesh.audit.page(filters(exchange, span, names).newestFirst(true).pageSize(limit));
+    List<RecordView> records =
+        page.records().stream().map(found -> RecordView.of(found, names)).toList();
+    // The newest record may be later than the question, also by another machine's clock.
+    Instant end =
+        records.isEmpty()
+            ? asked
+            : Comparators.max(asked, Moments.parse(records.get(0).time()).plusMillis(1));
+    Optional<String> hint =
+        records.isEmpty()
+            ? Misspelling.among(
+                names,
+                exchange.parameter("destination"),
+                exchange.parameter("source"),
+                exchange.parameter("service"))
+            : Optional.empty();
     exchange.json(
         new Records(
-            page.records().stream().map(found -> RecordView.of(found, names)).toList(),
+            records,
             page.stoppedAt().isEmpty()
                 ? null
                 : Moments.format(Instant.ofEpochMilli(page.stoppedAt().getAsLong())),
-            page.completeness().unreached()));
+            page.completeness().unreached(),
+            span.since() == null ? null : Moments.format(span.since()),
+            Moments.format(Objects.requireNonNullElse(span.until(), end)),
+            hint.orElse(null)));
   }
 
   /** A download has no place to say that it is incomplete, so it fails instead. */
   private void export(Exchange exchange) throws IOException {
     Policy names = mesh.policy();
     Export format = choice(Export.class, exchange.parameter("format", "jsonl"));
-    Search search = filters(exchange, names).pageSize(MAX_LIMIT);
-    Writer out =
-        exchange.stream(format == Export.CSV ? "text/csv;charset=utf-8" : "application/jsonl");
+    String type = format == Export.CSV ? "text/csv;charset=utf-8" : "application/jsonl";
+    if (exchange.parameter("id") != null) {
+      RecordView record = RecordView.of(find(exchange), names);
+      try (Writer out = exchange.stream(type)) {
+        format.to(out).accept(record);
+      }
+      return;
+    }
+    Search search = filters(exchange, Span.of(exchange), names).pageSize(MAX_LIMIT);
+    Writer out = exchange.stream(type);
     Consumer<RecordView> rows = null;
     for (boolean more = true; more; ) {
       Page page = mesh.audit.page(search);
@@ -79,6 +128,11 @@ record AuditApi(Mesh mesh) {
   }
 
   private void why(Exchange exchange) throws IOException {
+    AuditRecord record = find(exchange);
+    exchange.json(Why.of(record, mesh.policy(record.event().policyVersion())));
+  }
+
+  private AuditRecord find(Exchange exchange) {
     AuditId id = AuditId.parse(exchange.required("id"));
     List<AuditRecord> found = new ArrayList<>();
     Completeness completeness = mesh.audit.find(List.of(id), found::add);
@@ -86,7 +140,7 @@ record AuditApi(Mesh mesh) {
       requireComplete(completeness);
       throw new HttpProblem(404, "there is no record " + id);
     }
-    exchange.json(Why.of(found.get(0), mesh.policy(found.get(0).event().policyVersion())));
+    return found.get(0);
   }
 
   private void flows(Exchange exchange) throws IOException {
@@ -112,14 +166,11 @@ record AuditApi(Mesh mesh) {
     }
   }
 
-  private static Search filters(Exchange exchange, Policy names) {
+  private static Search filters(Exchange exchange, Span span, Policy names) {
     String kind = exchange.parameter("kind");
-    Instant since = time(exchange.parameter("since"));
-    Instant until = time(exchange.parameter("until"));
-    Moments.requireSpan(since, until);
     return Search.ALL
-        .from(since)
-        .to(until)
+        .from(span.since())
+        .to(span.until())
         .destination(exchange.parameter("destination"))
         .source(exchange.parameter("source"))
         .service(exchange.parameter("service"))

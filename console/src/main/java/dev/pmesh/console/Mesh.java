@@ -58,7 +58,11 @@ final class Mesh implements AutoCloseable {
 
   /** The current policy, or one that was a moment ago. */
   Policy policy() {
-    return policy(status().getVersion());
+    ClusterStatus now = status();
+    if (now.getDirectory().getRevision() == 0) {
+      throw new HttpProblem(503, "the policy is unknown until a majority of the roots is running");
+    }
+    return policy(now.getVersion());
   }
 
   Policy policy(long version) {

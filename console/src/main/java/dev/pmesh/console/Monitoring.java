@@ -16,6 +16,8 @@ record Monitoring(ControlNode node) {
   void addTo(Router router) {
     router.add("GET /health/live", Audience.PROBES, e -> e.json(Map.of("live", true)));
     router.add("GET /health/ready", Audience.PROBES, this::ready);
+    router.add(
+        "GET /api/v1/node", Audience.STAFF, e -> e.json(Map.of("name", node.config().name())));
     router.add("GET /metrics", Audience.MONITORS, this::metrics);
   }
 

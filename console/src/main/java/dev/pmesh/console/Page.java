@@ -19,6 +19,7 @@ final class Page {
           "layout.js",
           "graph.js",
           "fence.js",
+          "health.js",
           "policy.js",
           "audit.js");
   private static final Map<String, String> TYPES =

@@ -1,9 +1,7 @@
 package dev.pmesh.console;
 
-import static dev.pmesh.console.LiveMesh.PATIENCE;
 import static dev.pmesh.console.LiveMesh.POLICY;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Transfer;
@@ -20,46 +18,17 @@ import dev.pmesh.protocol.audit.wire.AuditGrpc;
 import dev.pmesh.protocol.audit.wire.Batch;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.CommitRequest;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.awaitility.core.ThrowingRunnable;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.WebElement;
-import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
-/** The page in a real browser, against a real control plane. */
-class BrowserTest {
+/** What each role does with the page. */
+class BrowserTest extends InBrowser {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
-  private static final String TIGHTER =
-      POLICY.replace("allow: [matchmaking, ads]", "allow: [matchmaking]");
-
-  @TempDir Path dir;
-  private LiveMesh mesh;
-  private ChromeDriver browser;
-
-  @BeforeEach
-  void start() throws Exception {
-    browser = Chromium.start(dir);
-    mesh = new LiveMesh(dir);
-  }
-
-  @AfterEach
-  void stop() throws Exception {
-    try (LiveMesh running = mesh) {
-      if (browser != null) {
-        browser.quit();
-      }
-    }
-  }
 
   @Test
   void anAuditorFollowsABlockFromTheMapToItsCause() throws Exception {
@@ -179,29 +148,5 @@ class BrowserTest {
                 .setTimeMillis(now)
                 .setTally(TallyCodec.encode(tally, BatchLimits.MAX_BYTES).toByteString()))
         .build();
-  }
-
-  private String signIn(Role role) throws InterruptedException {
-    String link = LoginLinks.request(mesh.credentials(role, "ada"), List.of(mesh.web));
-    browser.get(link);
-    eventually(() -> assertThat(text("#who")).isEqualTo("ada (" + role.unit() + ")"));
-    return link;
-  }
-
-  /** The page redraws itself, so an element may vanish between finding and using it. */
-  private static void eventually(ThrowingRunnable step) {
-    await().atMost(PATIENCE).ignoreExceptions().untilAsserted(step);
-  }
-
-  private WebElement one(String selector) {
-    return browser.findElement(By.cssSelector(selector));
-  }
-
-  private List<WebElement> all(String selector) {
-    return browser.findElements(By.cssSelector(selector));
-  }
-
-  private String text(String selector) {
-    return one(selector).getText();
   }
 }

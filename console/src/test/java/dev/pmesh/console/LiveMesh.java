@@ -51,6 +51,7 @@ final class LiveMesh implements AutoCloseable {
   final List<ControlNode> nodes = new ArrayList<>();
   final AdminClient admin;
   final Enforcer gateway;
+  final Console console;
 
   private final Path dir;
   private final Map<Identity, Credentials> issued = new HashMap<>();
@@ -77,7 +78,7 @@ final class LiveMesh implements AutoCloseable {
               Duration.ofDays(1));
       nodes.add(keep(ControlNode.start(config, credentials(Role.CONTROL, name))));
     }
-    keep(Console.start(nodes.get(0), Integer.parseInt(web.split(":", 2)[1])));
+    console = keep(Console.start(nodes.get(0), Integer.parseInt(web.split(":", 2)[1])));
     admin = keep(new AdminClient(credentials(Role.ADMIN, "ada"), addresses(), PATIENCE));
     admin.apply(POLICY);
     await()

@@ -18,8 +18,8 @@ public final class Moments {
   private Moments() {}
 
   /**
-   * Reads an age such as {@code 90s}, {@code 15m}, {@code 6h} or {@code 30d}, a UTC date, or an ISO
-   * 8601 time with its offset.
+   * Reads an age such as {@code 90s}, {@code 15m}, {@code 6h} or {@code 30d}, a UTC date, an ISO
+   * 8601 time with its offset, or a time as the console shows it.
    *
    * @throws IllegalArgumentException for anything else
    */
@@ -28,9 +28,10 @@ public final class Moments {
       if (text.matches("\\d{1,6}[smhd]")) {
         return Instant.now().minus(Duration.parse((text.endsWith("d") ? "P" : "PT") + text));
       }
+      String iso = text.replaceFirst("^(\\S+) (\\S+) UTC$", "$1T$2Z");
       Instant time =
-          text.contains("T")
-              ? OffsetDateTime.parse(text).toInstant()
+          iso.contains("T")
+              ? OffsetDateTime.parse(iso).toInstant()
               : LocalDate.parse(text).atStartOfDay(ZoneOffset.UTC).toInstant();
       return Instant.ofEpochMilli(time.toEpochMilli());
     } catch (DateTimeParseException | ArithmeticException e) {

@@ -55,7 +55,9 @@ public final class AuditCommand implements Subcommand {
                   filters.search(names).newestFirst(true).pageSize(limit + 1),
                   next -> found.add(RecordView.of(next, names)) && found.size() <= limit);
       print(found.subList(0, Math.min(limit, found.size())));
-      if (found.size() > limit) {
+      if (found.isEmpty()) {
+        filters.misspelling(names).ifPresent(hint -> output.note("Is it misspelt? " + hint + "."));
+      } else if (found.size() > limit) {
         output.note("There are older records: raise --limit, or use 'pmesh audit export'.");
       }
       return AuditSession.exitCode(completeness, output);

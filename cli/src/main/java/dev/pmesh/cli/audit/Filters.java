@@ -2,10 +2,12 @@ package dev.pmesh.cli.audit;
 
 import dev.pmesh.audit.query.Search;
 import dev.pmesh.audit.report.Categories;
+import dev.pmesh.audit.report.Misspelling;
 import dev.pmesh.audit.report.Moments;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.time.Instant;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -54,6 +56,10 @@ final class Filters {
       paramLabel = "TEXT",
       description = "With this request id or offset.")
   private @Nullable String reference;
+
+  Optional<String> misspelling(Policy policy) {
+    return Misspelling.among(policy, destination, source, service);
+  }
 
   Search search(Policy policy) {
     Moments.requireSpan(since, until);

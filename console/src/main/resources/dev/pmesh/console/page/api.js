@@ -9,13 +9,14 @@ export class ApiError extends Error {
   }
 }
 
-export async function request(method, path, { query = {}, body, token } = {}) {
+export async function request(method, path, { query = {}, body, token, signal } = {}) {
   const bearer = token ?? sessionStorage.getItem(KEY);
   const response = await fetch(`api/v1/${path}?${new URLSearchParams(query)}`, {
     method,
     headers: { 'Content-Type': 'application/json', ...(bearer && { Authorization: `Bearer ${bearer}` }) },
     body: body && JSON.stringify(body),
-  });
+    signal,
+  }).catch(() => Promise.reject(new Error(`The control node at ${location.host} does not answer.`)));
   if (!response.ok) {
     const problem = await response.json().catch(() => ({ error: response.statusText }));
     throw new ApiError(response.status, problem.error);
@@ -23,7 +24,7 @@ export async function request(method, path, { query = {}, body, token } = {}) {
   return response;
 }
 
-export const get = async (path, query) => (await request('GET', path, { query })).json();
+export const get = async (path, query, signal) => (await request('GET', path, { query, signal })).json();
 
 export const post = async (path, body) => (await request('POST', path, { body })).json();
 

@@ -1,27 +1,60 @@
 // Searches the audit, explains one record, and downloads an export.
 
 import { get, request } from './api.js';
-import { $, faint, h, link, pill, pills, reporting, show, table, time, unreached, values } from './dom.js';
+import { $, faint, h, link, notice, pill, pills, reporting, show, table, time, unreached, values } from './dom.js';
 
 /** A page holds whole milliseconds, which in a storm are thousands of records. */
 const MAX_ROWS = 1000;
 
 const form = $('#audit-form');
+const exports = form.querySelectorAll('[data-format]');
+
+/** The search on screen, with ages turned into times, which is what an export holds. */
+let shown;
+let newest = 0;
+
+function showing(search, ...content) {
+  shown = search;
+  exports.forEach((button) => (button.disabled = !search));
+  show($('#records'), content).hidden = content.length === 0;
+}
+
+/** Clears the last answer, so that no error stands above it, and drops this one if it is overtaken. */
+async function ask(path, query) {
+  const turn = ++newest;
+  showing(null);
+  $('#why').hidden = true;
+  const answer = await get(path, query);
+  return turn === newest && answer;
+}
 
 export async function open() {
   const { id, ...filter } = values(form);
-  $('#why').hidden = true;
-  await (id ? explain(id) : search(filter));
+  if (!id) {
+    return search(filter);
+  }
+  const why = await ask('audit/why', { id });
+  if (why) {
+    explain(why);
+    showing({ id });
+  }
 }
 
-async function search(filter) {
-  const page = await get('audit', filter);
-  show($('#records'),
+async function search(filter, until = filter.until) {
+  const first = until === filter.until;
+  const page = await ask('audit', { ...filter, until });
+  if (!page) {
+    return;
+  }
+  const whole = first ? { ...filter, since: page.since ?? '', until: page.until } : filter;
+  showing(whole,
     unreached(page.unreached),
+    faint(`From ${whole.since ? time(whole.since) : 'the start'} until ${time(whole.until)}. An export has every match in this time.`),
+    page.hint && notice(`Is it misspelt? ${page.hint}.`),
     page.records.length === 0
       ? faint(page.older ? 'No match so far.' : 'No record matches.')
       : table(['Time', 'Id', 'Kind', 'From', 'To', 'Label', 'Reference'], page.records, row, MAX_ROWS),
-    page.older && h('p', {}, link('Older records', () => search({ ...filter, until: page.older }))));
+    page.older && h('p', {}, link('Older records', () => search(whole, page.older))));
 }
 
 const label = (record) => [
@@ -31,7 +64,7 @@ const label = (record) => [
 
 const row = (record) => [
   time(record.time),
-  h('span', { class: 'code' }, link(record.id, () => explain(record.id))),
+  h('span', { class: 'code' }, link(record.id, async () => explain(await get('audit/why', { id: record.id })))),
   pill(record.kind, record.kind === 'block' ? 'bad' : 'warn'),
   record.source,
   record.destination,
@@ -39,8 +72,7 @@ const row = (record) => [
   h('span', { class: 'code' }, record.reference),
 ];
 
-async function explain(id) {
-  const { record, reason, ruleText, line, owner, entered } = await get('audit/why', { id });
+function explain({ record, reason, ruleText, line, owner, entered }) {
   const fact = (name, value) => [h('dt', {}, name), h('dd', {}, value)];
   const card = show($('#why'),
     h('h2', {}, `${record.source} → ${record.destination}: ${reason}`),
@@ -59,13 +91,13 @@ async function explain(id) {
 }
 
 async function download(format) {
-  const response = await request('GET', 'audit/export', { query: { ...values(form), format } });
+  const response = await request('GET', 'audit/export', { query: { ...shown, format } });
   const href = URL.createObjectURL(await response.blob());
   h('a', { href, download: `audit.${format}` }).click();
   URL.revokeObjectURL(href);
 }
 
 form.addEventListener('submit', reporting(open));
-for (const button of form.querySelectorAll('[data-format]')) {
+for (const button of exports) {
   button.addEventListener('click', reporting(() => download(button.dataset.format)));
 }

@@ -37,7 +37,7 @@ export const notice = (text) => h('p', { class: 'notice warn' }, text);
 
 export const pill = (text, tone = '') => h('span', { class: `pill ${tone}` }, text);
 
-export const link = (text, action) => h('button', { class: 'link', onclick: reporting(action) }, text);
+export const link = (text, action) => h('button', { type: 'button', class: 'link', onclick: reporting(action) }, text);
 
 export const pills = (names, tone) => [
   names.slice(0, MAX_PILLS).map((name) => pill(name, tone)),

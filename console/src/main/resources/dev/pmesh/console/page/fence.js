@@ -1,45 +1,48 @@
 // How far the newest policy has come across the fleet, and whom its fence waits for.
 
-import { $, faint, h, notice, number, pill, show, table } from './dom.js';
+import { $, faint, h, number, pill, show, table } from './dom.js';
+import { grantsLeases } from './health.js';
 
 /** The status is polled for the header anyway, and draws this view too. */
 export function open() {}
 
-export function drawUnknown(problem) {
-  badge('status unknown', 'bad');
-  show($('#fence-view'), notice(problem));
-}
-
 export function draw(status) {
   const fenced = status.fenced === status.version;
-  badge(`version ${status.version} ${fenced ? 'in force' : 'fencing'}`, fenced ? 'good' : 'warn');
   const wardens = status.nodes.filter((node) => node.asWarden).map((node) => node.asWarden);
   const all = progress(wardens, status.version);
-  const grantors = status.nodes.flatMap((node) => [node.asWarden, node.asRoot]).filter(Boolean);
-  const lagging = status.nodes.flatMap((node) =>
-    [...(node.asWarden?.lagging ?? []), ...(node.asRoot?.lagging ?? [])].map((lease) => ({ ...lease, grantor: node.node.name })));
-  const waiting = grantors.reduce((sum, grantor) => sum + Number(grantor.laggingTotal), 0);
+  const lagging = laggards(status);
+  const behind = wardens.reduce((sum, warden) => sum + Number(warden.laggingTotal), 0);
   show($('#fence-view'),
-    status.suspended && notice('The roots grant no leases until an admin confirms the policy to resume with.'),
-    h('div', { class: 'card' },
-      h('h2', {}, fenced ? `Version ${status.version} is fenced` : `Version ${status.version} is not fenced yet`),
-      bar(all),
-      faint(`${number(all.done)} of ${number(all.total)} leases hold it (an enforcer has two).
-        ${fenced ? 'No enforcer can deliver what it forbids.' : `Version ${status.fenced} is the newest that is.`}`)),
-    waiting > 0 &&
+    grantsLeases(status) &&
+      h('div', { class: 'card' },
+        h('h2', {}, fenced ? `Version ${status.version} is fenced` : `Version ${status.version} is not fenced yet`),
+        bar(all),
+        faint(`${number(all.done)} of ${number(all.total)} leases hold it (an enforcer has two).
+          ${fenced ? 'No enforcer can deliver what it forbids.' : `Version ${status.fenced} is the newest that is.`}`)),
+    lagging.length > 0 &&
       h('div', { class: 'card', id: 'waiting' },
-        h('h2', {}, `Waiting for ${number(waiting)} leases`),
+        h('h2', {}, `Waiting for ${lagging[0].holder}${lagging.length > 1 ? ' and others' : ''}`),
+        faint(`${number(behind)} enforcer leases are behind.`),
         table(['Holder', 'Granted by', 'May still use', 'Expires in', ''], lagging, (lease) => [
           lease.holder,
           lease.grantor,
           `version ${lease.floor}`,
           `${(lease.expiresInMillis / 1000).toFixed(1)} s`,
-          lease.connected ? pill('connected') : pill('cut off', 'bad'),
+          lease.connected ? pill('connected, but has not confirmed', 'warn') : pill('cut off', 'bad'),
         ])),
     h('div', { class: 'card' },
       h('h2', {}, 'Control nodes'),
       table(['Node', 'Address', 'Root', 'Cell', 'Clear for', 'Leases', 'Holding the newest', 'Audit'], status.nodes,
         (node) => nodeRow(node, status.version))));
+}
+
+/** Each holder once, enforcers first. A warden that only waits for an enforcer is not to blame. */
+function laggards({ nodes }) {
+  const granted = (role) =>
+    nodes.flatMap((node) => (node[role]?.lagging ?? []).map((lease) => ({ ...lease, grantor: node.node.name })));
+  const enforcers = granted('asWarden');
+  const wardens = granted('asRoot').filter((warden) => !enforcers.some((lease) => lease.grantor === warden.holder));
+  return [...new Map([...enforcers, ...wardens].map((lease) => [lease.incarnation, lease])).values()];
 }
 
 function nodeRow(node, version) {
@@ -71,9 +74,3 @@ function progress(wardens, version) {
 }
 
 const bar = ({ done, total }) => h('progress', { value: done, max: Math.max(1, total) });
-
-function badge(text, tone) {
-  const element = show($('#version'), text);
-  element.className = `pill ${tone}`;
-  element.hidden = false;
-}

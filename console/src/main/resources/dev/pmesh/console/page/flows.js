@@ -43,6 +43,8 @@ const total = (count, label, tone = '') => h('div', { class: tone }, h('b', {}, 
 
 const refilter = reporting(() => {
   filter = values(form);
+  // An error must not stand above the answer to another filter.
+  ['#flows-totals', '#flows-gaps', '#map', '#edges'].forEach((part) => show($(part)));
   return open();
 });
 

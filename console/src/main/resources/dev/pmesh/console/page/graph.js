@@ -6,6 +6,8 @@ import { columns } from './layout.js';
 const BOX = { width: 132, height: 36 };
 const ROW = 50;
 const MIN = { width: 1400, height: 380, column: 185 };
+const CLEARANCE = 4;
+const LANES = 4;
 const MAX_EDGES = 400;
 
 export const nodeName = (node) => (node.folded ? `+${number(node.folded)} ${node.kind === 'unknown' ? 'other' : node.kind}s` : node.name);
@@ -24,7 +26,10 @@ export function graph(nodes, edges, onPick) {
     }));
 
   const drawn = edges.filter((edge) => edge.from !== edge.to).slice(0, MAX_EDGES).reverse();
-  const lines = drawn.map((edge) => line(edge, nodes, points));
+  const grid = layers.map((layer) => layer.map((i) => points[i]));
+  const gap = width / layers.length - BOX.width;
+  const lines = drawn.map((edge) =>
+    line(edge, nodes, course(points[edge.from], points[edge.to], grid, (edge.from + edge.to) % LANES), gap));
   const highlight = (i) =>
     drawn.forEach((edge, e) => lines[e].classList.toggle('dim', i !== null && edge.from !== i && edge.to !== i));
   return svg('svg', { viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': 'Map of flows; the table below lists them' },
@@ -51,22 +56,43 @@ function box(node, { x, y }, listeners) {
     svg('text', { y: 12, class: 'faint' }, clip(role, 24)));
 }
 
-function line(edge, nodes, points) {
-  const [from, to] = [points[edge.from], points[edge.to]];
+/** The corners of a line from one box to another. It crosses each column between them in a gap. */
+function course(from, to, grid, lane) {
+  const side = Math.sign(to.x - from.x);
+  // The two directions of a pair run side by side.
+  const shift = side > 0 || (side === 0 && from.y < to.y) ? -5 : 5;
+  const half = BOX.width / 2;
+  const crossed = grid.filter(([{ x }]) => (x - from.x) * (x - to.x) < 0);
+  return [
+    { x: from.x + (side || 1) * half, y: from.y + shift },
+    ...(side > 0 ? crossed : crossed.reverse()).flatMap((boxes) => {
+      const { x } = boxes[0];
+      const y = clearOf(boxes, from.y + ((to.y - from.y) * (x - from.x)) / (to.x - from.x), lane);
+      return [{ x: x - side * half, y }, { x: x + side * half, y }];
+    }),
+    { x: to.x - (side || -1) * half, y: to.y + shift },
+  ];
+}
+
+/** The nearest height at which a line misses a column's boxes. Lanes keep lines in one gap apart. */
+function clearOf(boxes, y, lane) {
+  const reach = BOX.height / 2 + CLEARANCE + 2 * lane;
+  const hit = boxes.find((box) => Math.abs(box.y - y) < BOX.height / 2 + CLEARANCE);
+  return hit ? hit.y + (y < hit.y ? -reach : reach) : y;
+}
+
+function line(edge, nodes, corners, gap) {
   const tone = edge.blocked > 0 ? 'blocked' : edge.shadowBlocked > 0 ? 'shadow' : 'allowed';
-  // Within a column an edge loops out to the right. The two directions of a pair run side by side.
-  const [leave, enter] = from.x === to.x ? [1, 1] : from.x < to.x ? [1, -1] : [-1, 1];
-  const shift = from.x < to.x || (from.x === to.x && from.y < to.y) ? -5 : 5;
-  const [x1, y1] = [from.x + (leave * BOX.width) / 2, from.y + shift];
-  const [x2, y2] = [to.x + (enter * BOX.width) / 2, to.y + shift];
-  const bend = from.x === to.x ? 30 + Math.abs(y2 - y1) / 8 : Math.abs(x2 - x1) / 2;
-  const [c1, c2] = [x1 + leave * bend, x2 + enter * bend];
-  // The mark sits three quarters along, near the destination that the data did not reach.
-  const mark = { x: (x1 + 9 * c1 + 27 * c2 + 27 * x2) / 64, y: (10 * y1 + 54 * y2) / 64 };
+  // Within a column an edge loops out to the right, and stays short of the next one.
+  const control = (a, b) => (a.x === b.x ? a.x + Math.min(gap, 30 + Math.abs(b.y - a.y) / 8) : (a.x + b.x) / 2);
+  const curves = corners.slice(1).map((b, i) => `C${control(corners[i], b)} ${corners[i].y} ${control(corners[i], b)} ${b.y} ${b.x} ${b.y}`);
+  // The mark sits three quarters along the last curve, near the destination that the data did not reach.
+  const [a, b] = corners.slice(-2);
+  const mark = { x: (a.x + 36 * control(a, b) + 27 * b.x) / 64, y: (10 * a.y + 54 * b.y) / 64 };
   return svg('g', { class: `edge ${tone}` },
     svg('title', {}, `${nodeName(nodes[edge.from])} → ${nodeName(nodes[edge.to])}\n${number(edge.allowed)} allowed, ${number(edge.blocked)} blocked`),
     svg('path', {
-      d: `M${x1} ${y1}C${c1} ${y1} ${c2} ${y2} ${x2} ${y2}`,
+      d: `M${corners[0].x} ${corners[0].y}${curves.join('')}`,
       'stroke-width': (tone === 'allowed' ? 0.8 : 1.6) + Math.log10(1 + edge.allowed + edge.blocked) * 0.4,
       'marker-end': `url(#arrow-${tone})`,
     }),

@@ -5,14 +5,17 @@ import { $, h, reporting, show } from './dom.js';
 import * as audit from './audit.js';
 import * as fence from './fence.js';
 import * as flows from './flows.js';
+import * as health from './health.js';
 import * as policy from './policy.js';
 
 const VIEWS = { flows, fence, policy, audit };
 const STATUS_MILLIS = 500;
+const STATUS_LIMIT_MILLIS = 15000;
 const FLOWS_MILLIS = 3000;
 
 let current;
 let knownVersion;
+let knownCaller;
 
 function display(name) {
   current = name;
@@ -28,25 +31,39 @@ async function route() {
     await signIn(wanted.slice('login='.length));
   }
   const caller = await get('session').catch((error) => (error.status === 401 ? null : Promise.reject(error)));
+  if (knownCaller && JSON.stringify(caller) !== knownCaller) {
+    // Nothing that one caller was shown may stay in the page for the next.
+    return location.reload();
+  }
+  knownCaller = caller && JSON.stringify(caller);
   show($('#who'), caller && (caller.name === caller.role ? caller.name : `${caller.name} (${caller.role})`));
-  $('nav a[href="#audit"]').hidden = caller?.role !== 'auditor';
-  display(!caller ? 'sign-in' : Object.hasOwn(VIEWS, wanted) ? wanted : 'flows');
+  const auditor = caller?.role === 'auditor';
+  $('nav a[href="#audit"]').hidden = !auditor;
+  display(!caller ? 'sign-in' : Object.hasOwn(VIEWS, wanted) && (auditor || wanted !== 'audit') ? wanted : 'flows');
+  if (caller) {
+    health.servedBy((await get('node')).name);
+  }
   await VIEWS[current]?.open();
 }
 
 async function refreshStatus() {
   try {
-    const status = await get('status');
+    const status = await get('status', {}, AbortSignal.timeout(STATUS_LIMIT_MILLIS));
+    health.answered(status);
     fence.draw(status);
-    if (status.version !== knownVersion) {
+    if (status.version !== knownVersion && health.grantsLeases(status)) {
       const { categories } = await get('policy/categories');
       show($('#categories'), categories.map((name) => h('option', { value: name })));
+      if (current === 'policy') {
+        await policy.open();
+      }
       knownVersion = status.version;
     }
   } catch (error) {
-    fence.drawUnknown(error.message);
     if (error.status === 401) {
-      display('sign-in');
+      location.reload();
+    } else {
+      health.failed(error);
     }
   }
 }
@@ -64,6 +81,7 @@ async function poll(millis, wanted, action) {
 $('#sign-out').addEventListener('click', reporting(() => signOut().then(() => location.reload())));
 addEventListener('hashchange', reporting(route));
 display('sign-in');
-await reporting(route)();
+setInterval(() => (document.hidden || current === 'sign-in' ? health.rest() : health.checkAge()), STATUS_MILLIS);
 poll(STATUS_MILLIS, () => current !== 'sign-in', refreshStatus);
 poll(FLOWS_MILLIS, () => current === 'flows', reporting(flows.open));
+await reporting(route)();

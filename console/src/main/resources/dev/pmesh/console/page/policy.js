@@ -5,7 +5,10 @@ import { $, blindSpots, faint, h, link, notice, number, pills, reporting, show, 
 
 const form = $('#policy-form');
 const editor = form.elements.yaml;
-let edited = false;
+
+/** The version that the editor's text began as. */
+let base = { version: undefined, yaml: '' };
+let drawnFor;
 
 export async function open() {
   const { versions } = await get('policy/history');
@@ -18,10 +21,27 @@ export async function open() {
       pills(entry.approvedBy),
       entry.comment,
     ]));
-  const { yaml } = await get('policy');
-  if (!edited) {
-    editor.value = yaml ?? '';
+  const { info, yaml = '' } = await get('policy');
+  const newest = { version: info?.version, yaml };
+  if (newest.version !== drawnFor) {
+    drawnFor = newest.version;
+    show($('#diff'), faint('Preview a candidate, or pick a version from the history.'));
   }
+  if (editor.value === base.yaml) {
+    start(newest);
+  } else if (newest.version !== base.version) {
+    show($('#outdated'), notice([
+      `Version ${newest.version} came after you began to edit, so this candidate would undo it. `,
+      link('Drop your edits and start from it', () => start(newest)),
+    ]));
+  }
+}
+
+function start({ version, yaml }) {
+  // The editor changes line ends, so its own value is what later ones are compared with.
+  editor.value = yaml;
+  base = { version, yaml: editor.value };
+  show($('#outdated'));
 }
 
 async function past(version) {
@@ -67,5 +87,4 @@ function changes({ gained, lost, edits, approvals }) {
   ];
 }
 
-editor.addEventListener('input', () => (edited = true));
 form.addEventListener('submit', reporting(preview));
