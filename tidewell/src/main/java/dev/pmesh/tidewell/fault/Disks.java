@@ -46,7 +46,7 @@ final class Disks {
       mount(Files.createDirectories(dir));
       Files.delete(dir.resolve("lost+found"));
       // The log must outlast the disk.
-      Files.createSymbolicLink(log, images.resolve(log.getFileName()));
+      Files.createSymbolicLink(log, Files.write(images.resolve(log.getFileName()), new byte[0]));
       attached.add(dir);
     } catch (CannotInject e) {
       unavailable.put(dir, String.valueOf(e.getMessage()));

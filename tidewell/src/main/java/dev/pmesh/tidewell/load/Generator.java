@@ -54,7 +54,8 @@ final class Generator {
       if (!(flow instanceof Flow.Consumer) && !entries.containsKey(service)) {
         for (List<String> slice : plan.slices(service, plan.host(), plan.hosts())) {
           entries.put(
-              service, Fleet.channelBuilder(credentials, service, slice).directExecutor().build());
+              service,
+              Rpc.open(Fleet.channelBuilder(credentials, service, slice).directExecutor()));
         }
       }
     }

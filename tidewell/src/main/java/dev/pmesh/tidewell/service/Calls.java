@@ -31,7 +31,8 @@ final class Calls implements Interpreter.Hop {
           setting.plan().slices(callee, index, peers).stream()
               .map(
                   slice ->
-                      setting.platform().channel(callee, slice).executor(setting.workers()).build())
+                      Rpc.open(
+                          setting.platform().channel(callee, slice).executor(setting.workers())))
               .toList());
     }
   }

@@ -53,7 +53,7 @@ public final class Draws {
   public static int bytes(Size size, long seed) {
     double sigma = Math.log((double) size.p99() / size.median()) / Z_99;
     double drawn = size.median() * Math.exp(sigma * new SplittableRandom(seed).nextGaussian());
-    return (int) Math.min(Math.round(drawn), 4L * size.p99());
+    return (int) Math.min(Math.round(drawn), (long) Size.CAP * size.p99());
   }
 
   /** The members whose rows a step touches, in order. An appended row belongs to the actor. */

@@ -1,9 +1,12 @@
 package dev.pmesh.tidewell.wire;
 
+import dev.pmesh.tidewell.workload.Workload.Size;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.Drainable;
 import io.grpc.KnownLength;
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
@@ -29,7 +32,14 @@ public final class Rpc {
           .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE, "Call"))
           .build();
 
+  private static final int ENVELOPE_BYTES = 1 << 17;
+
   private Rpc() {}
+
+  /** A channel that takes the largest reply that a workload can draw. */
+  public static ManagedChannel open(ManagedChannelBuilder<?> channel) {
+    return channel.maxInboundMessageSize(Size.CAP * Size.MAX_REPLY_BYTES + ENVELOPE_BYTES).build();
+  }
 
   public static ServerServiceDefinition service(ServerCalls.UnaryMethod<byte[], byte[]> handler) {
     return ServerServiceDefinition.builder(SERVICE)

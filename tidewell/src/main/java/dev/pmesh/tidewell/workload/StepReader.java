@@ -10,7 +10,10 @@ import java.util.List;
 /** Reads trees of steps, and numbers every step of the file. */
 final class StepReader {
   private static final int MAX_DEPTH = 128;
-  private static final int MAX_BYTES = 200_000;
+
+  /** Four times this, the largest size that is drawn, fits a Kafka batch. */
+  private static final int MAX_STORED_BYTES = 200_000;
+
   private static final Size DEFAULT_SIZE = new Size(200, 200);
 
   private final Names names;
@@ -28,7 +31,7 @@ final class StepReader {
   Step root(Field flow) {
     String service = names.resolve(Kind.SERVICE, flow.get("service"));
     List<Step> steps = flow.get("steps").list(step -> step(step, 1));
-    Size reply = size(flow.get("bytes"));
+    Size reply = size(flow.get("bytes"), Size.MAX_REPLY_BYTES);
     return numbered(
         new Step(
             all.size(),
@@ -71,7 +74,7 @@ final class StepReader {
             step.get("optional").flag(),
             key,
             names.categories(step.get("add")),
-            size(step.get("bytes")),
+            size(step.get("bytes"), Size.MAX_REPLY_BYTES),
             step.get("fail_p").number(0, 1, 0),
             retry(step.get("retry")),
             steps));
@@ -107,11 +110,16 @@ final class StepReader {
         causes.contains("block"));
   }
 
+  /** The size of a row or an event. */
   static Size size(Field bytes) {
+    return size(bytes, MAX_STORED_BYTES);
+  }
+
+  private static Size size(Field bytes, int limit) {
     if (!bytes.present()) {
       return DEFAULT_SIZE;
     }
-    int median = bytes.first().whole(1, MAX_BYTES);
-    return new Size(median, bytes.second().whole(median, MAX_BYTES));
+    int median = bytes.first().whole(1, limit);
+    return new Size(median, bytes.second().whole(median, limit));
   }
 }

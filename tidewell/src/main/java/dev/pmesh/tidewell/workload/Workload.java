@@ -47,7 +47,13 @@ public record Workload(
   }
 
   /** A log-normal size in bytes. */
-  public record Size(int median, int p99) {}
+  public record Size(int median, int p99) {
+    /** The most that a file may give for a reply. */
+    public static final int MAX_REPLY_BYTES = 4 << 20;
+
+    /** No size that is drawn exceeds the p99 by more than this factor. */
+    public static final int CAP = 4;
+  }
 
   /** The population, and how traffic is skewed over it. */
   public record Members(
