@@ -57,11 +57,13 @@ BEGIN
 END $$;
 
 -- Leaves a tombstone for a row that had one label and is deleted under another. Gives their join.
+-- The first is null if the row is already gone.
 -- A table without a key needs only one for each pair of labels, under any number that is free.
 CREATE FUNCTION pmesh.bury(table_id int, in_slot bigint, whole_key bigint, own text, given text)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-  last text := pmesh.joined(own, given);
+  last text := pmesh.joined(coalesce(own, given), given);
+  seen text := own || ',-';
   filed bigint := 0;
 BEGIN
   IF table_id > 0 AND pmesh.never_deleted(table_id) THEN
@@ -72,17 +74,17 @@ BEGIN
     -- Looks first, because rows that share a tombstone would otherwise queue for its lock.
     IF filed = 0 OR whole_key IS NULL THEN
       PERFORM FROM pmesh.tombstones WHERE tbl = table_id AND slot = in_slot
-        AND pmesh.covers(label, last) AND pmesh.covers(own || ',-', had);
+        AND pmesh.covers(label, last) AND pmesh.covers(seen, had) IS NOT FALSE;
       IF FOUND THEN
         RETURN last;
       END IF;
     END IF;
   END IF;
-  INSERT INTO pmesh.tombstones AS t VALUES (table_id, in_slot, last, filed, own)
+  INSERT INTO pmesh.tombstones AS t VALUES (table_id, in_slot, last, filed, coalesce(own, '-'))
   ON CONFLICT (tbl, slot, key) DO UPDATE SET
     label = pmesh.joined(t.label, last),
-    had = CASE WHEN pmesh.covers(own, t.had) THEN t.had ELSE '-' END
-  WHERE NOT (pmesh.covers(t.label, last) AND pmesh.covers(own || ',-', t.had));
+    had = CASE WHEN pmesh.covers(seen, t.had) IS NOT FALSE THEN t.had ELSE '-' END
+  WHERE NOT (pmesh.covers(t.label, last) AND pmesh.covers(seen, t.had) IS NOT FALSE);
   RETURN last;
 END $$;
 

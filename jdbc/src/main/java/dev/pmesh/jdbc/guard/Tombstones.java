@@ -19,8 +19,17 @@ import org.jspecify.annotations.Nullable;
 record Tombstones(Table table) {
   /** Leaves a tombstone for the row under an alias, and gives that row's last label. */
   Sql bury(String alias, Sql writer) {
+    return bury(alias, label(alias), writer);
+  }
+
+  /** Raises or leaves the tombstone of a key under an alias, which no row has. */
+  Sql raise(String alias, Sql writer) {
+    return bury(alias, "NULL", writer);
+  }
+
+  private Sql bury(String alias, String own, Sql writer) {
     return Sql.concat(
-        "pmesh.bury(" + table.id() + ", ", place(alias), ", " + label(alias) + ", ", writer, ")");
+        "pmesh.bury(" + table.id() + ", ", place(alias), ", " + own + ", ", writer, ")");
   }
 
   /** The label of a row that has just got its key, once it has taken in that key's tombstone. */
@@ -35,7 +44,7 @@ record Tombstones(Table table) {
   }
 
   /** The slot and the hash of the row under an alias, with a comma between. */
-  Sql place(String alias) {
+  private Sql place(String alias) {
     List<Sql> key =
         relation().primaryKey().stream().map(c -> Sql.of(alias + "." + Sql.quote(c))).toList();
     return key.isEmpty()

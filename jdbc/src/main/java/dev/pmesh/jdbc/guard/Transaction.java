@@ -3,6 +3,7 @@ package dev.pmesh.jdbc.guard;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.guard.Decision.Debt;
+import dev.pmesh.jdbc.store.GuardRole;
 import dev.pmesh.jdbc.store.Queries;
 import dev.pmesh.jdbc.store.Queries.Work;
 import dev.pmesh.policy.Label;
@@ -237,11 +238,13 @@ final class Transaction {
 
   /** Closes the connection, which is a rollback. */
   void close() throws SQLException {
-    try (physical) {
+    try {
       List<Debt> debts = decision.debts(hasFailed());
       if (!debts.isEmpty()) {
         undo(debts);
       }
+    } finally {
+      GuardRole.close(physical);
     }
   }
 

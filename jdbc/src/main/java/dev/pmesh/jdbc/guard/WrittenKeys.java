@@ -83,15 +83,10 @@ record WrittenKeys(Table table) {
         : Sql.concat(
             present,
             "; SELECT count(",
-            bury(label),
+            new Tombstones(table).raise("k", label),
             ")",
             keys,
             "NOT EXISTS (SELECT FROM " + rows + " WHERE " + match + ")");
-  }
-
-  private Sql bury(Sql label) {
-    Sql slot = table.slot().of(Sql.of("k." + Sql.quote(columns().get(0).name())));
-    return Sql.concat("pmesh.bury(" + table.id() + ", ", slot, ", ", label, ")");
   }
 
   private String of(String alias) {
