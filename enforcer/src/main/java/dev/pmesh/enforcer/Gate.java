@@ -18,6 +18,7 @@ import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class Gate {
   private final Tallies tallies;
   private final FlowCounter flows;
   private final Denials denials;
+  private final AtomicReference<Label> everHeld = new AtomicReference<>(Label.PUBLIC);
 
   Gate(String service, ControlLink link, AuditSink audit) {
     this.self = target(service);
@@ -181,6 +183,28 @@ public final class Gate {
   /** Refuses a transfer for a cause that the adapter found, and counts that. */
   public Denial refuse(Reason reason) {
     return denials.refuse(reason);
+  }
+
+  /** Counts a refusal, and gives it with a detail that must hold no member's data. */
+  public RefusedException refusal(Reason reason, String detail) {
+    tallies.refused(reason);
+    return new RefusedException(reason, detail);
+  }
+
+  /** Whether a policy lets this service send a label to a target. Counts and audits nothing. */
+  public boolean allows(Policy policy, Label label, Target target) {
+    return lease.allows(policy, label, target);
+  }
+
+  /** The join of the labels that any zone of this enforcer has had. */
+  public Label everHeld() {
+    return everHeld.get();
+  }
+
+  void noteHeld(Label label) {
+    if (!everHeld.get().covers(label)) {
+      everHeld.accumulateAndGet(label, Label::join);
+    }
   }
 
   /**
