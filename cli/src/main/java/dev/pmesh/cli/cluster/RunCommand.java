@@ -1,5 +1,6 @@
 package dev.pmesh.cli.cluster;
 
+import dev.pmesh.agent.AgentJar;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.cluster.Topology;
@@ -7,7 +8,9 @@ import dev.pmesh.local.ProcessTrees;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -20,7 +23,8 @@ import picocli.CommandLine.Parameters;
     description = {
       "Run a program as a service of the local cluster, and exit with its code.",
       "It gets PMESH_CREDENTIALS and PMESH_CONTROL, and the addresses of the first Kafka cluster"
-          + " and database in PMESH_KAFKA and PMESH_POSTGRES."
+          + " and database in PMESH_KAFKA and PMESH_POSTGRES. A java command also gets the"
+          + " enforcer's agent."
     },
     footer = "%nFor example: pmesh run ranker -- java -jar ranker.jar")
 public final class RunCommand implements Subcommand {
@@ -40,11 +44,20 @@ public final class RunCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
+    ProcessBuilder builder = new ProcessBuilder(withAgent(command)).inheritIO();
     describe(cluster.folder(), builder.environment());
     Process program = builder.start();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(program)));
     return program.waitFor();
+  }
+
+  /** An enforcer in any other program attaches the agent itself, which takes longer. */
+  private static List<String> withAgent(List<String> command) {
+    List<String> complete = new ArrayList<>(command);
+    if (Path.of(command.get(0)).endsWith("java")) {
+      complete.add(1, AgentJar.option());
+    }
+    return complete;
   }
 
   private static void stop(Process program) {

@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import net.bytebuddy.agent.ByteBuddyAgent;
 
@@ -69,22 +71,34 @@ public final class Installer {
     Transformer transformer = new Transformer(weaver.rules(), new Linker(instrumentation));
     // The JVM shows a transformer no class that loads while it runs. So the JDK's classes, which
     // it may need itself, are loaded first.
-    weaver.rules().keySet().forEach(Installer::loadIfOfJdk);
+    weaver.rules().forEach(rule -> loadIfOfJdk(rule.className()));
     instrumentation.addTransformer(transformer, true);
-    Class<?>[] loaded =
-        Arrays.stream(instrumentation.getAllLoadedClasses())
-            .filter(transformer::covers)
-            .toArray(Class<?>[]::new);
     try {
-      instrumentation.retransformClasses(loaded);
+      retransform(instrumentation, transformer);
     } catch (ClassFormatError e) {
       throw new IllegalStateException(transformer.failure() == null ? e : transformer.failure());
     }
     parts.forEach(Weaving::woven);
   }
 
-  private static void loadIfOfJdk(String internalName) {
+  /** Looks again, for classes that other threads were loading when the transformer was added. */
+  private static void retransform(Instrumentation instrumentation, Transformer transformer)
+      throws UnmodifiableClassException {
+    Set<Class<?>> done = new HashSet<>();
+    while (true) {
+      Class<?>[] loaded =
+          Arrays.stream(instrumentation.getAllLoadedClasses())
+              .filter(type -> transformer.covers(type) && done.add(type))
+              .toArray(Class<?>[]::new);
+      if (loaded.length == 0) {
+        return;
+      }
+      instrumentation.retransformClasses(loaded);
+    }
+  }
+
+  private static void loadIfOfJdk(String className) {
     // Null for a library's class, and for one that this version of the JDK lacks.
-    Class<?> unused = Class.forName(Object.class.getModule(), internalName.replace('/', '.'));
+    Class<?> unused = Class.forName(Object.class.getModule(), className);
   }
 }

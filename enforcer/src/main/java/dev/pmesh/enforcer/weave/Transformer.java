@@ -1,10 +1,9 @@
 package dev.pmesh.enforcer.weave;
 
-import static java.util.Objects.requireNonNull;
-
 import java.lang.instrument.ClassFileTransformer;
 import java.security.ProtectionDomain;
-import java.util.IdentityHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import net.bytebuddy.ByteBuddy;
@@ -34,15 +33,27 @@ final class Transformer implements ClassFileTransformer {
           .with(MethodGraph.Compiler.ForDeclaredMethods.INSTANCE)
           .with(TypeValidation.DISABLED)
           .with(Implementation.Context.Disabled.Factory.INSTANCE);
-  private final Map<String, List<Weaver.Rule>> rules;
-  private final IdentityHashMap<Weaver.Rule, AsmVisitorWrapper> visitors = new IdentityHashMap<>();
+  private final Map<String, List<Step>> bySimpleName = new HashMap<>();
   private volatile @Nullable Throwable failure;
 
-  Transformer(Map<String, List<Weaver.Rule>> rules, Linker linker) {
-    this.rules = rules;
-    for (List<Weaver.Rule> ofClass : rules.values()) {
-      ofClass.forEach(rule -> visitors.put(rule, linker.visitor(rule)));
+  private record Step(Weaver.Rule rule, AsmVisitorWrapper visitor) {}
+
+  Transformer(List<Weaver.Rule> rules, Linker linker) {
+    for (Weaver.Rule rule : rules) {
+      bySimpleName
+          .computeIfAbsent(simpleName(rule.className(), '.'), name -> new ArrayList<>())
+          .add(new Step(rule, linker.visitor(rule)));
     }
+  }
+
+  private static String simpleName(String name, char separator) {
+    return name.substring(name.lastIndexOf(separator) + 1);
+  }
+
+  private List<Step> steps(String name) {
+    List<Step> steps = new ArrayList<>(bySimpleName.getOrDefault(simpleName(name, '.'), List.of()));
+    steps.removeIf(step -> !step.rule.appliesTo(name));
+    return steps;
   }
 
   static long lastLoad() {
@@ -50,7 +61,7 @@ final class Transformer implements ClassFileTransformer {
   }
 
   boolean covers(Class<?> type) {
-    return rules.containsKey(type.getName().replace('.', '/'));
+    return !steps(type.getName()).isEmpty();
   }
 
   /** Why a class could not have its advice, if one could not. */
@@ -66,13 +77,13 @@ final class Transformer implements ClassFileTransformer {
       @Nullable ProtectionDomain domain,
       byte[] bytes) {
     lastLoad = System.nanoTime();
-    List<Weaver.Rule> ofClass = rules.get(internalName);
-    if (internalName == null || ofClass == null) {
+    if (internalName == null || !bySimpleName.containsKey(simpleName(internalName, '/'))) {
       return null;
     }
     String name = internalName.replace('/', '.');
+    List<Step> steps = steps(name);
     try {
-      return weave(name, ofClass, loader, bytes);
+      return steps.isEmpty() ? null : weave(name, steps, loader, bytes);
     } catch (RuntimeException | LinkageError e) {
       failure = e;
       log.error(
@@ -84,19 +95,19 @@ final class Transformer implements ClassFileTransformer {
     }
   }
 
-  private byte[] weave(
-      String name, List<Weaver.Rule> ofClass, @Nullable ClassLoader loader, byte[] bytes) {
+  private byte[] weave(String name, List<Step> steps, @Nullable ClassLoader loader, byte[] bytes) {
     ClassFileLocator files =
         new ClassFileLocator.Compound(
             ClassFileLocator.Simple.of(name, bytes), ClassFileLocator.ForClassLoader.of(loader));
     TypePool pool = TypePool.Default.WithLazyResolution.of(files);
     TypeDescription type = pool.describe(name).resolve();
     DynamicType.Builder<?> builder = byteBuddy.decorate(type, files);
-    for (Weaver.Rule rule : ofClass) {
+    for (Step step : steps) {
+      Weaver.Rule rule = step.rule;
       if (rule.required() && type.getDeclaredMethods().filter(rule.methods()).isEmpty()) {
         throw new IllegalStateException(name + " has no method that matches " + rule.methods());
       }
-      builder = builder.visit(requireNonNull(visitors.get(rule)));
+      builder = builder.visit(step.visitor);
     }
     return builder.make(pool).getBytes();
   }

@@ -1,10 +1,8 @@
 package dev.pmesh.enforcer.weave;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import net.bytebuddy.asm.Advice;
 import net.bytebuddy.description.method.MethodDescription;
@@ -22,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * the instrumented method's caller.
  */
 public final class Weaver {
-  private final Map<String, List<Rule>> rules = new HashMap<>();
-
+  private final List<Rule> rules = new ArrayList<>();
   private final Set<String> opened = new HashSet<>();
 
   Weaver() {}
@@ -35,13 +32,22 @@ public final class Weaver {
    */
   public void advise(
       String className, ElementMatcher<? super MethodDescription> methods, Class<?> advice) {
-    add(className, new Rule(methods, advice, true, null));
+    rules.add(new Rule(className, false, methods, advice, true, null));
   }
 
   /** As {@link #advise}, for methods that only some versions of the class have. */
   public void adviseIfPresent(
       String className, ElementMatcher<? super MethodDescription> methods, Class<?> advice) {
-    add(className, new Rule(methods, advice, false, null));
+    rules.add(new Rule(className, false, methods, advice, false, null));
+  }
+
+  /**
+   * As {@link #adviseIfPresent}, for every class whose name ends with the given packages and class,
+   * such as {@code netty.channel.Channel}. That finds the copies that libraries shade.
+   */
+  public void adviseRelocated(
+      String nameEnding, ElementMatcher<? super MethodDescription> methods, Class<?> advice) {
+    rules.add(new Rule(nameEnding, true, methods, advice, false, null));
   }
 
   /**
@@ -54,7 +60,7 @@ public final class Weaver {
       ElementMatcher<? super MethodDescription> methods,
       String member,
       Class<?> handler) {
-    add(className, new Rule(methods, handler, true, member));
+    rules.add(new Rule(className, false, methods, handler, true, member));
   }
 
   /** Lets advice reflect on the private members of a package of {@code java.base}. */
@@ -66,18 +72,20 @@ public final class Weaver {
     return opened;
   }
 
-  private void add(String className, Rule rule) {
-    rules.computeIfAbsent(className.replace('.', '/'), name -> new ArrayList<>()).add(rule);
-  }
-
-  /** By the classes' internal names. */
-  Map<String, List<Rule>> rules() {
+  List<Rule> rules() {
     return rules;
   }
 
   record Rule(
+      String className,
+      boolean relocated,
       ElementMatcher<? super MethodDescription> methods,
       Class<?> advice,
       boolean required,
-      @Nullable String intercepted) {}
+      @Nullable String intercepted) {
+
+    boolean appliesTo(String name) {
+      return name.equals(className) || (relocated && name.endsWith("." + className));
+    }
+  }
 }

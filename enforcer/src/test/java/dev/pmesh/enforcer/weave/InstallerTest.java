@@ -20,7 +20,7 @@ public class InstallerTest {
     public void declare(Weaver weaver) {
       String here = "dev.pmesh.enforcer.weave.Samples$";
       weaver.advise("java.util.StringTokenizer", named("nextToken"), Shout.class);
-      weaver.advise(here + "Late", named("word"), Shout.class);
+      weaver.adviseRelocated("weave.Samples$Late", named("word"), Shout.class);
       weaver.adviseIfPresent(here + "Late", named("absent"), Shout.class);
       weaver.advise(here + "Changed", named("absent"), Shout.class);
     }
@@ -45,7 +45,7 @@ public class InstallerTest {
   }
 
   @Test
-  void aClassLoadedLaterGetsAdvice() {
+  void aClassLoadedLaterGetsAdviceUnderAnyPackagePrefix() {
     assertThat(Samples.Late.word()).isEqualTo("ADVISED");
   }
 

@@ -1,5 +1,6 @@
 package dev.pmesh.tidewell.run;
 
+import dev.pmesh.agent.AgentJar;
 import dev.pmesh.cluster.Cluster;
 import dev.pmesh.cluster.Place;
 import dev.pmesh.local.Child;
@@ -154,9 +155,13 @@ final class Processes {
 
   private Launch jvm(String name, Class<?> main, boolean crowded, List<String> args) {
     List<String> options =
-        crowded
-            ? List.of("-Xms24m", "-Xmn12m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1")
-            : List.of("-Xms256m", "-Xmn64m");
+        new ArrayList<>(
+            crowded
+                ? List.of(
+                    "-Xms24m", "-Xmn12m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1")
+                : List.of("-Xms256m", "-Xmn64m"));
+    // It does nothing until an enforcer starts, and so nothing in the baseline.
+    options.add(AgentJar.option());
     return tuned(Jvm.launch(name, folder.process(name), HEAP_MB, options, main.getName(), args));
   }
 
