@@ -16,6 +16,7 @@ import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.audit.AuditSink;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -198,11 +199,11 @@ public final class Gate {
 
   /** The join of the labels that any zone of this enforcer has had. */
   public Label everHeld() {
-    return everHeld.get();
+    return Objects.requireNonNull(everHeld.get());
   }
 
   void noteHeld(Label label) {
-    if (!everHeld.get().covers(label)) {
+    if (!everHeld().covers(label)) {
       everHeld.accumulateAndGet(label, Label::join);
     }
   }
