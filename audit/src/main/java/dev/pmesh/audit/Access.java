@@ -27,7 +27,7 @@ final class Access implements ServerInterceptor {
   private static final Map<MethodDescriptor<?, ?>, Rule> RULES =
       Map.of(
           AuditGrpc.getAppendMethod(),
-          new Rule("write the audit", Set.of(Role.SERVICE, Role.ADMIN)),
+          new Rule("write the audit", Set.of(Role.SERVICE, Role.ADMIN, Role.CONTROL)),
           AuditGrpc.getListHeldMethod(),
           REPAIR,
           AuditGrpc.getFetchMethod(),

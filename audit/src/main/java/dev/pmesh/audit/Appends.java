@@ -96,7 +96,10 @@ final class Appends implements StreamObserver<AppendRequest> {
                 .setWriter(service ? caller.name() : caller.toString())
                 .setReceivedMillis(System.currentTimeMillis())
                 .build());
-    if (!service && (checked.batch().hasTally() || !ADMIN_KINDS.containsAll(checked.kinds()))) {
+    Set<Kind> own = caller.role() == Role.CONTROL ? Set.of(Kind.WAIVER) : ADMIN_KINDS;
+    if (service
+        ? checked.kinds().contains(Kind.WAIVER)
+        : checked.batch().hasTally() || !own.containsAll(checked.kinds())) {
       throw Status.PERMISSION_DENIED
           .withDescription(caller + " may record only its own decisions")
           .asRuntimeException();

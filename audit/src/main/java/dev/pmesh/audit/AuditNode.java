@@ -90,7 +90,14 @@ public final class AuditNode implements AutoCloseable {
     environment = new GrpcRepair(channels, commit, retention, pulling);
     repair = new Repair(store, environment);
     service =
-        new AuditService(credentials.identity().name(), store, commit, repair, serving, querying);
+        new AuditService(
+            credentials.identity().name(),
+            store,
+            commit,
+            repair,
+            serving,
+            querying,
+            environment::keepFromMillis);
   }
 
   /**

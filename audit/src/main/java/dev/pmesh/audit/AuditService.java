@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** A warden's audit calls. None blocks the thread that delivers it. */
@@ -37,6 +38,7 @@ final class AuditService extends AuditGrpc.AuditImplBase {
   private final Repair repair;
   private final Executor repairs;
   private final Executor queries;
+  private final LongSupplier keptFromMillis;
   final Intake intake = new Intake();
   private final TallyTurns turns = new TallyTurns();
 
@@ -46,7 +48,9 @@ final class AuditService extends AuditGrpc.AuditImplBase {
       GroupCommit commit,
       Repair repair,
       Executor repairs,
-      Executor queries) {
+      Executor queries,
+      LongSupplier keptFromMillis) {
+    this.keptFromMillis = keptFromMillis;
     this.name = name;
     this.store = store;
     this.commit = commit;
@@ -88,7 +92,14 @@ final class AuditService extends AuditGrpc.AuditImplBase {
 
   @Override
   public void flows(FlowsRequest request, StreamObserver<FlowsReply> out) {
-    query(out, () -> List.of(new FlowScan(request).run(store, PAGE_TIME)));
+    query(
+        out,
+        () ->
+            List.of(
+                new FlowScan(request)
+                    .run(store, PAGE_TIME).toBuilder()
+                        .setKeptFromMillis(keptFromMillis.getAsLong())
+                        .build()));
   }
 
   private <R> void query(StreamObserver<R> out, Supplier<List<R>> work) {

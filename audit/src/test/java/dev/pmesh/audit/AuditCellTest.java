@@ -236,7 +236,7 @@ class AuditCellTest {
 
     FlowReport report = flows();
     assertThat(report.total().flows()).containsExactly(flow(13));
-    assertThat(report.enforcers()).isEqualTo(2);
+    assertThat(report.reporters()).hasSize(2);
     assertThat(report.gaps())
         .singleElement()
         .extracting(FlowReport.Gap::service, FlowReport.Gap::from, FlowReport.Gap::to)

@@ -66,8 +66,9 @@ class ReportTest {
                   new FlowCount("geo", "ads", RELIGION, Outcome.BLOCKED, 10)),
               0,
               Map.of()),
-          2,
           List.of(),
+          List.of(),
+          0,
           Completeness.FULL);
 
   @Test

@@ -25,6 +25,7 @@ import dev.pmesh.cli.control.RollbackCommand;
 import dev.pmesh.cli.control.ShadowCommand;
 import dev.pmesh.cli.control.ShowCommand;
 import dev.pmesh.cli.control.StatusCommand;
+import dev.pmesh.cli.control.WaiveCommand;
 import dev.pmesh.cli.doctor.DoctorCommand;
 import dev.pmesh.cli.kafka.AclsCommand;
 import dev.pmesh.cli.kafka.AdoptCommand;
@@ -101,6 +102,7 @@ public final class Main {
         WhereCommand.class,
         ShadowCommand.class,
         ApproveCommand.class,
+        WaiveCommand.class,
         ApplyCommand.class,
         RollbackCommand.class,
         ShowCommand.class,

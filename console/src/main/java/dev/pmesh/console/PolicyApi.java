@@ -2,6 +2,7 @@ package dev.pmesh.console;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
+import dev.pmesh.audit.report.CopiesView;
 import dev.pmesh.audit.report.Moments;
 import dev.pmesh.audit.report.Replay;
 import dev.pmesh.policy.Policy;
@@ -14,6 +15,7 @@ import dev.pmesh.protocol.wire.CommitRequest;
 import dev.pmesh.protocol.wire.PolicyQuery;
 import dev.pmesh.protocol.wire.ShadowRequest;
 import dev.pmesh.protocol.wire.VersionInfo;
+import dev.pmesh.protocol.wire.WaiveRequest;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Instant;
@@ -36,8 +38,8 @@ record PolicyApi(Mesh mesh) {
     }
   }
 
-  /** The replay is null if the audit did not answer. */
-  record Preview(long replaces, Diff diff, @Nullable Replay replay) {}
+  /** The replay is null if the audit did not answer, and the copies if the roots did not. */
+  record Preview(long replaces, Diff diff, @Nullable Replay replay, @Nullable CopiesView copies) {}
 
   void addTo(Router router) {
     router.add("GET /api/v1/status", Audience.STAFF, exchange -> exchange.json(mesh.status()));
@@ -49,6 +51,7 @@ record PolicyApi(Mesh mesh) {
     router.add("POST /api/v1/policy/diff", Audience.STAFF, mesh.heavy(this::preview));
     router.add("POST /api/v1/policy/apply", Audience.KEY_HOLDERS, mesh.heavy(this::apply));
     router.add("POST /api/v1/policy/approve", Audience.KEY_HOLDERS, mesh.heavy(this::approve));
+    router.add("POST /api/v1/policy/waive", Audience.KEY_HOLDERS, mesh.heavy(this::waive));
     router.add("POST /api/v1/policy/shadow", Audience.KEY_HOLDERS, mesh.heavy(this::shadow));
   }
 
@@ -81,13 +84,17 @@ record PolicyApi(Mesh mesh) {
     Change change = exchange.body(Change.newBuilder()).build();
     Policy current = mesh.admin.policy();
     Policy candidate = current.next(change.getYaml());
-    Replay replay;
+    CopiesView copies = unlessDown(() -> CopiesView.of(mesh.admin.copies(change)));
+    Replay replay = unlessDown(() -> Replay.of(mesh.flows(exchange), current, candidate));
+    exchange.json(new Preview(current.version(), Diff.between(current, candidate), replay, copies));
+  }
+
+  private static <T> @Nullable T unlessDown(Supplier<T> question) {
     try {
-      replay = Replay.of(mesh.flows(exchange), current, candidate);
-    } catch (StatusRuntimeException auditIsDown) {
-      replay = null;
+      return question.get();
+    } catch (StatusRuntimeException down) {
+      return null;
     }
-    exchange.json(new Preview(current.version(), Diff.between(current, candidate), replay));
   }
 
   private void apply(Exchange exchange) throws IOException {
@@ -98,6 +105,11 @@ record PolicyApi(Mesh mesh) {
   private void approve(Exchange exchange) throws IOException {
     ApproveRequest request = exchange.body(ApproveRequest.newBuilder()).build();
     onBehalf(exchange, () -> mesh.admin.approve(request));
+  }
+
+  private void waive(Exchange exchange) throws IOException {
+    WaiveRequest request = exchange.body(WaiveRequest.newBuilder()).build();
+    onBehalf(exchange, () -> mesh.admin.waive(request));
   }
 
   private void shadow(Exchange exchange) throws IOException {

@@ -56,7 +56,8 @@ public final class ControlNode implements Closeable {
     Cell cell = config.cell();
     root =
         config.isRoot()
-            ? parts.register(new RootNode(config, channels, () -> replaced.complete(null)))
+            ? parts.register(
+                new RootNode(config, credentials, channels, () -> replaced.complete(null)))
             : null;
     if (cell == null) {
       warden = null;

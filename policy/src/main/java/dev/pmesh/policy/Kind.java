@@ -12,6 +12,11 @@ public enum Kind {
   /** The policy does not name it, so nothing may go there. */
   UNKNOWN;
 
+  /** Whether it keeps data, with its label, for later readers. */
+  public boolean isStore() {
+    return this == TOPIC || this == TABLE;
+  }
+
   /** The word that a policy uses. */
   @Override
   public String toString() {

@@ -18,13 +18,16 @@ import java.util.Map;
 /** For which times each enforcer's counts are at hand, and so for which they are missing. */
 final class Coverage {
   /** An enforcer reports well within this time, so a shorter silence at the end is no gap. */
-  private static final long SILENCE_MILLIS = Duration.ofSeconds(60).toMillis();
+  static final long SILENCE_MILLIS = Duration.ofSeconds(60).toMillis();
 
   private static final class Seen {
     final String service;
     final RangeSet<Long> spans = TreeRangeSet.create();
     boolean first;
     boolean last;
+    boolean coarse;
+    long rollCall;
+    long uncounted;
 
     Seen(String service) {
       this.service = service;
@@ -34,7 +37,7 @@ final class Coverage {
   private final Map<Long, Seen> enforcers = new HashMap<>();
 
   void add(Batch batch, Counts counts) {
-    add(
+    Reporter.Builder reporter =
         Reporter.newBuilder()
             .setService(batch.getWriter())
             .setIncarnation(batch.getIncarnation())
@@ -43,7 +46,11 @@ final class Coverage {
             .addSpans(counts.getToMillis())
             .setSawFirst(batch.getFirstSequence() == 0)
             .setSawLast(counts.getLast())
-            .build());
+            .setUncounted(counts.getUncounted());
+    if (counts.hasRollCall()) {
+      reporter.setRollCall(counts.getRollCall());
+    }
+    add(reporter.build());
   }
 
   void add(Reporter reporter) {
@@ -54,10 +61,9 @@ final class Coverage {
     }
     seen.first |= reporter.getSawFirst();
     seen.last |= reporter.getSawLast();
-  }
-
-  int enforcers() {
-    return enforcers.size();
+    seen.coarse |= !reporter.hasRollCall();
+    seen.rollCall = Math.max(seen.rollCall, reporter.getRollCall());
+    seen.uncounted += reporter.getUncounted();
   }
 
   List<Reporter> reporters() {
@@ -69,7 +75,11 @@ final class Coverage {
                   .setService(seen.service)
                   .setIncarnation(incarnation)
                   .setSawFirst(seen.first)
-                  .setSawLast(seen.last);
+                  .setSawLast(seen.last)
+                  .setUncounted(seen.uncounted);
+          if (!seen.coarse) {
+            reporter.setRollCall(seen.rollCall);
+          }
           seen.spans
               .asRanges()
               .forEach(

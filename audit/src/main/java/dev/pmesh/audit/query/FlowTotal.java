@@ -16,6 +16,7 @@ final class FlowTotal {
   private final TallySum sum = new TallySum(MAX_FLOWS);
   private final IdSet counted = new IdSet();
   private final Coverage coverage = new Coverage();
+  private long keptFromMillis;
 
   void add(Batch tally) {
     Counts counts = CheckedBatch.counts(tally);
@@ -28,6 +29,7 @@ final class FlowTotal {
     sum.add(TallyCodec.decode(other.getCounts()));
     other.getCountedList().forEach(counted::add);
     other.getReportersList().forEach(coverage::add);
+    keptFromMillis = Math.max(keptFromMillis, other.getKeptFromMillis());
   }
 
   Iterable<Run> counted() {
@@ -43,6 +45,10 @@ final class FlowTotal {
 
   FlowReport toReport(long fromMillis, long toMillis, Completeness completeness) {
     return new FlowReport(
-        sum.total(), coverage.enforcers(), coverage.gaps(fromMillis, toMillis), completeness);
+        sum.total(),
+        coverage.reporters(),
+        coverage.gaps(fromMillis, toMillis),
+        keptFromMillis,
+        completeness);
   }
 }

@@ -20,7 +20,7 @@ public record Blindness(
   /** Takes them from a report. */
   public static Blindness of(FlowReport report) {
     return new Blindness(
-        report.enforcers(),
+        report.reporters().size(),
         report.gaps().stream()
             .map(
                 g ->

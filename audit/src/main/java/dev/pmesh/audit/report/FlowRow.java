@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * A flow's count, with its label in words.
  *
  * @param purposes null unless the label declares what the data was collected for
- * @param outcome allowed, blocked, shadow_blocked or shadow_allowed
+ * @param outcome allowed, blocked, shadow_blocked or shadow_allowed; in a replay also declassified,
+ *     or derived for the whole result of a join
  */
 public record FlowRow(
     String source,

@@ -78,6 +78,7 @@ public record Why(
       case OMISSION -> event.count() + " rows were left out, which the reader may not see";
       case DECISION -> "an admin decided: " + event.rule();
       case CORRECTION -> "a stored label was corrected";
+      case WAIVER -> event.source() + " let earlier copies keep their labels: " + event.rule();
       case BLOCK -> {
         if (event.label() == null) {
           yield "the data had no valid label (" + event.rule() + ")";

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Flow counts in words. */
 public final class FlowText {
   private static final int MAX_GAPS = 20;
+  private static final int MAX_CHANGES = 50;
 
   private FlowText() {}
 
@@ -41,10 +42,19 @@ public final class FlowText {
             + " would now be blocked and "
             + count(replay.opened())
             + " would now be allowed.");
+    if (!replay.relabelled().isEmpty() || !replay.downstream().isEmpty()) {
+      lines.add(
+          count(replay.relabelled())
+              + " would get a stricter label, which may stop up to "
+              + count(replay.downstream())
+              + " further on.");
+    }
     Table table = new Table();
-    replay.broken().forEach(change -> row(table, "breaks", change));
-    replay.opened().forEach(change -> row(table, "opens", change));
-    if (!replay.broken().isEmpty() || !replay.opened().isEmpty()) {
+    rows(table, "breaks", replay.broken());
+    rows(table, "may break", replay.downstream());
+    rows(table, "relabels", replay.relabelled());
+    rows(table, "opens", replay.opened());
+    if (!table.toString().isEmpty()) {
       lines.add(table.toString());
     }
     lines.add(coverage(replay.coverage()));
@@ -63,10 +73,15 @@ public final class FlowText {
     return label(flow.categories(), flow.purposes());
   }
 
-  private static void row(Table table, String verb, Replay.Change change) {
-    FlowRow flow = change.flow();
-    table.row(
-        "  " + verb, flow.source() + " -> " + flow.destination(), flow.count(), change.reason());
+  private static void rows(Table table, String verb, List<Replay.Change> changes) {
+    for (Replay.Change change : changes.subList(0, Math.min(MAX_CHANGES, changes.size()))) {
+      FlowRow flow = change.flow();
+      table.row(
+          "  " + verb, flow.source() + " -> " + flow.destination(), flow.count(), change.reason());
+    }
+    if (changes.size() > MAX_CHANGES) {
+      table.row("  " + verb, changes.size() - MAX_CHANGES + " more flows", "", "--json lists all");
+    }
   }
 
   private static long count(List<Replay.Change> changes) {

@@ -9,6 +9,8 @@ import dev.pmesh.protocol.wire.Change;
 import dev.pmesh.protocol.wire.CommitReply;
 import dev.pmesh.protocol.wire.CommitRequest;
 import dev.pmesh.protocol.wire.FenceProgress;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -55,21 +57,31 @@ abstract class CommitCommand extends AdminCommand {
     long start = System.nanoTime();
     output.note(
         "Committed version %d over version %d.".formatted(reply.getVersion(), reply.getReplaced()));
-    admin.fence(reply.getVersion(), this::show);
+    try {
+      admin.fence(reply.getVersion(), this::show);
+    } catch (StatusRuntimeException e) {
+      // Earlier copies are open, but the version is in force.
+      if (e.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
+        updateStores(admin);
+      }
+      throw e;
+    }
     long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
     reply.getNotesList().forEach(output::note);
     output.result(
         new Result(reply.getVersion(), reply.getReplaced(), millis, reply.getNotesList()),
         "Version %d replaces version %d, and was fenced in %d ms."
             .formatted(reply.getVersion(), reply.getReplaced(), millis));
-    if (!keepAccess && control.local()) {
-      updateStores(admin.policy());
-    }
+    updateStores(admin);
     return OK;
   }
 
   /** The version is in force whatever happens here, since enforcers check without the stores. */
-  private void updateStores(Policy policy) {
+  private void updateStores(AdminClient admin) {
+    if (keepAccess || !control.local()) {
+      return;
+    }
+    Policy policy = admin.policy();
     ClusterFolder folder = control.cluster();
     try {
       StoreAccess.follow(policy, folder.topology(), folder.credentials(Role.OPERATOR));
@@ -80,7 +92,9 @@ abstract class CommitCommand extends AdminCommand {
   }
 
   private void show(FenceProgress progress) {
-    if (!progress.getFenced()) {
+    if (progress.getCheckingCopies()) {
+      output.note("Looking for copies that were made meanwhile");
+    } else if (!progress.getFenced()) {
       output.note("Waiting for roots " + String.join(", ", progress.getWaitingRootsList()));
       progress.getWaitingForList().stream()
           .limit(StatusText.LEASES_SHOWN)

@@ -11,14 +11,20 @@ import picocli.CommandLine.Command;
 @Command(name = "history", description = "List the committed versions, oldest first.")
 public final class HistoryCommand extends AdminCommand {
   record Entry(
-      long version, String committed, String author, List<String> approvedBy, String comment) {
+      long version,
+      String committed,
+      String author,
+      List<String> approvedBy,
+      String comment,
+      List<WaiveCommand.Result> waivers) {
     Entry(VersionInfo info) {
       this(
           info.getVersion(),
           Instant.ofEpochMilli(info.getCommittedMillis()).toString(),
           info.getAuthor(),
           info.getApprovedByList(),
-          info.getComment());
+          info.getComment(),
+          info.getWaiversList().stream().map(WaiveCommand.Result::new).toList());
     }
   }
 
@@ -35,7 +41,9 @@ public final class HistoryCommand extends AdminCommand {
                   entry.author,
                   owners.isEmpty() ? "" : " (approved by " + owners + ")",
                   entry.comment);
-      output.result(entry, Output.printable(line.stripTrailing()));
+      StringBuilder text = new StringBuilder(Output.printable(line.stripTrailing()));
+      entry.waivers.forEach(w -> text.append("\n      ").append(Output.printable(w.text())));
+      output.result(entry, text.toString());
     }
     return OK;
   }

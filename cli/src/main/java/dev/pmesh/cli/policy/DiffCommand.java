@@ -3,6 +3,7 @@ package dev.pmesh.cli.policy;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.base.Suppliers;
 import dev.pmesh.audit.query.AuditReader;
+import dev.pmesh.audit.report.CopiesView;
 import dev.pmesh.audit.report.Moments;
 import dev.pmesh.audit.report.Replay;
 import dev.pmesh.cli.ControlOptions;
@@ -28,10 +29,11 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "diff",
     description =
-        "Preview a policy: flows gained and lost, approvals, and the traffic it would break.")
+        "Preview a policy: flows gained and lost, approvals, traffic it breaks, earlier copies.")
 public final class DiffCommand implements Subcommand {
-  /** Two files have no traffic to replay. */
-  record Result(long from, @JsonUnwrapped Diff diff, @Nullable Replay replay) {}
+  /** Two files have no traffic to replay or to follow. */
+  record Result(
+      long from, @JsonUnwrapped Diff diff, @Nullable Replay replay, @Nullable CopiesView copies) {}
 
   @Parameters(paramLabel = "FILE", description = "The candidate policy.")
   private Path file;
@@ -59,27 +61,31 @@ public final class DiffCommand implements Subcommand {
     Result result =
         old == null ? againstTheCluster() : against(PolicyFile.after(Policy.EMPTY, old));
     Replay replay = result.replay();
+    CopiesView copies = result.copies();
     output.result(
         result,
-        ReviewText.of(result.diff()) + (replay == null ? "" : "\n" + FlowText.replay(replay)));
+        ReviewText.of(result.diff())
+            + (replay == null ? "" : "\n" + FlowText.replay(replay))
+            + (copies == null || copies.owners().isEmpty() ? "" : "\n" + ReviewText.of(copies)));
     return OK;
   }
 
   private Result against(Policy current) throws IOException {
     return new Result(
-        current.version(), Diff.between(current, PolicyFile.after(current, file)), null);
+        current.version(), Diff.between(current, PolicyFile.after(current, file)), null, null);
   }
 
   private Result againstTheCluster() throws IOException {
-    Instant now = Instant.now();
-    Moments.requireSpan(since, now);
+    Moments.requireSpan(since, Instant.now());
     Credentials credentials = control.credentials(Role.ADMIN);
     try (var admin = new AdminClient(credentials, control.addresses());
         var audit = new AuditReader(credentials, Suppliers.memoize(admin::cells))) {
       Policy current = admin.policy();
       Policy candidate = PolicyFile.after(current, file);
-      Replay replay = Replay.of(audit.flows(since, now), current, candidate);
-      return new Result(current.version(), Diff.between(current, candidate), replay);
+      // First, as it has the enforcers report their last seconds.
+      var copies = CopiesView.of(admin.copies(AdminClient.change(PolicyFile.read(file))));
+      Replay replay = Replay.of(audit.flows(since, Instant.now()), current, candidate);
+      return new Result(current.version(), Diff.between(current, candidate), replay, copies);
     }
   }
 }

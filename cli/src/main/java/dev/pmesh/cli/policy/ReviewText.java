@@ -1,7 +1,10 @@
 package dev.pmesh.cli.policy;
 
+import dev.pmesh.audit.report.CopiesView;
+import dev.pmesh.cli.Output;
 import dev.pmesh.policy.review.Diff;
 import dev.pmesh.policy.review.Reach;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -27,6 +30,44 @@ final class ReviewText {
             "Approvals needed",
             List.copyOf(diff.approvals().entrySet()),
             owner -> owner.getKey() + ": " + String.join("; ", owner.getValue())));
+  }
+
+  static String of(CopiesView copies) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        section("Stores that may hold earlier copies", copies.stores(), s -> stores(s, copies)));
+    if (!copies.gaps().isEmpty()) {
+      lines.add(section("Gaps in the recorded flows", copies.gaps(), Output::printable));
+    }
+    if (!copies.services().isEmpty()) {
+      lines.add(
+          "Services that may have some in memory: " + Output.printable(names(copies.services())));
+    }
+    if (copies.open() > 0) {
+      lines.add(
+          copies.open()
+              + " open. Before it can be applied, give each the category in 'sources', or have the"
+              + " owner run 'pmesh policy waive'.");
+    }
+    return String.join("\n", lines);
+  }
+
+  private static String stores(CopiesView.Stores stores, CopiesView copies) {
+    List<String> states = new ArrayList<>();
+    for (String category : stores.open()) {
+      String owner = copies.owners().getOrDefault(category, "");
+      states.add(
+          "OPEN for %s (%s)".formatted(category, owner.isEmpty() ? "any owner" : "owner " + owner));
+    }
+    stores.labelled().forEach(category -> states.add("labelled " + category));
+    stores.waived().forEach(category -> states.add("waived for " + category));
+    String why =
+        stores.path().isEmpty()
+            ? "no recorded flow, but the policy allowed one during a gap"
+            : String.join(" -> ", stores.path());
+    return Output.printable(names(stores.names()) + ": " + names(states))
+        + "\n    "
+        + Output.printable(why);
   }
 
   static String of(Reach reach) {

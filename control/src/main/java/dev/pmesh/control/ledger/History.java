@@ -1,5 +1,8 @@
 package dev.pmesh.control.ledger;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.wire.NewVersion;
@@ -10,11 +13,13 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Every version as a delta, oldest first, and the newest ones' texts for rolling back to. */
 public record History(List<NewVersion> versions) {
@@ -38,13 +43,31 @@ public record History(List<NewVersion> versions) {
 
   /** Rebuilds a version from the deltas. */
   public Policy policy(long version) {
-    Policy policy = Policy.EMPTY;
-    for (NewVersion next : versions) {
-      if (next.getInfo().getVersion() <= version) {
-        policy = policy.applyDelta(next.getDelta().toByteArray());
-      }
-    }
-    return policy;
+    return Streams.stream(policies(version)).reduce(Policy.EMPTY, (older, newer) -> newer);
+  }
+
+  /** Rebuilds each version up to this one in turn, and keeps only the last. */
+  public Iterable<Policy> policies(long upTo) {
+    return () ->
+        new AbstractIterator<>() {
+          private final Iterator<NewVersion> deltas = versions.iterator();
+          private Policy policy = Policy.EMPTY;
+
+          @Override
+          protected @Nullable Policy computeNext() {
+            NewVersion next = Iterators.getNext(deltas, null);
+            if (next == null || next.getInfo().getVersion() > upTo) {
+              return endOfData();
+            }
+            policy = policy.applyDelta(next.getDelta().toByteArray());
+            return policy;
+          }
+        };
+  }
+
+  /** Whether the roots were ever restored, so that versions and flows may be missing. */
+  public boolean hasHoles() {
+    return versions.stream().anyMatch(v -> v.getInfo().getVersion() != v.getReplaces() + 1);
   }
 
   public static ByteString gzip(String yaml) {

@@ -14,6 +14,7 @@ import dev.pmesh.protocol.wire.RegistryReply;
 import dev.pmesh.protocol.wire.RegistryRequest;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.Roster;
+import dev.pmesh.protocol.wire.Waiver;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.LinkedHashMap;
@@ -46,6 +47,7 @@ public final class Ledger {
   private final Map<Long, Outcome> done = new LinkedHashMap<>();
   private History history;
   private long rosterIndex;
+  private long settled;
   private volatile View view;
 
   public Ledger(RootState state) {
@@ -56,6 +58,7 @@ public final class Ledger {
     approvals = new LinkedHashSet<>(state.getApprovalsList());
     state.getDoneList().forEach(entry -> done.put(entry.getId(), entry.getOutcome()));
     rosterIndex = state.getRosterIndex();
+    settled = state.getSettled();
     view =
         new View(
             state.getLineage(),
@@ -87,9 +90,25 @@ public final class Ledger {
   /** The owners who approved the change with this digest to the current version. */
   public synchronized List<String> approvers(String digest) {
     return approvals.stream()
-        .filter(approval -> approval.getDigest().equals(digest))
+        .filter(approval -> approval.getDigest().equals(digest) && !approval.hasWaiver())
         .map(Approval::getOwner)
         .sorted()
+        .toList();
+  }
+
+  /** The waivers given for the change with this digest to the current version. */
+  public synchronized List<Waiver> waivers(String digest) {
+    return approvals.stream()
+        .filter(approval -> approval.getDigest().equals(digest) && approval.hasWaiver())
+        .map(Approval::getWaiver)
+        .toList();
+  }
+
+  /** The versions from the oldest that may have left earlier copies open, up to the given one. */
+  public synchronized List<NewVersion> unsettled(long upTo) {
+    return history.versions().stream()
+        .dropWhile(v -> v.getInfo().getVersion() <= settled || !v.getGrowsSources())
+        .takeWhile(v -> v.getInfo().getVersion() <= upTo)
         .toList();
   }
 
@@ -124,6 +143,7 @@ public final class Ledger {
             .setLineage(view.lineage)
             .setDirectory(view.directory)
             .setRosterIndex(rosterIndex)
+            .setSettled(settled)
             .setLongestTermMillis(view.longestTermMillis)
             .setSuspended(view.suspended)
             .addAllHistory(history.versions())
@@ -159,6 +179,11 @@ public final class Ledger {
         case CELL_STATE -> publish(Cells.retire(view.directory, command.getCellState()));
         case REGISTRY -> outcome.setRegistry(records.write(command.getRegistry()));
         case WITNESSED -> suspendIfBehind(command.getWitnessed());
+        // Unlike a count, the revision does not repeat after a restore.
+        case ROLL_CALL ->
+            publish(
+                view.directory.toBuilder().setRollCall(view.directory.getRevision() + 1).build());
+        case SETTLED -> settled = Math.max(settled, command.getSettled());
         case KIND_NOT_SET -> {}
       }
     } catch (StatusRuntimeException e) {

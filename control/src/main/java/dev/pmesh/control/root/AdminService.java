@@ -11,11 +11,13 @@ import dev.pmesh.protocol.wire.AdminGrpc;
 import dev.pmesh.protocol.wire.ApproveReply;
 import dev.pmesh.protocol.wire.ApproveRequest;
 import dev.pmesh.protocol.wire.CellEntry;
+import dev.pmesh.protocol.wire.Change;
 import dev.pmesh.protocol.wire.Chunk;
 import dev.pmesh.protocol.wire.ClusterStatus;
 import dev.pmesh.protocol.wire.CommitReply;
 import dev.pmesh.protocol.wire.CommitRequest;
 import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.EarlierCopies;
 import dev.pmesh.protocol.wire.FenceProgress;
 import dev.pmesh.protocol.wire.FenceRequest;
 import dev.pmesh.protocol.wire.NodeStatus;
@@ -23,6 +25,8 @@ import dev.pmesh.protocol.wire.PolicyQuery;
 import dev.pmesh.protocol.wire.ShadowRequest;
 import dev.pmesh.protocol.wire.StoredPolicy;
 import dev.pmesh.protocol.wire.VersionInfo;
+import dev.pmesh.protocol.wire.WaiveRequest;
+import dev.pmesh.protocol.wire.Waiver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,10 +38,13 @@ final class AdminService extends AdminGrpc.AdminImplBase {
 
   private final Consensus consensus;
   private final PolicyDesk desk;
+  private final CopyDesk copies;
   private final Survey survey;
   private final Channels channels;
 
-  AdminService(Consensus consensus, PolicyDesk desk, Survey survey, Channels channels) {
+  AdminService(
+      Consensus consensus, PolicyDesk desk, CopyDesk copies, Survey survey, Channels channels) {
+    this.copies = copies;
     this.consensus = consensus;
     this.desk = desk;
     this.survey = survey;
@@ -53,7 +60,25 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   public void fence(FenceRequest request, StreamObserver<FenceProgress> out) {
     long version = request.getVersion();
     Replies.many(
-        out, () -> new FenceWatch(version, having(version), survey, channels).follow(out::onNext));
+        out,
+        () -> {
+          Ledger ledger = having(version);
+          var fenced = new FenceWatch(version, ledger, survey, channels).follow(out::onNext);
+          if (fenced.isPresent()) {
+            boolean settled = copies.settle(ledger, version);
+            out.onNext(fenced.get().setFenced(settled).setCheckingCopies(!settled).build());
+          }
+        });
+  }
+
+  @Override
+  public void copies(Change change, StreamObserver<EarlierCopies> out) {
+    Replies.one(out, () -> desk.copies(change));
+  }
+
+  @Override
+  public void waive(WaiveRequest request, StreamObserver<Waiver> out) {
+    Replies.one(out, () -> desk.waive(request, Access.caller().name()));
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.pmesh.protocol.wire.Seat;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -43,7 +44,8 @@ final class FenceWatch {
     this.roots = new Peers(channels, Directories.roots(ledger.view().directory()), news::release);
   }
 
-  void follow(Consumer<FenceProgress> out) {
+  /** Tells whom it waits for, and gives the last step if the version is fenced in time. */
+  Optional<FenceProgress.Builder> follow(Consumer<FenceProgress> out) {
     long start = System.nanoTime();
     CompletableFuture<List<NodeStatus>> nodes = null;
     boolean told = false;
@@ -51,8 +53,7 @@ final class FenceWatch {
       Directory directory = ledger.view().directory();
       List<RootReport> reports = roots.reports();
       if (Rosters.fenced(directory.getRoster(), reports) >= version) {
-        out.accept(progress(directory, reports).setFenced(true).build());
-        return;
+        return Optional.of(progress(directory, reports));
       }
       if (nodes == null && waited > BEFORE_SURVEY.toNanos()) {
         nodes = survey.take(directory, SPELL.dividedBy(2));
@@ -63,6 +64,7 @@ final class FenceWatch {
       roots.probe(ProbeRequest.newBuilder().setClear(version).build());
       var unused = Uninterruptibles.tryAcquireUninterruptibly(news, RETRY);
     }
+    return Optional.empty();
   }
 
   private FenceProgress.Builder progress(Directory directory, List<RootReport> reports) {

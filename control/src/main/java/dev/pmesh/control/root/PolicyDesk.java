@@ -1,12 +1,17 @@
 package dev.pmesh.control.root;
 
 import com.google.protobuf.ByteString;
+import dev.pmesh.audit.Clerk;
 import dev.pmesh.control.ledger.History;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.control.raft.Replica;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyCompiler;
+import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.audit.AuditId;
+import dev.pmesh.protocol.link.Directories;
+import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Approval;
 import dev.pmesh.protocol.wire.ApproveReply;
 import dev.pmesh.protocol.wire.ApproveRequest;
@@ -14,12 +19,15 @@ import dev.pmesh.protocol.wire.Change;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.CommitReply;
 import dev.pmesh.protocol.wire.CommitRequest;
+import dev.pmesh.protocol.wire.EarlierCopies;
 import dev.pmesh.protocol.wire.NewVersion;
 import dev.pmesh.protocol.wire.Outcome;
 import dev.pmesh.protocol.wire.PolicyQuery;
 import dev.pmesh.protocol.wire.PolicyUpdate;
 import dev.pmesh.protocol.wire.ShadowRequest;
 import dev.pmesh.protocol.wire.StoredPolicy;
+import dev.pmesh.protocol.wire.WaiveRequest;
+import dev.pmesh.protocol.wire.Waiver;
 import io.grpc.Status;
 import java.io.IOException;
 import java.util.List;
@@ -33,18 +41,19 @@ final class PolicyDesk {
 
   private final Consensus consensus;
   private final PolicyCompiler compiler;
+  private final CopyDesk copies;
+  private final Credentials credentials;
 
-  PolicyDesk(Consensus consensus, PolicyCompiler compiler) {
+  PolicyDesk(
+      Consensus consensus, PolicyCompiler compiler, CopyDesk copies, Credentials credentials) {
+    this.copies = copies;
+    this.credentials = credentials;
     this.compiler = compiler;
     this.consensus = consensus;
   }
 
   CommitReply commit(CommitRequest request, String admin) throws IOException {
-    if (request.getComment().length() > MAX_COMMENT_CHARS) {
-      throw Status.INVALID_ARGUMENT
-          .withDescription("a comment has at most " + MAX_COMMENT_CHARS + " characters")
-          .asRuntimeException();
-    }
+    requireShort(request.getComment());
     Ledger ledger = consensus.read();
     // In this order: if an earlier attempt is applied in between, its outcome is found.
     Ledger.View view = ledger.view();
@@ -61,8 +70,13 @@ final class PolicyDesk {
     // Side by side, as compressing a large text takes as long as compiling a small change to it.
     var gzipped = CompletableFuture.supplyAsync(() -> History.gzip(request.getChange().getYaml()));
     Proposal proposal = Proposal.of(request.getChange(), view.policy(), ledger.history(), compiler);
-    List<String> approvers = ledger.approvers(proposal.digest());
+    String digest = proposal.digest();
+    List<String> approvers = ledger.approvers(digest);
     proposal.requireApproval(approvers);
+    boolean grows = proposal.growsSources();
+    // With no leases nobody can answer for the flows, and the look after the fence still follows.
+    List<String> notes =
+        grows && !view.suspended() ? copies.admit(request.getId(), ledger, proposal) : List.of();
     Policy next = view.suspended() ? proposal.pastLostVersions() : proposal.next();
     NewVersion.Builder version =
         NewVersion.newBuilder()
@@ -70,6 +84,7 @@ final class PolicyDesk {
             .setDelta(ByteString.copyFrom(next.deltaFrom(view.policy())))
             .setGzippedYaml(
                 request.getChange().hasYaml() ? gzipped.join() : History.gzip(proposal.yaml()))
+            .setGrowsSources(grows)
             .setResume(request.getResume());
     version
         .getInfoBuilder()
@@ -77,9 +92,10 @@ final class PolicyDesk {
         .setCommittedMillis(System.currentTimeMillis())
         .setAuthor(admin)
         .setComment(request.getComment())
-        .addAllApprovedBy(approvers);
+        .addAllApprovedBy(approvers)
+        .addAllWaivers(ledger.waivers(digest));
     Outcome outcome = write(Ledger.command().setId(request.getId()).setVersion(version));
-    return outcome.getCommit().toBuilder().addAllNotes(proposal.notes()).build();
+    return outcome.getCommit().toBuilder().addAllNotes(notes).build();
   }
 
   ApproveReply approve(ApproveRequest request, String owner) throws IOException {
@@ -117,6 +133,37 @@ final class PolicyDesk {
         .build();
   }
 
+  EarlierCopies copies(Change change) throws IOException {
+    Ledger ledger = consensus.read();
+    return copies.preview(
+        ledger, Proposal.of(change, ledger.view().policy(), ledger.history(), compiler));
+  }
+
+  Waiver waive(WaiveRequest request, String owner) throws IOException {
+    requireShort(request.getReason());
+    if (request.getReason().isBlank()) {
+      throw Status.INVALID_ARGUMENT.withDescription("a waiver needs a reason").asRuntimeException();
+    }
+    Ledger ledger = consensus.read();
+    Policy current = ledger.view().policy();
+    if (request.hasReplaces()) {
+      Ledger.requireCurrent(request.getReplaces(), current);
+    }
+    Proposal proposal = Proposal.of(request.getChange(), current, ledger.history(), compiler);
+    Waiver wanted = Waiving.of(request, owner, copies.preview(ledger, proposal));
+    List<Cell> cells = Directories.activeCells(ledger.view().directory());
+    AuditId id = Clerk.record(credentials, cells, Waiving.records(wanted, proposal));
+    Waiver waiver = wanted.toBuilder().setAuditId(id.toString()).build();
+    write(
+        Ledger.command()
+            .setApproval(
+                Approval.newBuilder()
+                    .setReplaces(current.version())
+                    .setDigest(proposal.digest())
+                    .setWaiver(waiver)));
+    return waiver;
+  }
+
   void shadow(ShadowRequest request) throws IOException {
     PolicyUpdate.Builder candidate = PolicyUpdate.newBuilder();
     if (request.hasYaml()) {
@@ -151,6 +198,14 @@ final class PolicyDesk {
       History.yaml(stored).ifPresent(found::setYaml);
     }
     return found.build();
+  }
+
+  private static void requireShort(String comment) {
+    if (comment.length() > MAX_COMMENT_CHARS) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription("a comment has at most " + MAX_COMMENT_CHARS + " characters")
+          .asRuntimeException();
+    }
   }
 
   private Outcome write(Command.Builder command) throws IOException {

@@ -8,6 +8,7 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyCompiler;
 import dev.pmesh.policy.PolicyException;
 import dev.pmesh.policy.review.Approvals;
+import dev.pmesh.policy.review.Growth;
 import dev.pmesh.protocol.wire.Change;
 import io.grpc.Status;
 import java.util.List;
@@ -72,23 +73,11 @@ record Proposal(Policy current, Policy next, String yaml) {
     return current.skip(version, LOST_CATEGORIES, LOST_PURPOSES).rollBack(yaml);
   }
 
-  /** What the admin should know that the fence does not cover. */
-  List<String> notes() {
-    var before = current.rules().sources();
-    if (before.saysTheSameAs(next.rules().sources())) {
-      return List.of();
-    }
-    List<String> grown =
-        before.names().stream()
-            .filter(name -> !before.find(name).equals(next.rules().sources().find(name)))
-            .filter(name -> !current.source(name).equals(next.source(name)))
-            .toList();
-    if (grown.isEmpty()) {
-      return List.of();
-    }
-    String others = grown.size() > 1 ? " and " + (grown.size() - 1) + " more" : "";
-    return List.of(
-        "The stricter label of source %s%s covers reads from now on; earlier copies keep theirs."
-            .formatted(grown.get(0), others));
+  Growth growth() {
+    return Growth.between(current, next);
+  }
+
+  boolean growsSources() {
+    return !growth().sources().isEmpty();
   }
 }

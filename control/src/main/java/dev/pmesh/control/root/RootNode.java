@@ -15,6 +15,7 @@ import dev.pmesh.protocol.lease.LeaderWatch;
 import dev.pmesh.protocol.lease.Membership;
 import dev.pmesh.protocol.link.Channels;
 import dev.pmesh.protocol.link.RandomIds;
+import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.ProbeRequest;
@@ -60,13 +61,17 @@ public final class RootNode implements Closeable {
   private final Semaphore news = new Semaphore(0);
   private final Thread thread = new Thread(this::run, "pmesh-root");
   private final Consensus consensus;
+  private final CopyDesk copies;
+  private final PolicyDesk desk;
   private Future<?> rollbackCheck = CompletableFuture.completedFuture(null);
   private volatile Incarnation current;
   private volatile boolean running = true;
   private volatile boolean settled;
 
   /** Reads the disk. {@code onReplaced} is called if another process takes this root's seat. */
-  public RootNode(NodeConfig config, Channels channels, Runnable onReplaced) throws IOException {
+  public RootNode(
+      NodeConfig config, Credentials credentials, Channels channels, Runnable onReplaced)
+      throws IOException {
     this.config = config;
     this.channels = channels;
     this.onReplaced = onReplaced;
@@ -78,6 +83,8 @@ public final class RootNode implements Closeable {
     leaderWatch = new LeaderWatch(config.roots().size());
     current = incarnate();
     consensus = new Consensus(() -> current, channels);
+    copies = new CopyDesk(consensus, new RollCall(consensus, credentials));
+    desk = new PolicyDesk(consensus, compiler, copies, credentials);
   }
 
   public void start() {
@@ -91,11 +98,7 @@ public final class RootNode implements Closeable {
             granting,
             this::unsettle,
             config.roots().stream().map(Member::name).collect(Collectors.toSet())),
-        new AdminService(
-            consensus,
-            new PolicyDesk(consensus, compiler),
-            new Survey(channels, config.roots()),
-            channels),
+        new AdminService(consensus, desk, copies, new Survey(channels, config.roots()), channels),
         new RegistryService(consensus::registry));
   }
 
@@ -116,6 +119,7 @@ public final class RootNode implements Closeable {
     running = false;
     news.release();
     Uninterruptibles.joinUninterruptibly(thread);
+    copies.close();
     current.end();
     granting.endpoint().close();
   }

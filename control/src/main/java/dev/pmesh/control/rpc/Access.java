@@ -46,6 +46,8 @@ public final class Access implements ServerInterceptor {
           entry("Admin/SetCellState", Set.of(ADMIN)),
           entry("Admin/Backup", Set.of(ADMIN)),
           entry("Admin/Approve", Set.of(OWNER)),
+          entry("Admin/Waive", Set.of(OWNER)),
+          entry("Admin/Copies", EnumSet.of(ADMIN, OWNER, AUDITOR, CONTROL)),
           entry("Admin/Fence", READERS),
           entry("Admin/GetPolicy", READERS),
           entry("Admin/History", READERS),

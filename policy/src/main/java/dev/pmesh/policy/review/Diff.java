@@ -1,9 +1,11 @@
 package dev.pmesh.policy.review;
 
+import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Rule;
 import dev.pmesh.policy.Section;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a change does.
  *
- * @param gained categories that may now go, each by itself, where they could not
- * @param lost the reverse
- * @param edits every rule that differs; combinations, declassifiers and sources show only here
+ * @param gained categories that may now go, each by itself, where they could not. One that must
+ *     first pass a declassifier shows as {@code NAME (declassified)}.
+ * @param lost the reverse, and as {@code source NAME} each source whose new label bars places
+ * @param edits every rule that differs; combinations show only here
  * @param approvals as {@link Approvals#required}
  */
 public record Diff(
     List<Flows> gained, List<Flows> lost, List<Edit> edits, Map<String, List<String>> approvals) {
+  private static final String DECLASSIFIED = "%s (declassified)";
 
   /** Each of these categories, to each of these destination entries. */
   public record Flows(List<String> categories, List<String> destinations) {}
@@ -34,24 +38,51 @@ public record Diff(
   public static Diff between(Policy before, Policy after) {
     Map<List<String>, Set<String>> gained = new LinkedHashMap<>();
     Map<List<String>, Set<String>> lost = new LinkedHashMap<>();
+    Map<List<Label>, List<String>> sources = grownSources(before, after);
     for (Regions.Region region : Regions.of(before, after)) {
       Set<String> was = region.admitted(before);
       Set<String> is = region.admitted(after);
-      addDifference(gained, is, was, region.names());
-      addDifference(lost, was, is, region.names());
+      Set<String> wasReleased = region.released(before);
+      Set<String> isReleased = region.released(after);
+      List<String> where = region.names();
+      add(gained, less(is, was), "%s", where);
+      add(lost, less(was, is), "%s", where);
+      add(gained, less(less(isReleased, was), wasReleased), DECLASSIFIED, where);
+      add(lost, less(less(wasReleased, is), isReleased), DECLASSIFIED, where);
+      sources.forEach(
+          (labels, names) -> {
+            if (region.admits(before, labels.get(0)) && !region.admits(after, labels.get(1))) {
+              add(lost, names, "source %s", where);
+            }
+          });
     }
     return new Diff(
         flows(gained), flows(lost), edits(before, after), Approvals.required(before, after));
   }
 
-  private static void addDifference(
+  /** The sources that could be read and now say more, by their labels before and after. */
+  private static Map<List<Label>, List<String>> grownSources(Policy before, Policy after) {
+    Map<List<Label>, List<String>> groups = new LinkedHashMap<>();
+    for (String name : Growth.between(before, after).names()) {
+      Growth.leastLabel(before, name)
+          .map(old -> List.of(old, Growth.leastLabel(after, name).orElseThrow()))
+          .ifPresent(labels -> groups.computeIfAbsent(labels, l -> new ArrayList<>()).add(name));
+    }
+    return groups;
+  }
+
+  private static List<String> less(Collection<String> these, Set<String> those) {
+    return these.stream().filter(name -> !those.contains(name)).toList();
+  }
+
+  private static void add(
       Map<List<String>, Set<String>> into,
-      Set<String> these,
-      Set<String> less,
+      Collection<String> what,
+      String form,
       List<String> where) {
-    List<String> categories = these.stream().filter(name -> !less.contains(name)).toList();
-    if (!categories.isEmpty()) {
-      into.computeIfAbsent(categories, unused -> new TreeSet<>()).addAll(where);
+    if (!what.isEmpty()) {
+      List<String> shown = what.stream().map(form::formatted).toList();
+      into.computeIfAbsent(shown, unused -> new TreeSet<>()).addAll(where);
     }
   }
 

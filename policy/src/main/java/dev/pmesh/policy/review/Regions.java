@@ -1,6 +1,8 @@
 package dev.pmesh.policy.review;
 
 import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Passages;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Rule;
 import dev.pmesh.policy.Rules;
@@ -28,6 +30,23 @@ final class Regions {
       Destination destination = policy.destination(names.get(0));
       return policy.rules().categories().names().stream()
           .filter(name -> destination.check(policy.label(List.of(name))) == Verdict.ALLOW)
+          .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    boolean admits(Policy policy, Label label) {
+      return policy.destination(names.get(0)).check(label) == Verdict.ALLOW;
+    }
+
+    /** The categories that may flow here only by way of declassifiers. */
+    Set<String> released(Policy policy) {
+      Destination to = policy.destination(names.get(0));
+      return policy.rules().declassifiers().rules().stream()
+          .flatMap(release -> release.remove().stream())
+          .distinct()
+          .filter(name -> to.known() && !admits(policy, policy.label(List.of(name))))
+          .filter(
+              name ->
+                  new Passages(policy.rules(), to.purposes(), List.of()).lowered(name).isPresent())
           .collect(Collectors.toCollection(TreeSet::new));
     }
   }

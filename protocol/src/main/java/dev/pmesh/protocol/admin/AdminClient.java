@@ -21,6 +21,7 @@ import dev.pmesh.protocol.wire.ClusterStatus;
 import dev.pmesh.protocol.wire.CommitReply;
 import dev.pmesh.protocol.wire.CommitRequest;
 import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.EarlierCopies;
 import dev.pmesh.protocol.wire.FenceProgress;
 import dev.pmesh.protocol.wire.FenceRequest;
 import dev.pmesh.protocol.wire.NodeGrpc;
@@ -29,6 +30,8 @@ import dev.pmesh.protocol.wire.PolicyQuery;
 import dev.pmesh.protocol.wire.ShadowRequest;
 import dev.pmesh.protocol.wire.StoredPolicy;
 import dev.pmesh.protocol.wire.VersionInfo;
+import dev.pmesh.protocol.wire.WaiveRequest;
+import dev.pmesh.protocol.wire.Waiver;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -46,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient implements AutoCloseable {
   private static final Duration QUICK = Duration.ofSeconds(5);
   private static final Duration SLOW = Duration.ofSeconds(30);
+  private static final Duration WHOLE_AUDIT = Duration.ofMinutes(2);
   private static final Empty NOTHING = Empty.getDefaultInstance();
 
   private final Channels channels;
@@ -92,7 +96,10 @@ public final class AdminClient implements AutoCloseable {
     return call(QUICK.plusMillis(request.getSerializedSize() / 200), admin -> admin.commit(once));
   }
 
-  /** Returns once no enforcer can deliver what this committed version forbids. */
+  /**
+   * Returns once no enforcer can deliver what this committed version forbids. It fails with
+   * FAILED_PRECONDITION if that holds but for earlier copies that are neither labelled nor waived.
+   */
   public void fence(long version, Consumer<FenceProgress> progress) {
     FenceRequest request = FenceRequest.newBuilder().setVersion(version).build();
     long end = System.nanoTime() + patience.toNanos();
@@ -113,6 +120,16 @@ public final class AdminClient implements AutoCloseable {
 
   public ApproveReply approve(ApproveRequest request) {
     return call(SLOW, admin -> admin.approve(request));
+  }
+
+  /** The stores that may hold copies which lack what the change adds to their sources. */
+  public EarlierCopies copies(Change change) {
+    return call(WHOLE_AUDIT, admin -> admin.copies(change));
+  }
+
+  /** As an owner: lets exactly this change leave earlier copies in some stores as they are. */
+  public Waiver waive(WaiveRequest request) {
+    return call(WHOLE_AUDIT, admin -> admin.waive(request));
   }
 
   /** Runs a candidate in shadow on all enforcers; null ends that, and so does the next commit. */

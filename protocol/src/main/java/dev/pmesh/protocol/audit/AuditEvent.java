@@ -47,7 +47,9 @@ public record AuditEvent(
     /** An admin decided on data whose label is missing or damaged, or on a cut-over. */
     DECISION,
     /** A wrongly stored label was corrected with its owners' approval. */
-    CORRECTION
+    CORRECTION,
+    /** An owner let earlier copies in a store keep their labels when a source gained a category. */
+    WAIVER
   }
 
   /** A read or call, named by {@code origin}, through which {@code label} joined a zone. */

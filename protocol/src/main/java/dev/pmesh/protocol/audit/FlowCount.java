@@ -6,8 +6,8 @@ import java.util.List;
 /**
  * How many transfers with one label went, or tried to go, from a source to a destination.
  *
- * @param through the other names under which a policy could label what was read:
- *     a table's columns, the views over it, and its former names
+ * @param through the other names under which a policy could label what was read: a table's columns,
+ *     the views over it, and its former names
  */
 public record FlowCount(
     String source,
@@ -46,6 +46,11 @@ public record FlowCount(
     DERIVED,
     /** No data moved. {@code through} has all of a table's columns that need no source. */
     LISTED;
+
+    /** Whether data was let through. */
+    public boolean tookPlace() {
+      return this == ALLOWED || this == DECLASSIFIED || this == DERIVED;
+    }
 
     /** Whether it says that data went, or tried to go, from one place to another. */
     public boolean isTransfer() {

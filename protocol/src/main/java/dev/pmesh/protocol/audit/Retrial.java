@@ -38,12 +38,7 @@ public record Retrial(Policy current, Policy candidate) {
 
   /** As {@link #breaks(FlowCount)}, if its label has gained more on the way. */
   public Optional<Supplier<String>> breaks(FlowCount flow, Label upstream) {
-    boolean passed =
-        switch (flow.outcome()) {
-          case ALLOWED, DECLASSIFIED, DERIVED -> true;
-          case BLOCKED, SHADOW_ALLOWED, SHADOW_BLOCKED, LISTED -> false;
-        };
-    return passed && obstacle(current, flow, flow.label()).isEmpty()
+    return flow.outcome().tookPlace() && obstacle(current, flow, flow.label()).isEmpty()
         ? obstacle(candidate, flow, flow.label().join(gain(flow)).join(upstream))
         : Optional.empty();
   }

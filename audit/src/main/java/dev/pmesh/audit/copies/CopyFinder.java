@@ -1,0 +1,139 @@
+package dev.pmesh.audit.copies;
+
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.wire.EarlierCopies;
+import dev.pmesh.protocol.wire.Waiver;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Lists the stores that may hold data which left a source before the source gained a category. */
+public final class CopyFinder {
+  /** If two debts disagree on a store and category, the first of these stands. */
+  private enum State {
+    OPEN,
+    WAIVED,
+    LABELLED
+  }
+
+  private final Policy current;
+  private final Policy next;
+  private final Allowance allowance;
+  private final Lineage lineage;
+  private final Map<String, Map<String, State>> states = new TreeMap<>();
+  private final Map<String, List<String>> paths = new HashMap<>();
+  private final Set<String> services = new TreeSet<>();
+  private final EarlierCopies.Builder found = EarlierCopies.newBuilder();
+
+  private CopyFinder(Policy current, Policy next, Evidence evidence, Allowance allowance) {
+    this.current = current;
+    this.next = next;
+    this.allowance = allowance;
+    this.lineage = new Lineage(evidence.flows(), next, allowance::kind);
+  }
+
+  /**
+   * Finds them.
+   *
+   * @param current the policy in force, which names the owners
+   * @param next the policy whose sources are to label the stores
+   * @param versions all up to {@code current}, oldest first
+   */
+  public static EarlierCopies find(
+      List<Debt> debts, Policy current, Policy next, Evidence evidence, Iterable<Policy> versions) {
+    List<String> sources = debts.stream().flatMap(debt -> debt.growth().names().stream()).toList();
+    var finder =
+        new CopyFinder(current, next, evidence, new Allowance(evidence, sources, versions, next));
+    for (Debt debt : debts) {
+      debt.growth().sources().forEach((part, names) -> finder.add(part, names, debt.waivers()));
+    }
+    return finder.result();
+  }
+
+  /** What {@link EarlierCopies} calls one part of a label. */
+  public static String category(Policy policy, Label part) {
+    return policy
+        .purposes(part)
+        .map(names -> "purposes " + names)
+        .orElseGet(() -> policy.describe(part));
+  }
+
+  private void add(Label part, List<String> sources, List<Waiver> waivers) {
+    String category = category(next, part);
+    found.putOwners(category, owner(category));
+    Set<String> waived = new HashSet<>();
+    boolean gapsWaived = false;
+    for (Waiver waiver : waivers) {
+      if (waiver.getCategoriesList().contains(category)) {
+        waived.addAll(waiver.getStoresList());
+        gapsWaived |= waiver.getUnrecorded();
+      }
+    }
+    Lineage.Spread spread = lineage.spread(part);
+    spread.addSources(sources);
+    for (String place : spread.reached()) {
+      if (allowance.kind(place).isStore()) {
+        paths.computeIfAbsent(place, spread::pathTo);
+        note(place, part, category, waived.contains(place));
+      } else {
+        services.add(place);
+      }
+    }
+    if (sources.stream().anyMatch(allowance::exposes)) {
+      for (String entry : allowance.stores()) {
+        note(entry, part, category, gapsWaived || waived.contains(entry));
+      }
+    }
+  }
+
+  private void note(String store, Label part, String category, boolean waived) {
+    boolean labelled = next.source(store).filter(label -> label.covers(part)).isPresent();
+    State state = labelled ? State.LABELLED : waived ? State.WAIVED : State.OPEN;
+    states
+        .computeIfAbsent(store, name -> new TreeMap<>())
+        .merge(category, state, (one, other) -> one.compareTo(other) <= 0 ? one : other);
+  }
+
+  private String owner(String category) {
+    return current
+        .rules()
+        .categories()
+        .find(category)
+        .or(() -> next.rules().categories().find(category))
+        .map(rule -> rule.owner())
+        .orElse("");
+  }
+
+  private EarlierCopies result() {
+    Map<Map<String, State>, EarlierCopies.Stores.Builder> unrecorded = new LinkedHashMap<>();
+    states.forEach(
+        (store, state) -> {
+          if (paths.containsKey(store)) {
+            found.addStores(entry(state).addNames(store).addAllPath(paths.get(store)));
+          } else {
+            unrecorded.computeIfAbsent(state, CopyFinder::entry).addNames(store);
+          }
+        });
+    unrecorded.values().forEach(found::addStores);
+    return found.addAllGaps(allowance.gaps()).addAllServices(services).build();
+  }
+
+  private static EarlierCopies.Stores.Builder entry(Map<String, State> states) {
+    EarlierCopies.Stores.Builder stores = EarlierCopies.Stores.newBuilder();
+    states.forEach(
+        (category, state) -> {
+          switch (state) {
+            case OPEN -> stores.addOpen(category);
+            case WAIVED -> stores.addWaived(category);
+            case LABELLED -> stores.addLabelled(category);
+          }
+        });
+    return stores;
+  }
+}

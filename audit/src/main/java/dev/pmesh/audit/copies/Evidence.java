@@ -1,0 +1,74 @@
+package dev.pmesh.audit.copies;
+
+import dev.pmesh.audit.query.FlowReport;
+import dev.pmesh.protocol.audit.FlowCount;
+import dev.pmesh.protocol.audit.wire.Reporter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * All flows that were ever recorded, and what may be missing from them.
+ *
+ * @param blindServices those that may have carried other flows too, each with the cause
+ * @param blindToAll causes for which any service may have
+ */
+public record Evidence(
+    List<FlowCount> flows, Map<String, String> blindServices, List<String> blindToAll) {
+
+  /** No flows at all, for this cause. */
+  public static Evidence none(String cause) {
+    return new Evidence(List.of(), Map.of(), List.of(cause));
+  }
+
+  /**
+   * Weighs a report of all time.
+   *
+   * @param rollCall the call that each enforcer must have answered, unless it stopped in order
+   * @param foundedMillis when the first policy was committed
+   */
+  public static Evidence of(FlowReport report, long rollCall, long foundedMillis) {
+    Map<String, String> blind = new TreeMap<>();
+    long uncounted = report.total().uncounted();
+    for (Reporter reporter : report.reporters()) {
+      flaw(reporter, rollCall).ifPresent(cause -> blind.putIfAbsent(reporter.getService(), cause));
+      uncounted -= reporter.getUncounted();
+    }
+    List<String> all = new ArrayList<>();
+    if (uncounted > 0) {
+      all.add("the audit has too many distinct flows to add up");
+    }
+    if (report.keptFromMillis() > foundedMillis) {
+      all.add("the oldest counts are past retention");
+    }
+    // Each report is on two wardens.
+    if (report.completeness().unreached().size() > 1) {
+      all.add("the audit is " + report.completeness());
+    }
+    return new Evidence(report.total().flows(), blind, all);
+  }
+
+  /** The same, with one more cause for which any flow may be missing. */
+  public Evidence doubting(String cause) {
+    List<String> all = new ArrayList<>(blindToAll);
+    all.add(cause);
+    return new Evidence(flows, blindServices, all);
+  }
+
+  private static Optional<String> flaw(Reporter reporter, long rollCall) {
+    if (!reporter.hasRollCall()) {
+      return Optional.of("an enforcer of an older release did not count columns");
+    }
+    if (!reporter.getSawLast() && reporter.getRollCall() < rollCall) {
+      return Optional.of("an enforcer died or does not answer, so its last counts are missing");
+    }
+    if (!reporter.getSawFirst() || reporter.getSpansCount() > 2) {
+      return Optional.of("some of an enforcer's counts are missing");
+    }
+    return reporter.getUncounted() > 0
+        ? Optional.of("an enforcer had too many distinct flows to count")
+        : Optional.empty();
+  }
+}

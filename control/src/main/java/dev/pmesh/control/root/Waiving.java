@@ -1,0 +1,93 @@
+package dev.pmesh.control.root;
+
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.wire.EarlierCopies;
+import dev.pmesh.protocol.wire.WaiveRequest;
+import dev.pmesh.protocol.wire.Waiver;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Turns an owner's request into a waiver of just those open copies that are the owner's. */
+final class Waiving {
+  /** In the audit, it stands for all stores that only gaps put on the list. */
+  private static final String UNRECORDED = "*";
+
+  private Waiving() {}
+
+  static Waiver of(WaiveRequest request, String owner, EarlierCopies copies) {
+    Set<String> named = new TreeSet<>(request.getStoresList());
+    Set<String> stores = new TreeSet<>();
+    Set<String> categories = new TreeSet<>();
+    boolean gaps = request.getAll() || request.getUnrecorded();
+    for (EarlierCopies.Stores some : copies.getStoresList()) {
+      List<String> own =
+          some.getOpenList().stream()
+              .filter(category -> List.of("", owner).contains(copies.getOwnersOrThrow(category)))
+              .toList();
+      boolean recorded = some.getPathCount() > 0;
+      List<String> chosen =
+          some.getNamesList().stream()
+              .filter(name -> named.contains(name) || (recorded && request.getAll()))
+              .toList();
+      if (!own.isEmpty() && (!chosen.isEmpty() || (gaps && !recorded))) {
+        stores.addAll(chosen);
+        categories.addAll(own);
+      }
+    }
+    named.removeAll(stores);
+    if (!named.isEmpty() || categories.isEmpty()) {
+      throw nothingOpen(
+          named.isEmpty() ? "those stores" : "'" + named.iterator().next() + "'", owner);
+    }
+    return Waiver.newBuilder()
+        .setOwner(owner)
+        .addAllCategories(categories)
+        .addAllStores(stores)
+        .setUnrecorded(gaps && copies.getGapsCount() > 0)
+        .setReason(request.getReason())
+        .build();
+  }
+
+  /** One record for each store, so that a search by destination finds it. */
+  static List<AuditEvent> records(Waiver waiver, Proposal proposal) {
+    Policy next = proposal.next();
+    Label label =
+        next.label(
+            waiver.getCategoriesList().stream()
+                .filter(name -> next.rules().categories().find(name).isPresent())
+                .toList());
+    List<String> stores = new ArrayList<>(waiver.getStoresList());
+    if (waiver.getUnrecorded()) {
+      stores.add(UNRECORDED);
+    }
+    String digest = proposal.digest();
+    return stores.stream()
+        .map(
+            store ->
+                new AuditEvent(
+                    AuditEvent.Kind.WAIVER,
+                    label,
+                    "owner:" + waiver.getOwner(),
+                    store,
+                    waiver.getReason(),
+                    proposal.current().version(),
+                    digest,
+                    List.of(),
+                    1))
+        .toList();
+  }
+
+  private static StatusRuntimeException nothingOpen(String store, String owner) {
+    return Status.FAILED_PRECONDITION
+        .withDescription(
+            "this change leaves no copy open in %s that %s could waive; see 'pmesh policy diff'"
+                .formatted(store, owner))
+        .asRuntimeException();
+  }
+}

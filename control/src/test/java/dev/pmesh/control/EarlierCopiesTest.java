@@ -1,0 +1,204 @@
+package dev.pmesh.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.audit.query.AuditReader;
+import dev.pmesh.audit.query.AuditRecord;
+import dev.pmesh.audit.report.CopiesView;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.local.Child;
+import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.audit.AuditId;
+import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.Change;
+import dev.pmesh.protocol.wire.CommitRequest;
+import dev.pmesh.protocol.wire.WaiveRequest;
+import dev.pmesh.protocol.wire.Waiver;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the roots ask for when a source gains a category. Gaps last, so their test is the last. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class EarlierCopiesTest {
+  private static final String RULES =
+      """
+      purposes: [matchmaking, ads]
+      categories:
+        religion: {owner: privacy, allow: [matchmaking]}
+        city: {owner: geo, allow: ["*"]}
+      destinations:
+        gateway: {kind: service, carrier: true}
+        pollster: {kind: service, carrier: true}
+        ranker: {kind: service, purposes: [matchmaking]}
+        "t_*": {kind: table, carrier: true}
+        events: {kind: topic, carrier: true}
+      sources:
+      """;
+
+  private static final Map<String, String> sources = new TreeMap<>();
+  private static Plane plane;
+  private static AdminClient privacy;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    plane = new Plane(dir, 3, Duration.ofSeconds(3));
+    privacy = plane.client(Role.OWNER, "privacy");
+    List.of("profile", "survey", "poll", "quiz", "form").forEach(route -> sources.put(route, ""));
+    plane.admin.apply(with());
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    plane.close();
+  }
+
+  @Test
+  @Order(1)
+  void copyMadeAMomentAgoMustBeLabelledAndSoMustItsCopies() {
+    try (Enforcer gateway = plane.enforcer("gateway");
+        Enforcer ranker = plane.enforcer("ranker")) {
+      store(gateway, "survey", "t_answers");
+      ranker.gate().check(ranker.label(), ranker.gate().self(), "t_answers", "");
+      store(ranker, "profile", "events");
+
+      assertThatThrownBy(() -> plane.admin.apply(with("survey")))
+          .hasMessageContainingAll("FAILED_PRECONDITION", "t_answers", "events", "policy waive");
+      assertThat(copies(with("survey", "t_answers")).stores())
+          .extracting(CopiesView.Stores::path, CopiesView.Stores::open)
+          .containsExactly(
+              tuple(List.of("t_answers", "ranker", "events"), List.of("religion")),
+              tuple(List.of("survey", "gateway", "t_answers"), List.of()));
+
+      apply("survey", "t_answers", "events");
+      apply("new_route", "t_never_used", "t_answers.never_read");
+    }
+  }
+
+  @Test
+  @Order(2)
+  void onlyTheOwnerWaivesForOneChangeAndTheAuditHasIt() {
+    try (Enforcer pollster = plane.enforcer("pollster")) {
+      store(pollster, "poll", "t_votes");
+    }
+    String text = with("poll");
+    WaiveRequest request = waiver(text).addStores("t_votes").build();
+    assertThatThrownBy(() -> plane.admin.waive(request)).hasMessageContaining("PERMISSION_DENIED");
+    assertThatThrownBy(() -> plane.client(Role.OWNER, "geo").waive(request))
+        .hasMessageContaining("that geo could waive");
+    assertThatThrownBy(() -> privacy.waive(request.toBuilder().addStores("t_vots").build()))
+        .hasMessageContaining("t_vots");
+
+    Waiver waiver = privacy.waive(request);
+    List<AuditRecord> records = new ArrayList<>();
+    try (var audit = new AuditReader(plane.credentials(Role.AUDITOR, "a"), plane.admin::cells)) {
+      audit.find(List.of(AuditId.parse(waiver.getAuditId())), records::add);
+    }
+    assertThat(records)
+        .extracting(AuditRecord::event)
+        .extracting(AuditEvent::kind, AuditEvent::source, AuditEvent::destination, AuditEvent::rule)
+        .containsExactly(tuple(AuditEvent.Kind.WAIVER, "owner:privacy", "t_votes", "emptied"));
+
+    assertThatThrownBy(() -> plane.admin.apply(with("poll", "other")))
+        .hasMessageContaining("t_votes");
+    apply("poll");
+    assertThat(plane.admin.history()).last().matches(v -> v.getWaiversList().contains(waiver));
+  }
+
+  @Test
+  @Order(3)
+  void copyMadeBeforeTheFenceEndsHoldsBackEveryAcknowledgementUntilItIsSettled() {
+    try (Enforcer gateway = plane.enforcer("gateway")) {
+      long version;
+      try (Scope request = gateway.enter("quiz")) {
+        version = plane.admin.commit(with("quiz")).getVersion();
+        gateway.gate().send(gateway.gate().target("t_late"));
+      }
+      sources.put("quiz", "religion");
+      assertThatThrownBy(() -> plane.admin.fence(version, step -> {}))
+          .hasMessageContainingAll("is in force", "t_late");
+      assertThatThrownBy(() -> plane.admin.apply(with())).hasMessageContaining("t_late");
+      var back = CommitRequest.newBuilder().setChange(Change.newBuilder().setRollbackTo(1));
+      assertThatThrownBy(() -> plane.admin.apply(back.build(), step -> {}))
+          .hasMessageContaining("t_late");
+
+      apply("t_late");
+      assertThat(copies(with()).stores()).isEmpty();
+    }
+  }
+
+  @Test
+  @Order(4)
+  void afterAnEnforcerDiedAllThatThePolicyAllowedIsOpenButNotForANewRoute() {
+    Path credentials = plane.credentialsDir(Role.SERVICE, "gateway");
+    plane.credentials(Role.SERVICE, "gateway");
+    Child doomed =
+        plane.launch("doomed", ShortLived.class, List.of("" + credentials, plane.seeds().get(0)));
+    await().atMost(Plane.LONG).until(() -> !doomed.alive());
+
+    String text = with("form");
+    CopiesView copies = copies(text);
+    assertThat(copies.gaps()).singleElement().asString().startsWith("gateway: an enforcer died");
+    assertThat(copies.stores().get(0).names()).containsExactly("t_*");
+    assertThatThrownBy(() -> plane.admin.apply(text)).hasMessageContaining("gaps: t_*");
+
+    privacy.waive(waiver(text).setUnrecorded(true).build());
+    apply("form");
+    apply("another_new_route");
+  }
+
+  /** Makes a copy, and dies before it has reported that. */
+  static final class ShortLived {
+    private ShortLived() {}
+
+    public static void main(String[] args) {
+      store(Enforcer.connect(Path.of(args[0]), List.of(args[1])), "form", "t_unreported");
+      Runtime.getRuntime().halt(0);
+    }
+  }
+
+  private static void store(Enforcer enforcer, String route, String store) {
+    Gate gate = enforcer.gate();
+    try (Scope request = enforcer.enter(route)) {
+      gate.send(gate.target(store));
+    }
+  }
+
+  private static CopiesView copies(String text) {
+    return CopiesView.of(plane.admin.copies(AdminClient.change(text)));
+  }
+
+  private static WaiveRequest.Builder waiver(String text) {
+    return WaiveRequest.newBuilder().setChange(AdminClient.change(text)).setReason("emptied");
+  }
+
+  private static void apply(String... religious) {
+    plane.admin.apply(with(religious));
+    List.of(religious).forEach(name -> sources.put(name, "religion"));
+  }
+
+  /** The policy in force, with religion added to some sources. */
+  private static String with(String... religious) {
+    Map<String, String> all = new TreeMap<>(sources);
+    List.of(religious).forEach(name -> all.put(name, "religion"));
+    StringBuilder text = new StringBuilder(RULES);
+    all.forEach((name, label) -> text.append("  %s: [%s]\n".formatted(name, label)));
+    return text.toString();
+  }
+}
