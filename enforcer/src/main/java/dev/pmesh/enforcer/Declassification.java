@@ -27,7 +27,7 @@ record Declassification(Gate gate, Zone zone, Label label, String name) {
   private CompletableFuture<Zone> release(Label recorded, Declassifier declassifier) {
     Label lowered = recorded.join(declassifier.apply(label));
     gate.tallies().flows().count(service(), gate.target(name), label, Outcome.DECLASSIFIED);
-    return CompletableFuture.completedFuture(zone.lowered(lowered, "declassifier " + name));
+    return CompletableFuture.completedFuture(zone.lowered(label, lowered, "declassifier " + name));
   }
 
   private CompletableFuture<Zone> checked(

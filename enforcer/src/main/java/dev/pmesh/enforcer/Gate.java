@@ -181,6 +181,13 @@ public final class Gate {
     return block(null, source, destination, rule, version(), reference, List.of());
   }
 
+  /** Blocks a label that a zone sends, by a rule that the adapter has of its own. */
+  @CheckReturnValue
+  public Denial reject(Zone zone, Label label, Target target, String rule) {
+    flows.count(self.name(), target, label, Outcome.BLOCKED);
+    return block(label, self.name(), target.name(), rule, version(), zone.id(), zone.trail());
+  }
+
   /** Refuses a transfer for a cause that the adapter found, and counts that. */
   public Denial refuse(Reason reason) {
     return denials.refuse(reason);

@@ -34,6 +34,11 @@ public final class Zone {
   /** Another request's zone, if this one stands for that and the outer one at once. */
   private @Nullable Zone guest;
 
+  /** The label that a declassifier was given, if it made this zone. */
+  private Label released = Label.PUBLIC;
+
+  private volatile @Nullable Object owner;
+
   /** While this inner zone follows its outer one: the outer's last rise that it has taken in. */
   private volatile @Nullable Rise followed;
 
@@ -262,12 +267,48 @@ public final class Zone {
     followed = null;
   }
 
-  Zone subZone() {
+  /**
+   * For an adapter: a zone of the same work that starts with this one's label and does not raise
+   * it. Join its label here before anything that it has read comes back.
+   */
+  public Zone subZone() {
     return new Zone(this, last);
   }
 
-  Zone lowered(Label label, String origin) {
-    return new Zone(this, new Rise(label, origin, label, null, 1));
+  Zone lowered(Label given, Label label, String origin) {
+    Zone lowered = new Zone(this, new Rise(label, origin, label, null, 1));
+    lowered.released = given;
+    return lowered;
+  }
+
+  /**
+   * The label that an earlier write must have once this zone decides that it stands, as by a
+   * commit. What a declassifier has released of this zone's label for the writer stays released.
+   */
+  public Label decides(Zone writer, Label written) {
+    Label now = label();
+    Label known = written;
+    Zone step = writer;
+    for (; step != null && step != this; step = step.outer) {
+      known = known.join(step.released);
+    }
+    return step == this && known.covers(now) ? written : written.join(now);
+  }
+
+  /**
+   * For the adapter that opened the zone: what it needs to find again from any task of the work.
+   */
+  public void belongTo(Object owner) {
+    this.owner = owner;
+  }
+
+  /** What {@link #belongTo} was given for the work that this zone is part of. */
+  public @Nullable Object owner() {
+    Object found = owner;
+    if (found == null && guest != null) {
+      found = guest.owner();
+    }
+    return found == null && outer != null ? outer.owner() : found;
   }
 
   /** The label after one more input, with the inputs before it. */

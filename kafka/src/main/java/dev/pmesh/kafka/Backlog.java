@@ -116,12 +116,12 @@ final class Backlog {
 
   private @Nullable Denial judge(Fetched record) {
     Topic topic = record.lane.topic;
-    Label own =
-        record.label != null || record.stops
-            ? record.label
-            : labels.read(topic, record.raw, policy);
+    if (record.fault != null) {
+      return reject(record, record.fault);
+    }
+    Label own = record.label != null ? record.label : labels.read(topic, record.raw, policy);
     if (own == null) {
-      return reject(record);
+      return reject(record, LabelReader.fault(record.raw));
     }
     Topic.Rules rules = topic.under(policy);
     Label label = rules.onRead(own);
@@ -136,13 +136,21 @@ final class Backlog {
     return denial;
   }
 
-  private Denial reject(Fetched record) {
+  /** Has a permitted record stop its partition, unless an admin has decided to pass over it. */
+  void stopAt(Fetched record, String fault) {
+    record.fault = fault;
+    unscreen();
+    screen();
+  }
+
+  private Denial reject(Fetched record, String fault) {
     if (!record.stops && !labels.skips(record.raw)) {
       record.stops = true;
-      record.lane.stoppedBare = !LabelHeader.isOn(record.raw);
+      record.fault = fault;
+      record.lane.stoppedBare = record.label == null && !LabelHeader.isOn(record.raw);
       lanes.stop(record.lane, record.raw.offset());
     }
-    return labels.reject(record.raw, !record.stops);
+    return labels.reject(record.raw, fault, !record.stops);
   }
 
   /**
@@ -183,7 +191,7 @@ final class Backlog {
   private void report(Fetched record, BlockedRecord blocked) {
     try {
       if (record.stops) {
-        var stopped = new StoppedPartitionException(LabelReader.fault(record.raw), blocked);
+        var stopped = new StoppedPartitionException(Objects.requireNonNull(record.fault), blocked);
         LOG.error("{}", stopped.getMessage());
         onStopped.accept(stopped);
       } else {

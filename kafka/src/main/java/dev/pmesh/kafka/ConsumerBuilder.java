@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Describes a consumer and starts it. Each permitted record reaches the handler at least once.
  *
- * <p>When a handler returns, its input is done. So is a single record whose handler lets an audited
- * block escape; the records of a batch are then handed over again, one at a time. After a refusal
- * it gets the same input again. So it does after any other failure, unless there is a {@link
- * #deadLetters dead-letter topic}.
+ * <p>When a handler has returned and what it sent is stored, its input is done. So is a single
+ * record whose handler lets an audited block escape; the records of a batch are then handed over
+ * again, one at a time. After a refusal it gets the same input again. So it does after any other
+ * failure, unless there is a {@link #deadLetters dead-letter topic}.
  */
 public final class ConsumerBuilder<K, V> {
   private final GuardedKafka kafka;
@@ -57,7 +57,10 @@ public final class ConsumerBuilder<K, V> {
     return this;
   }
 
-  /** Hears when a missing or damaged label stops a partition. The error is logged as well. */
+  /**
+   * Hears when a partition stops at a record that has no valid label, or whose output is too large.
+   * The error is logged as well.
+   */
   public ConsumerBuilder<K, V> onStopped(Consumer<StoppedPartitionException> listener) {
     onStopped = listener;
     return this;

@@ -1,16 +1,20 @@
 package dev.pmesh.kafka;
 
+import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.serialization.BytesDeserializer;
@@ -22,8 +26,13 @@ import org.jspecify.annotations.Nullable;
  * Forms batches from the backlog, checks them and calls the handler. A record is a batch of one.
  */
 final class Delivery<K, V> implements AutoCloseable {
+  static final String UNSENDABLE =
+      "an output is too large or invalid for its topic, and the consumer has no dead-letter topic";
+
   /** So many denied records may wait behind a batch that is not yet full. */
   private static final int MAX_DENIED = 10_000;
+
+  private static final Duration OUTPUT_WAIT = Duration.ofSeconds(10);
 
   /** Kafka's own, which keep nothing and cannot fail. They are not the application's code. */
   private static final Set<Class<?>> INERT =
@@ -149,35 +158,92 @@ final class Delivery<K, V> implements AutoCloseable {
   private boolean run(Label joined) {
     Zone zone = gate.open(joined, batch.get(0).lane.topic.name, null);
     try (Scope scope = zone.bind()) {
-      try {
-        return handOver();
+      try (Attempt attempt = new Attempt(zone, lanes.transactions, parking != null)) {
+        return lanes.transactions == null
+            ? runPlainly(attempt)
+            : runInTransaction(attempt, lanes.transactions);
       } catch (Transaction.Failed notTheRecordsFault) {
+        if (notTheRecordsFault.overdue && batch.size() > 1) {
+          singles = batch.size();
+        }
         throw notTheRecordsFault;
       } catch (Exception failure) {
         return failed(failure);
+      } catch (Error fatal) {
+        throw new HandlerDied(batch.get(0).reference(), fatal);
       }
     } finally {
       zone.end();
     }
   }
 
+  private boolean runInTransaction(Attempt attempt, GuardedProducer<?, ?> producer)
+      throws Exception {
+    Transaction transaction = new Transaction(lanes, producer, attempt);
+    try {
+      if (!handOver()) {
+        return false;
+      }
+      transaction.commit(batch);
+      return true;
+    } catch (Exception failure) {
+      throw transaction.blame(failure);
+    } finally {
+      transaction.abortIfOpen();
+    }
+  }
+
+  private boolean runPlainly(Attempt attempt) throws Exception {
+    try {
+      if (!handOver()) {
+        return false;
+      }
+    } catch (Exception failure) {
+      // A block ends a single record, and what its handler did before that stands.
+      if (batch.size() > 1 || !(FlowException.behind(failure) instanceof BlockedException)) {
+        throw failure;
+      }
+    }
+    List<Attempt.Draft> drafts = attempt.returned();
+    if (drafts.isEmpty() && attempt.isConfirmed()) {
+      return true;
+    }
+    if (drafts.isEmpty() && attempt.failure() == null && !isWary() && !lanes.unconfirmed.isFull()) {
+      lanes.unconfirmed.add(attempt, batch);
+      return true;
+    }
+    // If an earlier input has to come again, so does this one, and it must not count twice.
+    while (!lanes.unconfirmed.await(OUTPUT_WAIT)) {
+      if (lanes.unconfirmed.failed() != null || lanes.isClosing()) {
+        return false;
+      }
+    }
+    attempt.confirm();
+    drafts.forEach(Attempt.Draft::send);
+    attempt.confirm();
+    attempt.endsAs(Attempt.Outcome.STANDS);
+    return true;
+  }
+
+  private boolean isWary() {
+    return batch.stream().anyMatch(record -> record.raw.offset() <= record.lane.waryThrough);
+  }
+
+  /** Gives false, and calls nothing, if the policy has changed. */
   private boolean handOver() throws Exception {
     List<ConsumerRecord<K, V>> records = new ArrayList<>(batch.size());
     for (Fetched record : batch) {
       records.add(deserialize(record.raw));
     }
-    try (Transaction transaction = Transaction.begin(lanes)) {
-      // Also if it was asked before the deserializers saw the records, since they take time.
-      if (!isCurrent()) {
-        return false;
-      }
-      for (Fetched record : batch) {
-        backlog.check(record);
-      }
-      handler.handle(records);
-      transaction.commit(batch);
-      return true;
+    // Also if it was asked before the deserializers saw the records, since they take time.
+    if (!isCurrent()) {
+      return false;
     }
+    for (Fetched record : batch) {
+      backlog.check(record);
+    }
+    handler.handle(records);
+    return true;
   }
 
   /** A block is audited, so it ends a single record. The others of a batch may be allowed. */
@@ -186,21 +252,34 @@ final class Delivery<K, V> implements AutoCloseable {
     if (outcome instanceof RefusedException) {
       throw outcome;
     }
-    if (outcome == null && parking == null) {
-      throw new HandlerFailed(batch.get(0).reference(), failure);
+    Fetched first = batch.get(0);
+    if (outcome == null && !Output.isUnsendable(failure)) {
+      if (failure instanceof Output.Lost notTheRecordsFault) {
+        throw notTheRecordsFault;
+      }
+      if (parking == null) {
+        throw new HandlerFailed(first.reference(), failure);
+      }
     }
     if (batch.size() > 1) {
       singles = batch.size();
       return false;
     }
-    if (outcome == null) {
-      Objects.requireNonNull(parking).park(batch.get(0), failure);
+    if (outcome != null) {
+      return true;
     }
+    if (parking == null) {
+      backlog.stopAt(first, UNSENDABLE);
+      return false;
+    }
+    parking.park(first, failure);
     return true;
   }
 
   private ConsumerRecord<K, V> deserialize(ConsumerRecord<byte[], byte[]> raw) {
     String topic = raw.topic();
+    // A copy, or a header that one call adds would reach the next under a lower label.
+    Headers headers = new RecordHeaders(raw.headers());
     return new ConsumerRecord<>(
         topic,
         raw.partition(),
@@ -209,9 +288,9 @@ final class Delivery<K, V> implements AutoCloseable {
         raw.timestampType(),
         raw.serializedKeySize(),
         raw.serializedValueSize(),
-        raw.key() == null ? null : keys.deserialize(topic, raw.headers(), raw.key()),
-        raw.value() == null ? null : values.deserialize(topic, raw.headers(), raw.value()),
-        raw.headers(),
+        raw.key() == null ? null : keys.deserialize(topic, headers, raw.key()),
+        raw.value() == null ? null : values.deserialize(topic, headers, raw.value()),
+        headers,
         raw.leaderEpoch());
   }
 
@@ -221,6 +300,14 @@ final class Delivery<K, V> implements AutoCloseable {
         values;
         parking) {
       batch.clear();
+    }
+  }
+
+  /** As {@link HandlerFailed}, for an error, which ends the consumer. */
+  static final class HandlerDied extends Error {
+    HandlerDied(String reference, Error failure) {
+      super("the handler threw " + failure.getClass().getName() + " on " + reference);
+      setStackTrace(failure.getStackTrace());
     }
   }
 

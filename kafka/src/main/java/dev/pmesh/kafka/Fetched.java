@@ -17,6 +17,9 @@ final class Fetched {
   /** Set while the record is not to be handed over. */
   @Nullable Denial denial;
 
+  /** Why it can never be handled as things are. */
+  @Nullable String fault;
+
   /** Whether its partition waits here, so that the offset must not move past it. */
   boolean stops;
 

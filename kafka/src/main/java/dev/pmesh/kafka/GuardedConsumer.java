@@ -36,7 +36,12 @@ public final class GuardedConsumer implements AutoCloseable {
    * Those records are checked afresh. The future completes once the move is committed.
    */
   public CompletableFuture<Void> rewind(Instant time) {
-    return loop.rewind(time).applyToEither(ended, done -> null);
+    CompletableFuture<Void> cutShort =
+        ended.thenRun(
+            () -> {
+              throw new IllegalStateException("the consumer was closed before it could rewind");
+            });
+    return loop.rewind(time).applyToEither(cutShort, done -> null);
   }
 
   /**

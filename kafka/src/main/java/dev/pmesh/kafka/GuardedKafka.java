@@ -6,7 +6,6 @@ import dev.pmesh.protocol.tls.Credentials;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serde;
@@ -53,13 +52,7 @@ public final class GuardedKafka {
   public <K, V> GuardedProducer<K, V> producer(
       Serializer<K> keys, Serializer<V> values, Map<String, ?> overrides) {
     Map<String, Object> settings = new HashMap<>(overrides);
-    return new GuardedProducer<>(this, () -> clients.producer(settings), keys, values);
-  }
-
-  boolean isMistaken(Fencing fencing) {
-    try (Admin admin = clients.admin()) {
-      return fencing.isMistaken(admin);
-    }
+    return new GuardedProducer<>(this, () -> clients.producer(settings), settings, keys, values);
   }
 
   /** Begins to describe a member of a consumer group. The deserializers must be configured. */
@@ -69,12 +62,14 @@ public final class GuardedKafka {
   }
 
   /**
-   * Rebuilds keyed state from one partition of a changelog topic.
+   * Rebuilds keyed state from one partition of a changelog topic, and has the brokers keep that
+   * topic's records for ever.
    *
+   * @throws dev.pmesh.enforcer.RefusedException if the partition has lost records
    * @throws StoppedPartitionException if a record's label is missing or damaged
    */
   public <K, V> KeyedState<K, V> state(TopicPartition changelog, Serde<K> keys, Serde<V> values) {
-    return KeyedState.restore(this, changelog, keys, values);
+    return new KeyedState<>(this, changelog, keys, values);
   }
 
   Gate gate() {

@@ -1,7 +1,9 @@
 package dev.pmesh.kafka;
 
+import com.google.errorprone.annotations.CheckReturnValue;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
@@ -18,6 +20,7 @@ import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.Metric;
@@ -36,24 +39,30 @@ import org.jspecify.annotations.Nullable;
  * The check comes before Kafka's client sees the record, since an interceptor cannot stop a send.
  */
 public final class GuardedProducer<K, V> implements Producer<K, V> {
-  static final String COMPACTED_RULE = "a compacted topic's source label must cover every write";
-
   private final GuardedKafka kafka;
   private final Gate gate;
   private final Supplier<Producer<byte[], byte[]>> clients;
+  private final Map<String, ?> settings;
   private final Serializer<K> keys;
   private final Serializer<V> values;
   private volatile Producer<byte[], byte[]> wire;
+  private volatile @Nullable Uncommitted uncommitted;
+
+  /** Whether a commit has aborted the transaction, so that the caller's abort has nothing to do. */
+  private volatile boolean abortedInCommit;
+
   private boolean closed;
 
   GuardedProducer(
       GuardedKafka kafka,
       Supplier<Producer<byte[], byte[]>> clients,
+      Map<String, ?> settings,
       Serializer<K> keys,
       Serializer<V> values) {
     this.kafka = kafka;
     this.gate = kafka.gate();
     this.clients = clients;
+    this.settings = settings;
     this.wire = clients.get();
     this.keys = keys;
     this.values = values;
@@ -74,23 +83,53 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
   public Future<RecordMetadata> send(ProducerRecord<K, V> record, @Nullable Callback callback) {
     Zone zone = gate.zone();
     ProducerRecord<byte[], byte[]> bytes = serialize(record);
-    Denial.requireNone(seal(zone, bytes));
-    return wire.send(bytes, callback == null ? null : inZone(zone, callback));
+    Output output = new Output(zone, callback);
+    Denial.requireNone(trySend(zone, zone.label(), bytes, output));
+    return output;
   }
 
   /**
-   * As {@link #send}, for code that must not wait for the audit. The callback runs in no zone.
+   * As {@link #send} in the given zone, for code that must not wait for the audit. If the thread is
+   * in another zone, the record has both labels.
    *
    * @return null if the record is on its way; otherwise the callback is never called
    */
+  @CheckReturnValue
   public @Nullable Denial trySend(
       Zone zone, ProducerRecord<K, V> record, @Nullable Callback callback) {
-    ProducerRecord<byte[], byte[]> bytes = serialize(record);
-    Denial denial = seal(zone, bytes);
+    try (Scope scope = Zone.find().orElse(null) == zone ? null : zone.attach()) {
+      Zone sender = scope == null ? zone : scope.zone();
+      ProducerRecord<byte[], byte[]> bytes = serialize(record);
+      return trySend(sender, sender.label(), bytes, new Output(sender, callback));
+    }
+  }
+
+  private @Nullable Denial trySend(
+      Zone zone, Label label, ProducerRecord<byte[], byte[]> record, Output output) {
+    Policy policy;
+    try {
+      policy = gate.policy();
+    } catch (RefusedException noLease) {
+      return gate.refuse(noLease.reason());
+    }
+    Topic topic = kafka.topic(record.topic());
+    Denial denial = topic.tryWrite(gate, policy, zone, label);
     if (denial == null) {
-      Future<RecordMetadata> unused = wire.send(bytes, callback);
+      LabelHeader.add(record, topic, label, policy);
+      Uncommitted transaction = uncommitted;
+      if (transaction != null) {
+        transaction.add(zone, label, topic, record, output);
+      }
+      output.send(wire, record, transaction != null);
     }
     return denial;
+  }
+
+  /** Sends what a zone wrote when it had this label. */
+  Future<RecordMetadata> sendBytes(Zone zone, Label label, ProducerRecord<byte[], byte[]> record) {
+    Output output = new Output(zone, null);
+    Denial.requireNone(trySend(zone, label, record, output));
+    return output;
   }
 
   /** Fetches these topics' metadata now, so that the first send to each does not wait for it. */
@@ -107,34 +146,21 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
     return new ProducerRecord<>(topic, record.partition(), record.timestamp(), key, value, headers);
   }
 
-  private @Nullable Denial seal(Zone zone, ProducerRecord<byte[], byte[]> record) {
-    Topic topic = kafka.topic(record.topic());
-    Label label = zone.label();
-    Policy policy;
-    try {
-      policy = gate.policy();
-      if (!topic.under(policy).survivesCompaction(label)) {
-        return gate.reject(gate.self().name(), topic.name, COMPACTED_RULE, zone.id());
-      }
-    } catch (RefusedException noLease) {
-      return gate.refuse(noLease.reason());
-    }
-    if (!policy.knows(label)) {
-      return gate.refuse(RefusedException.Reason.STALE_POLICY);
-    }
-    Denial denial = gate.trySend(policy, zone, label, topic.target);
-    if (denial == null) {
-      LabelHeader.add(record, topic, label, policy);
-    }
-    return denial;
+  boolean sharesBrokersWith(GuardedProducer<?, ?> other) {
+    return kafka.clients().bootstrap().equals(other.kafka.clients().bootstrap());
   }
 
-  private static Callback inZone(Zone zone, Callback callback) {
-    return (metadata, failure) -> {
-      try (Scope scope = zone.bind()) {
-        callback.onCompletion(metadata, failure);
-      }
-    };
+  String transactionalId() {
+    return String.valueOf(settings.get(ProducerConfig.TRANSACTIONAL_ID_CONFIG)).trim();
+  }
+
+  Duration transactionTimeout() {
+    String name = ProducerConfig.TRANSACTION_TIMEOUT_CONFIG;
+    Object millis = settings.get(name);
+    if (millis == null) {
+      millis = ProducerConfig.configDef().defaultValues().get(name);
+    }
+    return Duration.ofMillis(Long.parseLong(String.valueOf(millis).trim()));
   }
 
   /**
@@ -143,10 +169,11 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
   void restartTransactions() {
     synchronized (this) {
       if (closed) {
-        throw new Transaction.Failed(new IllegalStateException("the producer is closed"), true);
+        throw Transaction.Failed.forGood(new IllegalStateException("the producer is closed"));
       }
       wire.close(Duration.ZERO);
       wire = clients.get();
+      uncommitted = null;
     }
     initTransactions();
   }
@@ -159,6 +186,8 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
   @Override
   public void beginTransaction() {
     wire.beginTransaction();
+    uncommitted = new Uncommitted(gate);
+    abortedInCommit = false;
   }
 
   @Override
@@ -168,21 +197,49 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
       throw new IllegalArgumentException("an offset's metadata would travel without a label");
     }
     wire.sendOffsetsToTransaction(offsets, group);
+    Uncommitted transaction = uncommitted;
+    if (transaction != null) {
+      Map<TopicPartition, OffsetAndMetadata> copy = Map.copyOf(offsets);
+      transaction.addOffsets(client -> client.sendOffsetsToTransaction(copy, group));
+    }
   }
 
+  /**
+   * Commits, and gives each record the label that the current zone has by now. Records whose label
+   * rises by that are sent again, so their offsets are not those that their futures gave.
+   *
+   * @throws FlowException if that is blocked or refused; the transaction is then aborted
+   */
   @Override
   public void commitTransaction() {
+    Uncommitted transaction = uncommitted;
+    if (transaction != null) {
+      try {
+        transaction.carryDecision(wire);
+      } catch (FlowException denied) {
+        abortTransaction();
+        abortedInCommit = true;
+        throw denied;
+      }
+    }
     wire.commitTransaction();
+    uncommitted = null;
   }
 
   @Override
   public void abortTransaction() {
-    wire.abortTransaction();
+    if (!abortedInCommit) {
+      wire.abortTransaction();
+    }
+    abortedInCommit = false;
+    uncommitted = null;
   }
 
+  /** Always throws, since the brokers would get the metric's value with no label. */
   @Override
   public void registerMetricForSubscription(KafkaMetric metric) {
-    wire.registerMetricForSubscription(metric);
+    throw new UnsupportedOperationException(
+        "a metric would reach the brokers without a label: send its value as a record");
   }
 
   @Override

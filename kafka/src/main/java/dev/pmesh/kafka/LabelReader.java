@@ -44,14 +44,14 @@ final class LabelReader implements AutoCloseable {
     return LabelHeader.isOn(record) ? "damaged label" : "missing label";
   }
 
-  /** Whether an admin has decided to pass over a record that has no valid label. */
+  /** Whether an admin has decided to pass over a record that cannot be handled. */
   boolean skips(ConsumerRecord<byte[], byte[]> record) {
     return decisions(record.topic()).skips(record.partition(), record.offset());
   }
 
-  /** Audits a record that has no valid label. */
-  Denial reject(ConsumerRecord<byte[], byte[]> record, boolean skipped) {
-    String rule = fault(record) + (skipped ? ", skipped as an admin decided" : "");
+  /** Audits a record that cannot be handled. */
+  Denial reject(ConsumerRecord<byte[], byte[]> record, String fault, boolean skipped) {
+    String rule = fault + (skipped ? ", skipped as an admin decided" : "");
     return gate.reject(record.topic(), gate.self().name(), rule, reference(record));
   }
 
@@ -63,13 +63,17 @@ final class LabelReader implements AutoCloseable {
   TopicDecisions decisions(String topic) {
     TopicDecisions known = decisions.get(topic);
     if (known == null) {
-      if (admin == null) {
-        admin = clients.admin();
-      }
-      known = TopicDecisions.read(gate.registry(), Calls.topicId(admin, topic));
+      known = TopicDecisions.read(gate.registry(), Calls.topicId(admin(), topic));
       decisions.put(topic, known);
     }
     return known;
+  }
+
+  Admin admin() {
+    if (admin == null) {
+      admin = clients.admin();
+    }
+    return admin;
   }
 
   /** Call after each poll: decisions must be newer than the records that they are applied to. */

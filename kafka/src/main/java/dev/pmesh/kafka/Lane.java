@@ -13,6 +13,9 @@ final class Lane {
   /** Every record before this offset has been handled or audited. */
   long done = NONE;
 
+  /** Up to this offset, an output has failed before, so the consumer waits for each call's. */
+  long waryThrough = NONE;
+
   /** The offset last sent to be committed. */
   long sent = NONE;
 

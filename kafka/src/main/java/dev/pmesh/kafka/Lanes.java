@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -20,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A consumer's partitions and its commits. Kafka's own commits would cover all that was polled;
- * these stop at the first record that is neither handled nor audited.
+ * these stop at the first record that is neither handled nor audited, or whose outputs are not yet
+ * stored.
  */
 final class Lanes {
   private static final Logger LOG = LoggerFactory.getLogger(Lanes.class);
@@ -28,11 +28,13 @@ final class Lanes {
 
   final @Nullable GuardedProducer<?, ?> transactions;
   final GuardedKafka kafka;
+  final Unconfirmed unconfirmed = new Unconfirmed();
   private final String group;
   private final Map<String, Object> settings;
   private final Map<TopicPartition, Lane> held = new HashMap<>();
   private Consumer<byte[], byte[]> consumer;
   private boolean committing;
+  private volatile boolean closing;
 
   Lanes(
       GuardedKafka kafka,
@@ -48,6 +50,15 @@ final class Lanes {
 
   Consumer<byte[], byte[]> consumer() {
     return consumer;
+  }
+
+  /** May be called from any thread. */
+  void beginClosing() {
+    closing = true;
+  }
+
+  boolean isClosing() {
+    return closing;
   }
 
   /**
@@ -76,6 +87,7 @@ final class Lanes {
 
   void release(Collection<TopicPartition> partitions) {
     partitions.forEach(held::remove);
+    unconfirmed.drop(partitions);
   }
 
   /** Stops fetching a partition. It will start again with this record. */
@@ -102,7 +114,8 @@ final class Lanes {
     if (committing) {
       return;
     }
-    Map<TopicPartition, OffsetAndMetadata> offsets = progress(lane -> lane.done != lane.sent);
+    Map<TopicPartition, OffsetAndMetadata> offsets = progress();
+    offsets.entrySet().removeIf(next -> next.getValue().offset() == of(next.getKey()).sent);
     if (offsets.isEmpty()) {
       return;
     }
@@ -113,7 +126,7 @@ final class Lanes {
       consumer.commitAsync(offsets, (committed, failure) -> answered(failure));
       committing = true;
     }
-    held.values().forEach(lane -> lane.sent = lane.done);
+    offsets.forEach((partition, next) -> of(partition).sent = next.offset());
   }
 
   private void answered(@Nullable Exception failure) {
@@ -124,23 +137,28 @@ final class Lanes {
   }
 
   void commitNow() {
-    consumer.commitSync(progress(lane -> true), COMMIT_LIMIT);
+    Map<TopicPartition, OffsetAndMetadata> offsets = progress();
+    consumer.commitSync(offsets, COMMIT_LIMIT);
+    offsets.forEach((partition, next) -> of(partition).sent = next.offset());
   }
 
   /** Commits before partitions go to another member. A failure only repeats some records. */
   void commitIfPossible() {
     try {
+      unconfirmed.await(COMMIT_LIMIT);
       commitNow();
     } catch (KafkaException e) {
       LOG.warn("Could not commit, so some records will be handled again: {}", e.toString());
     }
   }
 
-  private Map<TopicPartition, OffsetAndMetadata> progress(Predicate<Lane> wanted) {
+  private Map<TopicPartition, OffsetAndMetadata> progress() {
+    Map<TopicPartition, Long> waiting = unconfirmed.oldest();
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     for (Lane lane : held.values()) {
-      if (lane.done != Lane.NONE && wanted.test(lane)) {
-        offsets.put(lane.partition, new OffsetAndMetadata(lane.done));
+      if (lane.done != Lane.NONE) {
+        long safe = Math.min(lane.done, waiting.getOrDefault(lane.partition, lane.done));
+        offsets.put(lane.partition, new OffsetAndMetadata(safe));
       }
     }
     return offsets;

@@ -5,7 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
 import dev.pmesh.kafka.admin.Calls;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.RecordBatchTooLargeException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -16,7 +21,20 @@ final class Parking implements AutoCloseable {
   static final String FAILURES = "pmesh.failures";
   static final String ERROR = "pmesh.error";
   static final String ORIGIN = "pmesh.origin";
+  static final String OMITTED = "pmesh.omitted";
   private static final int MAX_ERROR_CHARS = 1000;
+
+  /**
+   * The topic's limit alone decides. It counts compressed bytes, which makes room for the error.
+   */
+  private static final Map<String, Object> SETTINGS =
+      Map.of(
+          ProducerConfig.MAX_REQUEST_SIZE_CONFIG,
+          Integer.MAX_VALUE,
+          ProducerConfig.COMPRESSION_TYPE_CONFIG,
+          "gzip",
+          ProducerConfig.LINGER_MS_CONFIG,
+          0);
 
   private final GuardedProducer<byte[], byte[]> producer;
   private final @Nullable String retryTopic;
@@ -24,7 +42,7 @@ final class Parking implements AutoCloseable {
   private final String deadLetterTopic;
 
   Parking(GuardedKafka kafka, @Nullable String retryTopic, int retries, String deadLetterTopic) {
-    this.producer = kafka.producer(new ByteArraySerializer(), new ByteArraySerializer());
+    this.producer = kafka.producer(new ByteArraySerializer(), new ByteArraySerializer(), SETTINGS);
     this.retryTopic = retryTopic;
     this.retries = retries;
     this.deadLetterTopic = deadLetterTopic;
@@ -37,9 +55,24 @@ final class Parking implements AutoCloseable {
   void park(Fetched record, Exception failure) {
     int failures = failures(record.raw.headers()) + 1;
     String topic = retryTopic != null && failures <= retries ? retryTopic : deadLetterTopic;
-    ProducerRecord<byte[], byte[]> copy =
-        new ProducerRecord<>(
-            topic, null, record.raw.key(), record.raw.value(), record.raw.headers());
+    ConsumerRecord<byte[], byte[]> raw = record.raw;
+    try {
+      send(
+          new ProducerRecord<>(topic, null, raw.key(), raw.value(), raw.headers()),
+          record,
+          failure,
+          failures);
+    } catch (RecordTooLargeException | RecordBatchTooLargeException e) {
+      // A pointer. No handler could take it for the record, so it passes the retry topic by.
+      byte[] place = record.reference().getBytes(UTF_8);
+      var pointer = new ProducerRecord<>(deadLetterTopic, place, new byte[0]);
+      pointer.headers().add(OMITTED, place);
+      send(pointer, record, failure, failures);
+    }
+  }
+
+  private void send(
+      ProducerRecord<byte[], byte[]> copy, Fetched record, Exception failure, int failures) {
     Headers headers = copy.headers();
     set(headers, FAILURES, Integer.toString(failures));
     set(headers, ERROR, Ascii.truncate(failure.toString(), MAX_ERROR_CHARS, "..."));

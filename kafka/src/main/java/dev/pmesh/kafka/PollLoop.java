@@ -15,8 +15,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -24,6 +24,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.FencedInstanceIdException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.UnreleasedInstanceIdException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,11 +46,13 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
   private final Backlog backlog;
   private final Delivery<?, ?> delivery;
   private final PartitionListener listener;
-  private final Queue<Rewind> rewinds = new ArrayBlockingQueue<>(16);
+  private final Queue<Rewind> rewinds = new ConcurrentLinkedQueue<>();
   private final Set<TopicPartition> announced = new HashSet<>();
   private final Set<TopicPartition> unannounced = new HashSet<>();
-  private volatile boolean running = true;
   private boolean fenced;
+
+  /** What broke the transactions' client, until it is known that no rival has its id. */
+  private Transaction.@Nullable Failed broken;
 
   /** Whether a transaction may have committed offsets beyond those that count as done here. */
   private boolean unsettled;
@@ -79,7 +83,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
 
   void run() {
     lanes.consumer().subscribe(topics, this);
-    while (running) {
+    while (!lanes.isClosing()) {
       try {
         if (unsettled) {
           settle();
@@ -88,18 +92,21 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
           rejoin();
         }
         round();
-      } catch (FencedInstanceIdException e) {
+      } catch (FencedInstanceIdException | UnreleasedInstanceIdException e) {
         LOG.warn("The consumer of {} was fenced, and rejoins without its instance id", topics);
         fenced = true;
       } catch (InterruptException fatal) {
         throw fatal;
-      } catch (RuntimeException e) {
-        if (e instanceof Transaction.Failed failed && failed.fatal) {
-          unsettled = true;
-          if (!failed.curable(lanes.kafka)) {
-            throw e;
-          }
+      } catch (Transaction.Failed e) {
+        if (e.fatal && unsettled) {
+          throw e;
         }
+        if (e.fatal) {
+          unsettled = true;
+          broken = e;
+        }
+        backOff(e);
+      } catch (RuntimeException e) {
         backOff(e);
       }
     }
@@ -116,17 +123,48 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
 
   /** Has Kafka end the transaction, and passes over its records if it committed. */
   private void settle() {
-    Objects.requireNonNull(lanes.transactions).restartTransactions();
+    GuardedProducer<?, ?> producer = Objects.requireNonNull(lanes.transactions);
+    if (broken != null && !Fencing.leavesIdFree(broken, producer, lanes.kafka.clients())) {
+      throw broken;
+    }
+    broken = null;
+    producer.restartTransactions();
     if (!fenced) {
-      Map<TopicPartition, Long> ahead = lanes.committedAhead();
-      ahead.forEach(lanes::seek);
-      backlog.drop(ahead.keySet());
-      lanes.resume();
+      readOnFrom(lanes.committedAhead());
     }
     unsettled = false;
   }
 
+  private void readOnFrom(Map<TopicPartition, Long> offsets) {
+    offsets.forEach(lanes::seek);
+    backlog.drop(offsets.keySet());
+    lanes.resume();
+  }
+
+  /**
+   * Goes back to an input whose output failed after its handler had returned. The later ones come
+   * again as well, so that a key's last output is still that of its last input.
+   */
+  private void repeatFailedCall() {
+    Unconfirmed.Call call = lanes.unconfirmed.failed();
+    if (call != null) {
+      LOG.warn(
+          "The consumer of {} goes back to {}, whose output failed",
+          topics,
+          call.first(),
+          call.attempt().failure());
+      call.first()
+          .keySet()
+          .forEach(at -> lanes.of(at).waryThrough = call.last().getOrDefault(at, Lane.NONE));
+      Map<TopicPartition, Long> oldest = lanes.unconfirmed.oldest();
+      oldest.replaceAll((at, offset) -> Math.min(offset, lanes.of(at).done));
+      readOnFrom(oldest);
+      lanes.unconfirmed.drop(oldest.keySet());
+    }
+  }
+
   private void round() {
+    repeatFailedCall();
     poll();
     lanes.commit();
     if (!unannounced.isEmpty()) {
@@ -139,7 +177,9 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     }
     if (delivery.nanosUntilScreening() <= 0) {
       backlog.screen();
-      while (running && delivery.nanosUntilDue() <= 0) {
+      while (!lanes.isClosing()
+          && lanes.unconfirmed.failed() == null
+          && delivery.nanosUntilDue() <= 0) {
         delivery.step();
       }
       lanes.commit();
@@ -211,10 +251,8 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     for (Rewind rewind = rewinds.peek(); rewind != null; rewind = rewinds.peek()) {
       Map<TopicPartition, Long> passed = lanes.passedSince(rewind.time());
       // Never forwards: records that were polled and not handled may lie before that time.
-      passed.forEach(
-          (partition, offset) -> lanes.seek(partition, backlog.oldest(partition, offset)));
-      backlog.drop(passed.keySet());
-      lanes.resume();
+      passed.replaceAll(backlog::oldest);
+      readOnFrom(passed);
       lanes.commitNow();
       rewinds.remove().done().complete(null);
     }
@@ -248,7 +286,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
   }
 
   void stop() {
-    running = false;
+    lanes.beginClosing();
   }
 
   /** Closing Kafka's consumer revokes its partitions, which commits. */

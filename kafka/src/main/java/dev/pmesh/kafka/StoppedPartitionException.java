@@ -2,7 +2,10 @@ package dev.pmesh.kafka;
 
 import org.apache.kafka.common.KafkaException;
 
-/** A record has no valid label, so its partition is not read past it until an admin decides. */
+/**
+ * A record has no valid label, or an output that Kafka will never take, so its partition is not
+ * read past it until an admin decides.
+ */
 public final class StoppedPartitionException extends KafkaException {
   private final BlockedRecord record;
 

@@ -1,20 +1,31 @@
 package dev.pmesh.kafka;
 
 import com.google.common.base.Throwables;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApplicationRecoverableException;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.apache.kafka.common.errors.TransactionAbortedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Ties one call of a handler, what it sends and its input's offsets together, if asked to. */
-final class Transaction implements AutoCloseable {
+/** Ties one call of a handler, what it sends, its keyed state and its input's offsets together. */
+final class Transaction {
+  private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
+
   private final Lanes lanes;
-  private @Nullable GuardedProducer<?, ?> open;
+  private final GuardedProducer<?, ?> producer;
+  private final Attempt attempt;
+  private final long beganNanos = System.nanoTime();
+  private boolean committing;
+  private boolean open = true;
 
   /** The transaction failed through no fault of its records. If fatally, it may have committed. */
   static final class Failed extends RuntimeException {
@@ -24,73 +35,96 @@ final class Transaction implements AutoCloseable {
      */
     final boolean fatal;
 
-    Failed(RuntimeException cause, boolean fatal) {
+    /** Whether it took longer than {@code transaction.timeout.ms}, after which Kafka aborts it. */
+    final boolean overdue;
+
+    private Failed(Throwable cause, boolean fatal, boolean overdue) {
       super("the transaction failed: " + cause, cause);
       this.fatal = fatal;
+      this.overdue = overdue;
     }
 
-    /**
-     * Whether a new client may take the id. A coordinator that was frozen and has been replaced can
-     * answer from its old state, which ends a client that has no rival.
-     */
-    boolean curable(GuardedKafka kafka) {
-      return Throwables.getCausalChain(this).stream()
-              .anyMatch(InvalidTxnStateException.class::isInstance)
-          || Fencing.behind(this).filter(kafka::isMistaken).isPresent();
+    static Failed forGood(RuntimeException cause) {
+      return new Failed(cause, true, false);
     }
   }
 
-  private Transaction(Lanes lanes) {
+  Transaction(Lanes lanes, GuardedProducer<?, ?> producer, Attempt attempt) {
     this.lanes = lanes;
-    this.open = lanes.transactions;
-  }
-
-  static Transaction begin(Lanes lanes) {
-    if (lanes.transactions != null) {
-      try {
-        lanes.transactions.beginTransaction();
-      } catch (KafkaException | IllegalStateException e) {
-        throw new Failed(e, true);
-      }
+    this.producer = producer;
+    this.attempt = attempt;
+    try {
+      producer.beginTransaction();
+    } catch (KafkaException | IllegalStateException e) {
+      throw Failed.forGood(e);
     }
-    return new Transaction(lanes);
   }
 
   void commit(List<Fetched> batch) {
-    GuardedProducer<?, ?> producer = open;
-    if (producer == null) {
-      return;
-    }
+    committing = true;
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     for (Fetched record : batch) {
       offsets.put(record.lane.partition, new OffsetAndMetadata(record.raw.offset() + 1));
     }
-    try {
-      producer.sendOffsetsToTransaction(offsets, lanes.consumer().groupMetadata());
-      producer.commitTransaction();
-    } catch (KafkaException e) {
-      // After a timeout the outcome is unknown. Only a new producer can settle it.
-      if (e instanceof TimeoutException) {
-        open = null;
-        throw new Failed(e, true);
-      }
-      close();
-      throw new Failed(e, false);
-    }
-    open = null;
+    attempt.returned().forEach(Attempt.Draft::send);
+    producer.sendOffsetsToTransaction(offsets, lanes.consumer().groupMetadata());
+    // The handler may have used other producers as well.
+    attempt.confirm();
+    insist(producer::commitTransaction);
+    open = false;
+    attempt.endsAs(Attempt.Outcome.STANDS);
     batch.forEach(record -> record.lane.sent = record.raw.offset() + 1);
   }
 
-  @Override
-  public void close() {
-    GuardedProducer<?, ?> producer = open;
-    open = null;
-    if (producer != null) {
+  /** After a timeout the outcome is unknown, and Kafka's client takes no call but the same one. */
+  private void insist(Runnable end) {
+    while (true) {
       try {
-        producer.abortTransaction();
-      } catch (KafkaException | IllegalStateException e) {
-        throw new Failed(e, true);
+        end.run();
+        return;
+      } catch (TimeoutException e) {
+        if (lanes.isClosing()) {
+          throw e;
+        }
+        LOG.warn("The brokers have not ended a transaction, and are asked again");
       }
     }
+  }
+
+  /** The failure of a call as it is, or a {@link Failed} if Kafka is to blame for it. */
+  Exception blame(Exception failure) {
+    if (Output.isUnsendable(failure)) {
+      return failure;
+    }
+    if (committing && failure instanceof KafkaException) {
+      return failed(failure, false);
+    }
+    for (Throwable cause : Throwables.getCausalChain(failure)) {
+      if (cause instanceof ApplicationRecoverableException
+          || cause instanceof InvalidTxnStateException
+          || cause instanceof TransactionAbortableException
+          || cause instanceof TransactionAbortedException) {
+        // Without the handler's own exception, whose message may quote a record.
+        return failed(cause, false);
+      }
+    }
+    return failure;
+  }
+
+  void abortIfOpen() {
+    if (open) {
+      open = false;
+      try {
+        insist(producer::abortTransaction);
+      } catch (KafkaException | IllegalStateException e) {
+        attempt.endsAs(committing ? Attempt.Outcome.UNKNOWN : Attempt.Outcome.UNDONE);
+        throw failed(e, true);
+      }
+    }
+  }
+
+  private Failed failed(Throwable cause, boolean fatal) {
+    Duration age = Duration.ofNanos(System.nanoTime() - beganNanos);
+    return new Failed(cause, fatal, age.compareTo(producer.transactionTimeout()) >= 0);
   }
 }

@@ -13,6 +13,7 @@ import dev.pmesh.testkit.TestMesh;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -51,6 +52,14 @@ abstract class KafkaScenario {
         entry: []
       """;
 
+  /** The policy, with a compacted topic whose label is religion. */
+  static String compacting(String topic) {
+    return POLICY.replace(
+        "sources:",
+        "  %1$s: {kind: topic, carrier: true, compacted: true}\nsources:\n  %1$s: [religion]"
+            .formatted(topic));
+  }
+
   final SharedBroker broker = SharedBroker.get();
   final List<String> decisions = new CopyOnWriteArrayList<>();
   private final Deque<AutoCloseable> open = new ArrayDeque<>();
@@ -84,6 +93,24 @@ abstract class KafkaScenario {
 
   GuardedProducer<String, String> producer(String service) {
     return closing(kafka(service).producer(WRITE, WRITE));
+  }
+
+  /** The worker's producer for transactions, ready to begin one. */
+  GuardedProducer<String, String> transactional(Map<String, ?> overrides) {
+    Map<String, Object> settings = new HashMap<>(overrides);
+    settings.putIfAbsent("transactional.id", events);
+    var producer = closing(kafka("worker").producer(WRITE, WRITE, settings));
+    producer.initTransactions();
+    return producer;
+  }
+
+  /** Stands for a look-up of a member's faith. */
+  void readReligion() {
+    Zone.current().join(mesh.label(RELIGION), "profiles");
+  }
+
+  void awaitCommitted(long offset) {
+    until(() -> broker.committed(group("worker", events), events) == offset);
   }
 
   /** A member of the service's group for this test. */

@@ -4,11 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.kafka.admin.Calls;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,12 +88,77 @@ class KeyedStateTest extends KafkaScenario {
     }
     put(state, "public", "7");
     for (String topic : List.of(ads, counts)) {
-      state.forEach((key, count) -> Calls.await(out.send(new ProducerRecord<>(topic, count))));
+      try (Scope timer = zone("worker")) {
+        state.forEach((key, count) -> Calls.await(out.send(new ProducerRecord<>(topic, count))));
+      }
     }
     assertThat(values(broker.readRaw(ads))).containsExactly("7");
     List<String> allowed = watch("matchmaking", counts);
     until(() -> allowed.size() == 2);
     assertThat(allowed).containsExactlyInAnyOrder("1001 [religion]", "7 []");
+  }
+
+  @Test
+  void aVisitRaisesItsCallerByWhatTheServiceMaySee() {
+    var state = open("worker");
+    put(state, "ann", "faith", RELIGION);
+    put(state, "bob", "Oslo", "city");
+    assertThat(report("worker", state)).isEqualTo("[Oslo, faith] [city, religion]");
+    assertThat(report("ads", open("ads"))).isEqualTo("[Oslo] [city]");
+    assertThatThrownBy(() -> state.forEach((key, value) -> {}))
+        .isInstanceOf(RefusedException.class);
+  }
+
+  private String report(String service, KeyedState<String, String> state) {
+    try (Scope timer = zone(service)) {
+      Set<String> values = new TreeSet<>();
+      state.forEach((key, value) -> values.add(value));
+      return labelled(values);
+    }
+  }
+
+  @Test
+  void openingStateKeepsItsChangelogFromExpiring() {
+    assertThat(retention()).isEqualTo(Long.toString(Duration.ofDays(7).toMillis()));
+    open("worker");
+    until(() -> retention().equals("-1"));
+  }
+
+  private String retention() {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, changelog);
+    return Calls.await(broker.brokers.admin().describeConfigs(List.of(topic)).all())
+        .get(topic)
+        .get("retention.ms")
+        .value();
+  }
+
+  @Test
+  void aChangelogThatHasLostRecordsOpensOnlyUnderALabelForThemAll() {
+    var state = open("worker");
+    put(state, "ann", "faith", RELIGION);
+    put(state, "cat", "weather");
+    var expired = Map.of(new TopicPartition(changelog, 0), RecordsToDelete.beforeOffset(1));
+    Calls.await(broker.brokers.admin().deleteRecords(expired).all());
+    String cure = "pmesh kafka skip " + changelog + " --partition 0 --offset 0 --through 0";
+    assertThatThrownBy(() -> open("worker"))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageEndingWith(cure);
+    admin(changelog).skip(0, 0, 0);
+    assertThatThrownBy(() -> open("worker")).hasMessageEndingWith(cure);
+
+    mesh.apply(POLICY + "  " + changelog + ": [religion]\n");
+    var rest = open("worker");
+    assertThat(List.of(get(rest, "ann"), get(rest, "cat")))
+        .containsExactly("none [religion]", "weather [religion]");
+  }
+
+  @Test
+  void aChangelogThatIsCompactedBehindThePolicysBackDoesNotOpen() {
+    changelog = broker.name("compacted");
+    broker.brokers.createCompactedTopics(Map.of(changelog, 1));
+    assertThatThrownBy(() -> open("worker")).hasMessageContaining("'compacted: true'");
+    mesh.apply(compacting(changelog));
+    assertThat(get(open("worker"), "ann")).isEqualTo("none [religion]");
   }
 
   @Test

@@ -74,6 +74,20 @@ class ProducerTest extends KafkaScenario {
   }
 
   @Test
+  void aZoneGivenToTrySendDoesNotStandInForTheThreadsAndHasTheCallback() {
+    Zone other = mesh.enforcer("gateway").gate().open(mesh.label("city"), "entry", null);
+    CompletableFuture<String> seen = new CompletableFuture<>();
+    try (Scope scope = zone("gateway", RELIGION)) {
+      var faith = new ProducerRecord<String, String>(events, "faith");
+      assertThat(gateway.trySend(other, faith, (at, e) -> seen.complete(labelled("acked"))))
+          .isNull();
+    }
+    assertThat(gateway.trySend(other, new ProducerRecord<>(events, "Oslo"), null)).isNull();
+    expect(watch("matchmaking", events), "faith [city, religion]", "Oslo [city]");
+    assertThat(seen.join()).isEqualTo("acked [city, religion]");
+  }
+
+  @Test
   void aRecordThatIsSentTwiceGetsOneLabelEachTime() {
     ProducerRecord<String, String> record = new ProducerRecord<>(events, "twice");
     emit(record, RELIGION);
@@ -98,16 +112,13 @@ class ProducerTest extends KafkaScenario {
   void aCompactedTopicTakesOnlyWhatItsOwnLabelCovers() {
     String faiths = broker.name("faiths");
     broker.brokers.createCompactedTopics(Map.of(faiths, 1));
-    mesh.apply(
-        POLICY.replace(
-            "sources:",
-            "  %1$s: {kind: topic, carrier: true, compacted: true}\nsources:\n  %1$s: [religion]"
-                .formatted(faiths)));
+    mesh.apply(compacting(faiths));
     emit(new ProducerRecord<>(faiths, "ann", "faith"), RELIGION);
     emit(new ProducerRecord<>(faiths, "ann", "none"));
     assertThatThrownBy(() -> emit(new ProducerRecord<>(faiths, "ann", "Oslo"), "city"))
         .isInstanceOf(BlockedException.class);
-    assertThat(auditedRules()).containsExactly(GuardedProducer.COMPACTED_RULE);
+    assertThat(auditedRules()).containsExactly(Topic.COMPACTED_RULE);
+    assertThat(mesh.audit().get(0).label()).isEqualTo(mesh.label("city"));
     expect(watch("matchmaking", faiths), "faith [religion]", "none [religion]");
   }
 

@@ -3,6 +3,7 @@ package dev.pmesh.kafka;
 import static dev.pmesh.kafka.SharedBroker.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.protocol.tls.Role;
@@ -12,10 +13,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UnsettledTransactionTest extends KafkaScenario {
   private final String out = broker.topic("out", 1);
   private final AtomicInteger commits = new AtomicInteger();
+  private KeyedState<String, Integer> counts;
 
   /** A real client, which from that commit on answers as one in a fatal state does. */
   private final class Breaking extends KafkaProducer<byte[], byte[]> {
@@ -44,6 +49,8 @@ class UnsettledTransactionTest extends KafkaScenario {
         super.commitTransaction();
       }
       if (broken) {
+        // After a timeout the client is sound, and waits to be asked again.
+        broken = !(error instanceof TimeoutException);
         throw error;
       }
     }
@@ -74,7 +81,11 @@ class UnsettledTransactionTest extends KafkaScenario {
     var producer =
         closing(
             new GuardedProducer<>(
-                kafka("worker"), () -> new Breaking(settings, error, takesEffect), WRITE, WRITE));
+                kafka("worker"),
+                () -> new Breaking(settings, error, takesEffect),
+                settings,
+                WRITE,
+                WRITE));
     producer.initTransactions();
     emit("a");
     emit("faith", RELIGION);
@@ -82,7 +93,13 @@ class UnsettledTransactionTest extends KafkaScenario {
     return closing(
         consumer("worker", events)
             .transactions(producer)
-            .start(record -> producer.send(new ProducerRecord<>(out, record.value())).get()));
+            .start(
+                record -> {
+                  producer.send(new ProducerRecord<>(out, record.value())).get();
+                  if (counts != null) {
+                    counts.put(record.value(), counts.get(record.value()).orElse(0) + 1);
+                  }
+                }));
   }
 
   @ParameterizedTest
@@ -93,6 +110,25 @@ class UnsettledTransactionTest extends KafkaScenario {
         () -> consumer.ended().isDone() || broker.committed(group("worker", events), events) == 3);
     assertThat(consumer.ended()).isNotDone();
     expect(watch("matchmaking", out), "a []", "faith [religion]", "b []");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keyedStateFollowsWhatTheTransactionReallyDid(boolean tookEffect) {
+    TopicPartition log = new TopicPartition(broker.topic("log", 1), 0);
+    counts = closing(kafka("worker").state(log, Serdes.String(), Serdes.Integer()));
+    copier(new InvalidTxnStateException("stale"), tookEffect);
+    awaitCommitted(3);
+    try (Scope scope = zone("worker")) {
+      assertThat(labelled(counts.get("faith").orElse(0))).isEqualTo("1 [religion]");
+    }
+  }
+
+  @Test
+  void aCommitThatTimesOutIsAskedForAgain() {
+    GuardedConsumer consumer = copier(new TimeoutException("no answer"), false);
+    expect(watch("matchmaking", out), "a []", "faith [religion]", "b []");
+    assertThat(consumer.ended()).isNotDone();
   }
 
   @Test
@@ -124,7 +160,7 @@ class UnsettledTransactionTest extends KafkaScenario {
 
   @Test
   void aConsumerThatGivesUpLeavesTheOffsetsOfItsLastTransaction() {
-    GuardedConsumer consumer = copier(new TimeoutException("no answer"), true);
+    GuardedConsumer consumer = copier(new TransactionalIdAuthorizationException("withdrawn"), true);
     until(() -> consumer.ended().isCompletedExceptionally());
     assertThat(broker.committed(group("worker", events), events)).isEqualTo(2);
   }

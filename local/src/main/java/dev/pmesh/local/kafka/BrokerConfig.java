@@ -86,6 +86,8 @@ final class BrokerConfig {
     config.put("group.consumer.session.timeout.ms", "6000");
     config.put("group.consumer.min.heartbeat.interval.ms", "1000");
     config.put("group.consumer.heartbeat.interval.ms", "1000");
+    // Readers wait behind a transaction that has timed out until this finds it.
+    config.put("transaction.abort.timed.out.transaction.cleanup.interval.ms", "1000");
     config.put("initial.broker.registration.timeout.ms", "600000");
   }
 

@@ -1,0 +1,72 @@
+package dev.pmesh.kafka;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls of a handler that have returned while their outputs are on their way, oldest first. The
+ * consumer goes on meanwhile, but commits none of their input.
+ */
+final class Unconfirmed {
+  private static final int MAX_CALLS = 10_000;
+
+  /** The first and the last offset of a call's input in each partition. */
+  record Call(Attempt attempt, Map<TopicPartition, Long> first, Map<TopicPartition, Long> last) {}
+
+  private final Deque<Call> calls = new ArrayDeque<>();
+
+  void add(Attempt attempt, List<Fetched> input) {
+    Call call = new Call(attempt, new HashMap<>(2), new HashMap<>(2));
+    for (Fetched record : input) {
+      call.first.putIfAbsent(record.lane.partition, record.raw.offset());
+      call.last.put(record.lane.partition, record.raw.offset());
+    }
+    calls.add(call);
+  }
+
+  boolean isFull() {
+    return calls.size() >= MAX_CALLS;
+  }
+
+  /** The oldest call that is not confirmed, if an output of it has failed. */
+  @Nullable Call failed() {
+    forgetConfirmed();
+    Call oldest = calls.peek();
+    return oldest != null && oldest.attempt.failure() != null ? oldest : null;
+  }
+
+  private void forgetConfirmed() {
+    while (!calls.isEmpty() && calls.element().attempt.isConfirmed()) {
+      calls.remove();
+    }
+  }
+
+  /** Waits for the brokers' answers, and says whether every call's outputs are stored. */
+  boolean await(Duration limit) {
+    long deadline = System.nanoTime() + limit.toNanos();
+    while (failed() == null && !calls.isEmpty() && deadline - System.nanoTime() > 0) {
+      calls.element().attempt.awaitAnswers(Duration.ofNanos(deadline - System.nanoTime()));
+    }
+    return calls.isEmpty();
+  }
+
+  /** Each partition's oldest offset among the calls' inputs. */
+  Map<TopicPartition, Long> oldest() {
+    forgetConfirmed();
+    Map<TopicPartition, Long> oldest = new HashMap<>();
+    calls.forEach(call -> call.first.forEach((at, offset) -> oldest.merge(at, offset, Math::min)));
+    return oldest;
+  }
+
+  void drop(Collection<TopicPartition> partitions) {
+    calls.forEach(call -> partitions.forEach(call.first::remove));
+    calls.removeIf(call -> call.first.isEmpty());
+  }
+}
