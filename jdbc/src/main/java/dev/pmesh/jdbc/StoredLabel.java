@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Splitter;
 import dev.pmesh.jdbc.store.Recent;
 import dev.pmesh.policy.Label;
+import dev.pmesh.sql.syntax.LabelColumn;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -20,7 +21,7 @@ import java.util.stream.Collectors;
  */
 public record StoredLabel(Label label, boolean predates, boolean damaged) {
   /** The column that enrolment adds to a table. */
-  public static final String COLUMN = "pmesh_label";
+  public static final String COLUMN = LabelColumn.NAME;
 
   /** The label of no rows at all. */
   public static final StoredLabel EMPTY = new StoredLabel(Label.PUBLIC, false, false);

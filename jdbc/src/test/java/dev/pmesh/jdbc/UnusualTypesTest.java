@@ -53,6 +53,8 @@ class UnusualTypesTest extends OnDatabase {
 
     assertFails("42000", () -> site.ask("ads", "INSERT INTO t_guesses VALUES (1) RETURNING guess"));
     assertFails("42000", () -> site.ask("ads", "SELECT 'sikh'::belief, count(*) FROM t_guesses"));
+    assertFails("42000", () -> site.ask("ads", "SELECT ARRAY[guess] = '{sikh}' FROM t_guesses"));
+    site.admin("ALTER TABLE t_guesses ALTER guess TYPE text");
     assertThat(site.ask("ads", "SELECT guess FROM t_guesses").rows()).isEmpty();
   }
 

@@ -61,7 +61,7 @@ class ProtocolTest extends OnEngine {
             BEGIN
             é
             INSERT 0 1
-            ERROR:  function leak cannot be traced
+            ERROR:  function leak cannot be traced: if it depends on its arguments alone, list it under pure_functions in the policy
             ERROR:  current transaction is aborted, commands ignored until end of transaction block
             ROLLBACK
             0

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scans every reading of a table, at any depth
  * @param views the views that it reads through, which the regenerated SQL spells out
+ * @param pureFunctions those that it calls on the word of a policy
  * @param write null unless the kind is INSERT, UPDATE or DELETE
  * @param created the table that CREATE TABLE AS makes, with columns of unknown type; else null
  * @param outputs the names of the result's columns; empty if it returns no rows
@@ -32,6 +33,7 @@ public record Analysis(
     Kind kind,
     List<Scan> scans,
     List<Relation> views,
+    List<String> pureFunctions,
     @Nullable Write write,
     @Nullable Relation created,
     List<String> outputs,
@@ -77,6 +79,7 @@ public record Analysis(
         kind,
         whole,
         views,
+        pureFunctions,
         write,
         created,
         outputs,

@@ -7,15 +7,24 @@ import dev.pmesh.sql.syntax.Tokens;
 import dev.pmesh.sql.trace.Statements;
 import java.util.List;
 import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.function.Predicate;
 
 /**
  * Traces PostgreSQL statements against a catalog. Thread-safe if the catalog is; caches nothing.
  */
 public final class Analyzer {
   private final Catalog catalog;
+  private final Predicate<String> pure;
 
   public Analyzer(Catalog catalog) {
+    this(catalog, function -> false);
+  }
+
+  /** Also accepts the functions that {@code pure} does, by their {@link Relation#displayName}. */
+  public Analyzer(Catalog catalog, Predicate<String> pure) {
     this.catalog = catalog;
+    this.pure = pure;
   }
 
   /**
@@ -24,12 +33,33 @@ public final class Analyzer {
    * @throws UntraceableException with the cause, if the statement must not run
    */
   public Analysis analyze(String sql) {
-    return Statements.analyze(catalog, statement(sql));
+    return Statements.analyze(catalog, pure, statement(sql));
   }
 
   /** A statement that cannot be traced may still be a query about the schema. */
   public static Optional<SchemaQuery> aboutTheSchema(String sql) {
     return SchemaQuery.of(new Tokens(statement(sql)));
+  }
+
+  /**
+   * A command that has the server parse a statement and do nothing else, so that it fails exactly
+   * if the syntax is wrong. It has no semicolon of the statement's, and none of its values.
+   */
+  public static String syntaxCheck(String sql) {
+    StringJoiner bare = new StringJoiner(" ");
+    for (Token token : statement(sql)) {
+      bare.add(
+          switch (token.type()) {
+            case STRING -> "''";
+            case NUMBER -> "1";
+            case OPERATOR -> token.text();
+            default -> token.sql();
+          });
+    }
+    // PL/pgSQL parses a whole block first. After EXPLAIN it takes any start for SQL.
+    String text = bare.toString().replace(": =", ":=");
+    String block = "BEGIN RETURN; " + (text.startsWith("(") ? "EXPLAIN " : "") + text + "; END";
+    return "DO E'" + block.replace("\\", "\\\\").replace("'", "''") + "'";
   }
 
   private static List<Token> statement(String sql) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param changesKey whether a SET clause assigns a primary-key column
  * @param insertedKeys covers the keys of the rows that an INSERT offers; null if they are not all
  *     literals and parameters, and for other statements
- * @param conflictOnKey whether ON CONFLICT names exactly the primary key
+ * @param conflictOnKey whether only the primary key can decide ON CONFLICT
  * @param conflictFilter whether DO UPDATE has a WHERE clause
  * @param returning whether the statement has a RETURNING list of its own
  * @param flat whether it has no query or other table, inserts one row at most, and has parameters

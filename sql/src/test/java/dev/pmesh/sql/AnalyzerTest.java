@@ -78,7 +78,9 @@ class AnalyzerTest {
       SELECT public.lower(name) FROM members | function public.lower
       SELECT query_to_xml('select religion from members', true, true, '') | function query_to_xml
       SELECT * FROM pg_read_file('x') | function pg_read_file
-      SELECT nextval('s') | function nextval
+      SELECT nextval('s') FROM members | nextval in a statement that reads
+      SELECT nextval(name) FROM members | name the sequence with a literal
+      SELECT setval('s', 1) | function setval
       INSERT INTO orders (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET id = length(excluded::text) | a whole row of EXCLUDED
       SELECT 'members'::regclass | type regclass
       SELECT NULL::members | type members
@@ -89,10 +91,19 @@ class AnalyzerTest {
       SELECT v.* FROM members m, LATERAL (VALUES (m.*)) v | * in VALUES
       SELECT 1 FROM members WHERE EXISTS (SELECT FROM orders members WHERE public.members.id = 1) | "public.members"
       SELECT 1 FROM members, LATERAL (SELECT public.members.id FROM (SELECT 1 id) members) x | "public.members"
-      SELECT xmin FROM members | "xmin" does not exist
+      SELECT xmin FROM members | system column xmin
       SELECT "ID" FROM members | "ID" does not exist
       SELECT * FROM notes | "notes" does not exist
-      SELECT * FROM pg_stats | "pg_stats" does not exist
+      SELECT * FROM pg_stats | the system's pg_stats
+      SELECT 1 FROM members* m | * after the name
+      SELECT 1 FROM members JOIN orders USING (id) AS j | alias for the columns of USING
+      SELECT 1 FROM members m JOIN orders o JOIN visits v ON true ON true | ON ... ON
+      SELECT * FROM ROWS FROM (unnest(ARRAY[1])) | ROWS FROM
+      SELECT 1 OPERATOR(pg_catalog.+) 2 | operator with a schema
+      WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n FROM r) CYCLE n SET c USING p TABLE r | CYCLE
+      INSERT INTO members (id, tags[1]) VALUES (1, 'a') | an element of a column
+      SELECT 1_000 | underscores
+      SELECT {fn now()} | JDBC escape
       SELECT id FROM members, orders | "id" is ambiguous
       SELECT 1 FROM members, members | more than once
       SELECT members.id FROM members m | "members" does not exist

@@ -6,6 +6,7 @@ import dev.pmesh.cli.Subcommand;
 import dev.pmesh.cli.kafka.BrokerOptions;
 import dev.pmesh.cli.sql.Databases;
 import dev.pmesh.jdbc.DatabaseCheck;
+import dev.pmesh.jdbc.UnusableTables;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.kafka.admin.KafkaDoctor;
 import dev.pmesh.policy.Kind;
@@ -28,7 +29,8 @@ import picocli.CommandLine.Option;
     description =
         "Fail if data in Kafka or PostgreSQL can be read past the guard, or can lose its label, or if a database cannot commit.")
 public final class DoctorCommand implements Subcommand {
-  record Finding(String store, List<String> problems) {}
+  /** What is unusable is refused, and so safe: it is shown, but is no problem. */
+  record Finding(String store, List<String> problems, List<String> unusable) {}
 
   @Option(
       names = "--as",
@@ -66,7 +68,7 @@ public final class DoctorCommand implements Subcommand {
     } catch (KafkaException e) {
       problems.add("cannot be examined: " + e.getMessage());
     }
-    return new Finding("Kafka at " + bootstrap, problems);
+    return new Finding("Kafka at " + bootstrap, problems, List.of());
   }
 
   /**
@@ -91,12 +93,17 @@ public final class DoctorCommand implements Subcommand {
             .filter(client -> client.identity().role() == Role.SERVICE)
             .map(client -> Databases.source(servers, client))
             .toList();
-    return new Finding(
-        "PostgreSQL at " + servers,
+    List<String> unusable = new ArrayList<>();
+    List<String> problems =
         Databases.examine(
             servers,
             kafka.operator(control),
-            operator -> DatabaseCheck.problems(operator, policy, unguarded)));
+            operator -> {
+              List<String> found = DatabaseCheck.problems(operator, policy, unguarded);
+              unusable.addAll(UnusableTables.find(operator, policy));
+              return found;
+            });
+    return new Finding("PostgreSQL at " + servers, problems, unusable);
   }
 
   private void print(Finding finding) {
@@ -105,5 +112,6 @@ public final class DoctorCommand implements Subcommand {
         finding.problems().isEmpty()
             ? finding.store() + ": only enforcers and operators can read labelled data"
             : finding.store() + ":\n  " + String.join("\n  ", finding.problems()));
+    finding.unusable().forEach(table -> output.note(finding.store() + ": " + table));
   }
 }

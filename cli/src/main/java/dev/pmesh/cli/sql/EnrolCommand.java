@@ -9,6 +9,7 @@ import dev.pmesh.jdbc.DatabaseCheck;
 import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.jdbc.Enrolment.Enrolled;
 import dev.pmesh.jdbc.Roles;
+import dev.pmesh.jdbc.UnusableTables;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Role;
@@ -57,6 +58,7 @@ public final class EnrolCommand implements Subcommand {
       List<String> enrolled,
       List<String> withoutSource,
       List<String> shutOut,
+      List<String> unusable,
       List<String> problems) {}
 
   @Override
@@ -81,6 +83,7 @@ public final class EnrolCommand implements Subcommand {
                   .map(Enrolled::table)
                   .toList(),
               Roles.follow(operator, policy),
+              UnusableTables.find(operator, policy),
               DatabaseCheck.problems(operator, policy));
     }
     report.withoutSource.forEach(
@@ -88,6 +91,7 @@ public final class EnrolCommand implements Subcommand {
             output.note(table + " has rows, which are blocked until the policy's sources list it"));
     report.shutOut.forEach(
         role -> output.note("shut out " + role + ": it is no service of the policy"));
+    report.unusable.forEach(output::note);
     report.problems.forEach(problem -> output.note("warning: " + problem));
     output.result(report, "Tables enrolled in " + name + ": " + report.enrolled.size());
     return OK;

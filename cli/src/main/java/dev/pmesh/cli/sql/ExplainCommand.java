@@ -12,6 +12,7 @@ import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.ddl.DdlCatalog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,17 +44,16 @@ public final class ExplainCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    var explanations =
-        new Explanations(
-            new Analyzer(catalog()),
-            policy == null ? null : PolicyFile.after(Policy.EMPTY, policy));
+    Policy given = policy == null ? null : PolicyFile.after(Policy.EMPTY, policy);
+    Predicate<String> pure = function -> given != null && given.isPure(function);
+    var explanations = new Explanations(new Analyzer(catalog(pure), pure), given);
     JsonLines.answer(System.in, output.out(), explanations::answer);
     return OK;
   }
 
-  private Catalog catalog() throws IOException {
+  private Catalog catalog(Predicate<String> pure) throws IOException {
     try {
-      return DdlCatalog.parse(TextFile.read(schema, MAX_SCHEMA_BYTES));
+      return DdlCatalog.parse(TextFile.read(schema, MAX_SCHEMA_BYTES), pure);
     } catch (IllegalArgumentException | UntraceableException e) {
       throw new IOException(schema + ": " + e.getMessage());
     }

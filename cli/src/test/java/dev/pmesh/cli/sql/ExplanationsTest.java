@@ -36,7 +36,7 @@ class ExplanationsTest {
         .hasSize(5)
         .startsWith(
             "{'id':'a','tables':['profiles'],'columns':['profiles.id','profiles.religion']}",
-            "{'id':2,'refused':'function leak cannot be traced'}",
+            "{'id':2,'refused':'function leak cannot be traced: if it depends on its arguments alone, list it under pure_functions in the policy'}",
             "{'id':3,'refused':''sql' must be a string'}",
             "{'id':4,'tables':['profiles'],'columns':[]}");
     assertThat(answers.get(4)).startsWith("{'id':null,'refused':'the line is not JSON");

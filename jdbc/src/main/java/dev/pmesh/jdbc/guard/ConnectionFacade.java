@@ -16,6 +16,9 @@ import java.util.Objects;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.Oid;
+import org.postgresql.core.TypeInfo;
 
 final class ConnectionFacade extends Facade {
   private final Session session;
@@ -127,6 +130,13 @@ final class ConnectionFacade extends Facade {
         return Descriptions.database(physical.getMetaData(), session.visibleSchema(), self);
       }
       case "createArrayOf" -> {
+        // The driver looks on the search path, which lacks the default schema.
+        TypeInfo types = physical.unwrap(BaseConnection.class).getTypeInfo();
+        if (arguments[0] instanceof String name
+            && name.indexOf('.') < 0
+            && types.getPGArrayType(name) == Oid.UNSPECIFIED) {
+          arguments[0] = Relation.DEFAULT_SCHEMA + "." + name;
+        }
         return Descriptions.value(forward(physical, method, arguments));
       }
       case "getSchema" -> {

@@ -67,7 +67,7 @@ final class Decision {
     Author author = new Author(zone, zone.label());
     Written last = written.size() > lastSavepoint() ? written.get(written.size() - 1) : null;
     if (last == null
-        || last.table != table
+        || !last.table.equals(table)
         || last.undone != null
         || !last.covered.equals(covered)
         || !last.author.equals(author)) {

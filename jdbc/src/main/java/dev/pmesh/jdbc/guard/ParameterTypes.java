@@ -69,6 +69,16 @@ final class ParameterTypes {
     };
   }
 
+  /** The name by which the driver looks the value's type up, if the caller gives one. */
+  static @Nullable String named(String setter, Object[] arguments) throws SQLException {
+    if (arguments[1] instanceof PGobject typed) {
+      return typed.getType();
+    } else if (arguments[1] instanceof Array array) {
+      return array.getBaseTypeName();
+    }
+    return setter.equals("setNull") && arguments.length > 2 ? (String) arguments[2] : null;
+  }
+
   private static @Nullable String ofCode(int code, @Nullable Object value) throws SQLException {
     return switch (code) {
       case Types.BIGINT -> "int8";

@@ -20,7 +20,9 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PGobject;
 
@@ -43,6 +45,7 @@ final class Parameters {
       @Nullable Object plain,
       @Nullable Object given,
       @Nullable String type,
+      @Nullable String namedType,
       @Nullable ArrayType arrayType,
       @Nullable Label label) {}
 
@@ -81,6 +84,7 @@ final class Parameters {
             plain,
             arguments[1],
             type,
+            ParameterTypes.named(setter.getName(), arguments),
             ArrayType.of(setter.getName(), arguments),
             zoneLabel());
   }
@@ -134,6 +138,17 @@ final class Parameters {
   @Nullable Object plain(int number) {
     Value value = find(number);
     return value == null ? null : value.plain;
+  }
+
+  /** The types that values name themselves, which may be any in the database. */
+  List<String> namedTypes() {
+    List<String> names = List.of();
+    for (Value value : values) {
+      if (value != null && value.namedType != null && !names.contains(value.namedType)) {
+        names = Stream.concat(names.stream(), Stream.of(value.namedType)).toList();
+      }
+    }
+    return names;
   }
 
   /** Whether a parameter has a value that its key takes, so that its range holds. */

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.jdbc.store.Access;
+import dev.pmesh.jdbc.store.Call;
 import dev.pmesh.jdbc.store.LockLabels;
 import dev.pmesh.jdbc.store.Recent;
 import dev.pmesh.jdbc.store.Schema;
@@ -17,18 +18,25 @@ import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.Write;
+import dev.pmesh.sql.schema.SchemaQuery;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The statements analysed under one schema. A plan holds no decision, so it outlives policies. */
 final class Plans {
   /** Put before a statement, it gives a plan that uses no key ranges. */
   static final String UNKEYED = "/* pmesh: unkeyed */ ";
+
+  private static final Set<Analysis.Kind> CONTROL =
+      EnumSet.range(Analysis.Kind.BEGIN, Analysis.Kind.SAVEPOINT);
 
   private static final int CACHE_BYTES = 16 << 20;
   private static final int SHORT = 250;
@@ -39,16 +47,19 @@ final class Plans {
   private final Schema schema;
   private final String stamp;
   private final LockLabels locks;
-  private final Cache<String, Plan> plans =
+  private final Cache<String, Entry> plans =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(CACHE_BYTES)
-          .<String, Plan>weigher(
+          .<String, Entry>weigher(
               (sql, plan) -> BYTES_PER_PLAN + BYTES_PER_CHARACTER * Math.min(sql.length(), 1 << 24))
           .build();
 
-  private final Recent<String, Plan> recent =
+  private final Recent<String, Entry> recent =
       new Recent<>(plans::getIfPresent, (sql, plan) -> sql.length() <= SHORT);
+
+  /** A plan, and the functions that a policy must name as pure for it to run. */
+  private record Entry(Plan plan, List<Call> calls) {}
 
   Plans(Gate gate, Schema schema, String stamp) {
     this.gate = gate;
@@ -79,18 +90,39 @@ final class Plans {
     return stamp;
   }
 
+  /** Null also if the policy no longer allows it, in which case {@link #analyze} says why. */
   @Nullable Plan cached(String sql) {
-    return recent.get(sql);
+    Entry entry = recent.get(sql);
+    return entry == null || refusal(entry.calls).isPresent() ? null : entry.plan;
+  }
+
+  private Optional<UntraceableException> refusal(List<Call> calls) {
+    return calls.isEmpty() ? Optional.empty() : Call.refusal(calls, gate.policy());
+  }
+
+  /** Refuses calls that the policy does not allow. */
+  void requirePure(List<Call> calls) {
+    refusal(calls)
+        .ifPresent(
+            refused -> {
+              throw refused;
+            });
   }
 
   Plan analyze(String sql, Access access) throws SQLException {
     Analysis analysis;
     try {
-      analysis = new Analyzer(new Lookups(schema, access)).analyze(sql);
+      analysis =
+          new Analyzer(new Lookups(schema, access), name -> gate.policy().isPure(name))
+              .analyze(sql);
     } catch (Lookups.Failed e) {
       throw e.cause;
     } catch (UntraceableException e) {
-      analysis = SchemaQueries.admit(Analyzer.aboutTheSchema(sql).orElseThrow(() -> e), access);
+      Optional<SchemaQuery> query = Analyzer.aboutTheSchema(sql);
+      if (query.isEmpty()) {
+        throw e.isUnparsed() && parses(sql, access) ? e.ofValidSql() : e;
+      }
+      analysis = SchemaQueries.admit(query.get(), access);
     }
     if (analysis.skipsLocked()) {
       // Its result shows which rows others have locked, and a lock has no label.
@@ -116,8 +148,40 @@ final class Plans {
         write == null
             ? new ReadPlan(analysis, footprint, stamp)
             : new WritePlan(analysis, footprint, stamp, whole(access, write.table()), target);
-    plans.put(sql, plan);
+    List<Call> calls = calls(plan, access);
+    requirePure(calls);
+    plans.put(sql, new Entry(plan, calls));
     return plan;
+  }
+
+  /** Only the server knows all of its grammar. */
+  private static boolean parses(String sql, Access access) throws SQLException {
+    try {
+      access.run(Analyzer.syntaxCheck(sql));
+      return true;
+    } catch (SQLException e) {
+      if (!String.valueOf(e.getSQLState()).matches("42...|0A000")) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private List<Call> calls(Plan plan, Access access) throws SQLException {
+    if (CONTROL.contains(plan.analysis().kind())) {
+      return List.of();
+    }
+    Set<Call> calls = new LinkedHashSet<>(schema.dependencies().ofDatabase(access));
+    plan.footprint().inputs().forEach(input -> calls.addAll(input.table().calls(false)));
+    plan.footprint().views().forEach(view -> calls.addAll(view.calls(false)));
+    if (plan instanceof WritePlan write) {
+      calls.addAll(write.table().calls(true));
+    }
+    for (String function : plan.analysis().pureFunctions()) {
+      calls.add(new Call(function, "the statement", false));
+      calls.addAll(schema.dependencies().ofSignature(access, function));
+    }
+    return List.copyOf(calls);
   }
 
   /** All rows and columns of a table. */

@@ -18,7 +18,7 @@ final class SchemaQueries {
         WHERE relname = ANY (?::name[]) AND relnamespace = 'pg_catalog'::regnamespace
       UNION ALL SELECT 'function ' || proname FROM pg_proc
         WHERE proname = ANY (?::name[]) AND pronamespace = 'pg_catalog'::regnamespace
-          AND provolatile <> 'i'
+          AND (provolatile <> 'i' OR oid >= 16384)
       LIMIT 1
       """;
 

@@ -170,6 +170,7 @@ final class Session {
               }
               case BEGIN, SAVEPOINT -> control((ReadPlan) plan);
               default -> {
+                requireListedTypes(plans, parameters);
                 boolean keyed = plan.footprint().rangesHold(parameters, runner);
                 yield touchData(plans, keyed ? plan : plan(plans, Plans.UNKEYED + sql), parameters);
               }
@@ -194,6 +195,7 @@ final class Session {
         (plans, keyed) -> {
           Plan plan = keyed;
           for (Parameters entry : entries) {
+            requireListedTypes(plans, entry);
             if (!plan.footprint().rangesHold(entry, runner)) {
               plan = plan(plans, Plans.UNKEYED + sql);
             }
@@ -314,10 +316,26 @@ final class Session {
     try {
       return cached != null ? cached : plans.analyze(sql, access());
     } catch (UntraceableException e) {
-      requireFresh(plans);
-      gate.refuse(RefusedException.Reason.UNTRACEABLE);
-      throw new SQLException(e.getMessage(), e.sqlState());
+      throw refused(plans, e);
     }
+  }
+
+  /** Call before the server reads these values, which runs the checks of their types. */
+  void requireListedTypes(Plans plans, Parameters parameters) throws SQLException {
+    List<String> types = parameters.namedTypes();
+    try {
+      for (int i = 0; i < types.size(); i++) {
+        plans.requirePure(plans.schema().dependencies().ofTypeNamed(access(), types.get(i)));
+      }
+    } catch (UntraceableException e) {
+      throw refused(plans, e);
+    }
+  }
+
+  private SQLException refused(Plans plans, UntraceableException cause) throws SQLException {
+    requireFresh(plans);
+    gate.refuse(RefusedException.Reason.UNTRACEABLE);
+    return new SQLException(cause.getMessage(), cause.sqlState());
   }
 
   /** Gives the error for the caller, or throws one of the guard's own stops. */

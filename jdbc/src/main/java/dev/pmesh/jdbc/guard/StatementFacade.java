@@ -251,6 +251,7 @@ final class StatementFacade extends Facade {
         .<Optional<Object>>planned(
             Objects.requireNonNull(prepared),
             (plans, plan) -> {
+              session.requireListedTypes(plans, parameters);
               session.awaitReplayIfIdle();
               Sql sql = plan.analysis().render(Rewrite.NONE);
               PreparedStatement statement = runner.describe(sql, parameters);

@@ -18,12 +18,14 @@ public final class Schema {
 
   private final String stamp;
   private final String database;
+  private final Dependencies dependencies;
   private final Cache<List<String>, Table> tables =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TABLES).build();
 
   public Schema(String stamp, String database) {
     this.stamp = stamp;
     this.database = database;
+    this.dependencies = new Dependencies(stamp);
   }
 
   public String stamp() {
@@ -38,6 +40,10 @@ public final class Schema {
   /** The name given at enrolment. */
   public String database() {
     return database;
+  }
+
+  public Dependencies dependencies() {
+    return dependencies;
   }
 
   public Optional<Table> find(Access access, String schema, String name) throws SQLException {
@@ -56,8 +62,9 @@ public final class Schema {
     }
   }
 
+  /** Asks the server for those of these tables and views that exist. */
   @CanIgnoreReturnValue
-  private List<Table> fetch(Access access, String schema, List<String> names) throws SQLException {
+  public List<Table> fetch(Access access, String schema, List<String> names) throws SQLException {
     List<Table> found =
         access.list(
             RELATION,
@@ -65,6 +72,7 @@ public final class Schema {
             stamp,
             names.toArray(String[]::new),
             schema);
+    dependencies.resolve(access, found.stream().filter(table -> !table.isPlain()).toList());
     for (Table table : found) {
       // Enrolment does not change the stamp, so a table that waits for it must be asked for again.
       if (table.relation().unreadable() == null) {

@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.store;
 
+import com.google.common.collect.Streams;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -15,9 +16,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,12 @@ public final class Table {
   /** The code of the error about a column that the policy has yet to classify. */
   public static final String UNCLASSIFIED = "55000";
 
-  private final Relation relation;
+  // These two are completed by resolve, before the table is shared.
+  private Relation relation;
+  private Dependencies.Reach reach = Dependencies.Reach.NONE;
+
+  private final long oid;
+  private final boolean plain;
   private final String displayName;
   private final int id;
   private final String key;
@@ -37,8 +43,6 @@ public final class Table {
   private final AtomicBoolean listed = new AtomicBoolean();
   private final Slot slot;
   private final List<String> enrolledColumns;
-  private final List<String> generatedColumns;
-  private final List<String> extendedColumns;
   private final List<String> uniqueColumns;
   private final List<List<String>> formerNames;
   private final List<List<String>> neighbours;
@@ -50,19 +54,24 @@ public final class Table {
   Table(String schema, String name, ResultSet row) throws SQLException {
     List<String> columnNames = strings(row.getArray("columns"));
     List<String> types = strings(row.getArray("types"));
-    extendedColumns = strings(row.getArray("extended"));
     List<String> exact = strings(row.getArray("exact"));
     List<String> enumerated = strings(row.getArray("enumerated"));
+    List<List<String>> derivations = pairs(row.getArray("derivations"));
     List<Column> columns =
-        IntStream.range(0, types.size())
-            .mapToObj(
-                i ->
+        Streams.zip(
+                columnNames.stream(),
+                types.stream(),
+                (column, type) ->
                     new Column(
-                        columnNames.get(i).intern(),
-                        types.get(i).intern(),
-                        exact.contains(columnNames.get(i)),
-                        enumerated.contains(columnNames.get(i))))
+                        column,
+                        type,
+                        exact.contains(column),
+                        enumerated.contains(column),
+                        pairedWith(column, derivations).toList()))
             .toList();
+    uniqueColumns = strings(row.getArray("unique_columns"));
+    oid = row.getLong("oid");
+    plain = row.getBoolean("plain");
     List<String> primaryKey = strings(row.getArray("primary_key"));
     String definition = row.getString("definition");
     relation =
@@ -73,6 +82,7 @@ public final class Table {
                 name,
                 columns,
                 primaryKey,
+                uniqueColumns,
                 null,
                 row.getString("unreadable"),
                 row.getString("unwritable"));
@@ -90,13 +100,35 @@ public final class Table {
     int first = primaryKey.isEmpty() ? -1 : columnNames.indexOf(primaryKey.get(0));
     slot = first >= 0 && columns.get(first).exact() ? Slot.of(types.get(first)) : Slot.SHARED;
     enrolledColumns = strings(row.getArray("enrolled_columns"));
-    generatedColumns = strings(row.getArray("generated"));
-    uniqueColumns = strings(row.getArray("unique_columns"));
     formerNames = pairs(row.getArray("former_names"));
     neighbours = pairs(row.getArray("neighbours"));
     computes = row.getBoolean("computes");
     deleteCascades = row.getBoolean("delete_cascades");
     updateCascades = row.getBoolean("update_cascades");
+  }
+
+  long oid() {
+    return oid;
+  }
+
+  /** Whether it has only built-in types and no expression, so that it depends on nothing. */
+  boolean isPlain() {
+    return plain;
+  }
+
+  void resolve(Dependencies.Reach found) {
+    reach = found;
+    relation = relation.withInexact(found.extended());
+  }
+
+  /** What a statement that reads it, or also writes it, may have the server run. */
+  public List<Call> calls(boolean written) {
+    return reach.calls().stream().filter(call -> written || !call.onlyOnWrite()).toList();
+  }
+
+  /** The columns that cannot be used, as their types come from an extension. */
+  public Set<String> extendedColumns() {
+    return reach.extended();
   }
 
   public Relation relation() {
@@ -184,9 +216,9 @@ public final class Table {
    */
   public Label source(Policy policy, Collection<String> columns) throws SQLException {
     List<Label> labels = new ArrayList<>();
-    for (String column : behind(columns)) {
+    for (String column : columns) {
       // Its operators are out of reach, and a cast to a built-in type would quietly stand in.
-      if (extendedColumns.contains(column)) {
+      if (reach.extended().contains(column)) {
         throw new SQLException(name() + "." + column + " has a type from an extension", "42000");
       }
       List<Label> own = sources(policy, column);
@@ -205,7 +237,7 @@ public final class Table {
   public List<String> sourceNames(Collection<String> columns) {
     List<String> all = new ArrayList<>(names);
     all.remove(displayName);
-    behind(columns).stream()
+    columns.stream()
         .flatMap(column -> Stream.concat(Stream.of(column), formerNamesOf(column)))
         .forEach(column -> names.forEach(name -> all.add((name + "." + column).intern())));
     return all;
@@ -218,13 +250,12 @@ public final class Table {
         : Optional.empty();
   }
 
-  /** A generated column may be made from any other. */
-  private Collection<String> behind(Collection<String> columns) {
-    return columns.stream().anyMatch(generatedColumns::contains) ? relation.columnNames() : columns;
+  private Stream<String> formerNamesOf(String column) {
+    return pairedWith(column, formerNames);
   }
 
-  private Stream<String> formerNamesOf(String column) {
-    return formerNames.stream().filter(pair -> pair.get(0).equals(column)).map(pair -> pair.get(1));
+  private static Stream<String> pairedWith(String column, List<List<String>> pairs) {
+    return pairs.stream().filter(pair -> pair.get(0).equals(column)).map(pair -> pair.get(1));
   }
 
   private List<Label> sources(Policy policy, String column) {

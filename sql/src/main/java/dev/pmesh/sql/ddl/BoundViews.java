@@ -2,7 +2,6 @@ package dev.pmesh.sql.ddl;
 
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analyzer;
-import dev.pmesh.sql.Catalog;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Script;
 import dev.pmesh.sql.UntraceableException;
@@ -19,8 +18,8 @@ final class BoundViews {
   private final Analyzer analyzer;
   private final Map<TableDraft, Analysis> before = new LinkedHashMap<>();
 
-  BoundViews(Catalog catalog, Collection<TableDraft> relations) {
-    this.analyzer = new Analyzer(catalog);
+  BoundViews(Analyzer analyzer, Collection<TableDraft> relations) {
+    this.analyzer = analyzer;
     relations.forEach(view -> read(view).ifPresent(meaning -> before.put(view, meaning)));
   }
 

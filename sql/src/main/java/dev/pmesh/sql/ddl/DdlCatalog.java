@@ -16,12 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tables and views that a script would leave in an empty database. Statements that bear on
- * neither, such as grants, indexes and data, are passed over.
+ * neither, such as grants and data, are passed over.
  */
 public final class DdlCatalog implements Catalog {
   private static final Set<String> MODIFIERS =
@@ -36,7 +37,11 @@ public final class DdlCatalog implements Catalog {
 
   private final Map<List<String>, TableDraft> relations = new LinkedHashMap<>();
 
-  private DdlCatalog() {}
+  private final Predicate<String> pure;
+
+  private DdlCatalog(Predicate<String> pure) {
+    this.pure = pure;
+  }
 
   /**
    * Reads a script written by hand or by {@code pg_dump}.
@@ -44,7 +49,12 @@ public final class DdlCatalog implements Catalog {
    * @throws IllegalArgumentException with the line of a statement that cannot be understood
    */
   public static DdlCatalog parse(String ddl) {
-    DdlCatalog catalog = new DdlCatalog();
+    return parse(ddl, function -> false);
+  }
+
+  /** The same, with the functions that a policy names as pure. */
+  public static DdlCatalog parse(String ddl, Predicate<String> pure) {
+    DdlCatalog catalog = new DdlCatalog(pure);
     Lexer lexer = new Lexer(ddl, Lexer.Dialect.PSQL);
     for (List<Token> statement = List.of(); ; statement = List.of()) {
       try {
@@ -89,6 +99,8 @@ public final class DdlCatalog implements Catalog {
           existing(tokens, tokens.find(all, "on") + 1).unwritable = "it has a trigger";
         } else if (tokens.is(kind, "rule")) {
           existing(tokens, tokens.find(all, "to") + 1).unwritable = "it has a rule";
+        } else if (tokens.is(kind, "unique", "index")) {
+          existing(tokens, tokens.skip(tokens.find(all, "on") + 1, "only")).unique = true;
         }
       }
       case "alter" -> {
@@ -96,7 +108,8 @@ public final class DdlCatalog implements Catalog {
         if (relation && relations.containsKey(key(tokens, name))) {
           BoundViews views =
               new BoundViews(
-                  this, changesNames(tokens) ? viewsNaming(existing(tokens, name)) : List.of());
+                  new Analyzer(this, pure),
+                  changesNames(tokens) ? viewsNaming(existing(tokens, name)) : List.of());
           alter(tokens, name);
           views.keep();
         }
@@ -180,6 +193,7 @@ public final class DdlCatalog implements Catalog {
         }
       }
     }
+    draft.traceGenerated(pure);
     relations.put(key, draft);
   }
 
@@ -202,7 +216,7 @@ public final class DdlCatalog implements Catalog {
         names =
             Stream.concat(
                     names.stream(),
-                    new Analyzer(this).analyze(query).outputs().stream().skip(names.size()))
+                    new Analyzer(this, pure).analyze(query).outputs().stream().skip(names.size()))
                 .toList();
       } catch (UntraceableException e) {
         draft.unreadable = e.getMessage();
@@ -225,6 +239,7 @@ public final class DdlCatalog implements Catalog {
       draft.alter(tokens, action);
       cascades(tokens, action);
     }
+    draft.traceGenerated(pure);
   }
 
   /** A foreign key with an action makes a write to the table that it references change another. */

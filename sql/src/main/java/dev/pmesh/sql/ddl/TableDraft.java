@@ -1,15 +1,23 @@
 package dev.pmesh.sql.ddl;
 
+import dev.pmesh.sql.Analyzer;
 import dev.pmesh.sql.Column;
 import dev.pmesh.sql.Relation;
+import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Tokens;
 import dev.pmesh.sql.syntax.TypeName;
 import dev.pmesh.sql.syntax.Vocabulary;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table or view as the statements so far have left it. */
@@ -23,7 +31,12 @@ final class TableDraft {
   @Nullable String definition;
   @Nullable String unreadable;
   @Nullable String unwritable;
+
+  /** Whether it has a unique index or an exclusion constraint apart from its key. */
+  boolean unique;
+
   private List<String> key = List.of();
+  private final Map<String, String> untraced = new LinkedHashMap<>();
 
   TableDraft(String schema, String name) {
     this.schema = schema;
@@ -36,6 +49,7 @@ final class TableDraft {
         name,
         columns,
         key,
+        unique ? columns.stream().map(Column::name).toList() : List.of(),
         definition,
         unreadable,
         definition == null ? unwritable : "it is a view");
@@ -49,7 +63,12 @@ final class TableDraft {
             || tokens.is(at, "exclude", "using")
             || tokens.is(at, "exclude", "(");
     int primary = tokens.find(element, "primary", "key");
+    unique |= Stream.of("unique", "exclude").anyMatch(w -> tokens.find(element, w) < element.to());
     if (!constraint) {
+      int generated = tokens.find(element, "generated", "always", "as", "(");
+      if (generated < element.to()) {
+        untraced.put(tokens.name(at), tokens.text(tokens.inside(generated + 3)));
+      }
       // A child table may declare an inherited column again.
       if (!has(tokens.name(at))) {
         columns.add(new Column(tokens.name(at), type(tokens, at + 1)));
@@ -58,6 +77,30 @@ final class TableDraft {
     } else if (primary < element.to() && tokens.is(primary + 2, "(")) {
       key = tokens.names(primary + 2);
     }
+  }
+
+  /** Finds what new generated columns derive from. Call once all columns of a command are in. */
+  void traceGenerated(Predicate<String> pure) {
+    Relation table = Relation.table(schema, name, columns, key);
+    Analyzer analyzer = new Analyzer((in, named) -> Optional.of(table), pure);
+    untraced.forEach(
+        (column, expression) -> {
+          try {
+            Scan scan =
+                analyzer
+                    .analyze("SELECT " + expression + " FROM " + table.sqlName())
+                    .scans()
+                    .get(0);
+            change(column, columns.get(indexOf(column)).type(), List.copyOf(scan.columns()));
+          } catch (UntraceableException e) {
+            unreadable = "in the generated column " + column + ", " + e.getMessage();
+          }
+        });
+    untraced.clear();
+  }
+
+  private void change(String column, String type, List<String> derivedFrom) {
+    columns.set(indexOf(column), new Column(column, type, true, false, derivedFrom));
   }
 
   void addAll(List<Column> others) {
@@ -74,20 +117,30 @@ final class TableDraft {
       case "add" -> add(tokens, new Span(tokens.skip(at, "if", "not", "exists"), action.to()));
       case "drop" -> {
         String dropped = tokens.name(tokens.skip(at, "if", "exists"));
-        columns.removeIf(column -> column.name().equals(dropped));
+        columns.removeIf(
+            column -> column.name().equals(dropped) || column.derivedFrom().contains(dropped));
         key = key.contains(dropped) ? List.of() : key;
       }
       case "rename" -> {
         String from = tokens.name(at);
         String to = tokens.name(tokens.expect(at + 1, "to"));
-        columns.set(indexOf(from), new Column(to, columns.get(indexOf(from)).type()));
-        key = key.stream().map(part -> part.equals(from) ? to : part).toList();
+        UnaryOperator<String> renamed = column -> column.equals(from) ? to : column;
+        requireColumn(from);
+        columns.replaceAll(
+            c ->
+                new Column(
+                    renamed.apply(c.name()),
+                    c.type(),
+                    true,
+                    false,
+                    c.derivedFrom().stream().map(renamed).toList()));
+        key = key.stream().map(renamed).toList();
       }
       case "alter" -> {
         int type = tokens.skip(at + 1, "set", "data");
         if (tokens.is(type, "type")) {
-          columns.set(
-              indexOf(tokens.name(at)), new Column(tokens.name(at), type(tokens, type + 1)));
+          Column old = columns.get(indexOf(tokens.name(at)));
+          change(old.name(), type(tokens, type + 1), old.derivedFrom());
         }
       }
       case "enable" ->
@@ -109,10 +162,14 @@ final class TableDraft {
     return columns.stream().anyMatch(c -> c.name().equals(column));
   }
 
-  private int indexOf(String column) {
+  private void requireColumn(String column) {
     if (!has(column)) {
       throw UntraceableException.unknownColumn(name + "." + column);
     }
+  }
+
+  private int indexOf(String column) {
+    requireColumn(column);
     return columns.stream().map(Column::name).toList().indexOf(column);
   }
 }

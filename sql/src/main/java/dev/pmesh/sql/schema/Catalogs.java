@@ -36,7 +36,7 @@ final class Catalogs {
           pg_get_function_result pg_get_indexdef pg_get_partkeydef pg_get_ruledef
           pg_get_serial_sequence pg_get_statisticsobjdef_columns pg_get_triggerdef pg_get_userbyid
           pg_get_viewdef pg_partition_ancestors pg_relation_is_publishable regclass session_user
-          shobj_description to_regclass
+          regtype shobj_description to_regclass to_regtype
           """);
 
   private static final String OWN_SCHEMA = "'pmesh'::regnamespace";

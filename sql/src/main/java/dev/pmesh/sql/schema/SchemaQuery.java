@@ -41,6 +41,7 @@ public final class SchemaQuery {
         at = read(at);
       }
     }
+    ObjectNames.resolve(template);
     template.shareParameters();
   }
 
@@ -79,6 +80,7 @@ public final class SchemaQuery {
     Sql sql = out.add(") q").build();
     return new Analysis(
         Analysis.Kind.SCHEMA_QUERY,
+        List.of(),
         List.of(),
         List.of(),
         null,

@@ -21,8 +21,8 @@ public record Leaf(Role role, Span span, List<String> parts) {
     OPAQUE,
     /** The list of DISTINCT ON, as the first item of a select list. */
     DISTINCT_ON,
-    /** Stands in for an empty select list. */
-    NO_COLUMNS
+    /** Stands in for an empty select list, or for the table of a query without FROM. */
+    NOTHING
   }
 
   public String last() {

@@ -24,6 +24,7 @@ public final class Lexer {
   private static final int MAX_PARAMETERS = 65_535;
   private static final String OPERATOR_CHARS = "+-*/<>=~!@#%^&|`?";
   private static final Pattern NUMBER = Pattern.compile("(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?");
+  private static final Pattern NEWER_NUMBER = Pattern.compile("0[xXoObB]_?\\p{XDigit}|[\\d.]+_\\d");
   private static final Pattern DOLLAR_TAG = Pattern.compile("\\$([\\p{L}_][\\p{L}\\d_]*)?\\$");
   private static final Pattern PARAMETER = Pattern.compile("\\$[1-9]\\d{0,4}(?!\\d)");
   private static final Pattern CONTINUATION = Pattern.compile("[ \t]*+[\r\n]\\s*+'");
@@ -121,7 +122,9 @@ public final class Lexer {
       return word();
     } else if (isDigit(c) || (c == '.' && isDigit(peek(1)))) {
       if (!take(NUMBER) || startsWord(peek(0))) {
-        throw UntraceableException.syntax("trailing junk after a number");
+        throw NEWER_NUMBER.matcher(text).region(start, text.length()).lookingAt()
+            ? UntraceableException.unsupported("a number with underscores or in another base")
+            : UntraceableException.syntax("trailing junk after a number");
       }
       return new Token(Token.Type.NUMBER, text.substring(start, at), start);
     } else if (c == '$') {
@@ -134,6 +137,8 @@ public final class Lexer {
     } else if ("()[],;.:".indexOf(c) >= 0) {
       at += text.startsWith("::", at) ? 2 : 1;
       return new Token(Token.Type.PUNCTUATION, text.substring(start, at), start);
+    } else if (c == '{' && dialect == Dialect.JDBC) {
+      throw UntraceableException.unsupported("a JDBC escape in braces");
     }
     throw UntraceableException.syntax("syntax error at or near \"" + c + "\"");
   }

@@ -1,9 +1,12 @@
 package dev.pmesh.sql.syntax;
 
+import dev.pmesh.sql.Relation;
+import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -29,6 +32,9 @@ public final class Outline {
   private final List<Leaf> leaves = new ArrayList<>();
   private final BitSet unbound = new BitSet();
   private final List<TypeName> customTypes = new ArrayList<>();
+  private final Predicate<String> pure;
+  private final List<String> pureFunctions = new ArrayList<>();
+  boolean advancesSequence;
   boolean locking;
   boolean skipsLocked;
   boolean regroupsRows;
@@ -40,7 +46,8 @@ public final class Outline {
    */
   public record Parsed(SqlNode query, int selectListEnd) {}
 
-  public Outline(Template template) {
+  public Outline(Template template, Predicate<String> pure) {
+    this.pure = pure;
     this.template = template;
   }
 
@@ -82,6 +89,27 @@ public final class Outline {
   /** The types in casts that are not built in. */
   public List<TypeName> customTypes() {
     return customTypes;
+  }
+
+  public List<String> pureFunctions() {
+    return pureFunctions;
+  }
+
+  /** The qualified SQL name of a function outside the vocabulary, which must be a pure one. */
+  String pureFunction(List<String> parts) {
+    String name = parts.get(parts.size() - 1);
+    for (String schema :
+        parts.size() == 1 ? List.of("pg_catalog", Relation.DEFAULT_SCHEMA) : parts.subList(0, 1)) {
+      if (parts.size() <= 2 && pure.test(Relation.displayName(schema, name))) {
+        pureFunctions.add(Relation.displayName(schema, name));
+        return Sql.quote(schema) + "." + Sql.quote(name);
+      }
+    }
+    throw UntraceableException.impure(String.join(".", parts));
+  }
+
+  public boolean advancesSequence() {
+    return advancesSequence;
   }
 
   public boolean locking() {

@@ -1,12 +1,14 @@
 package dev.pmesh.sql.syntax;
 
 import com.google.common.base.Ascii;
+import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.syntax.Leaf.Role;
 import dev.pmesh.sql.syntax.Sketch.Place;
 import java.util.List;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 
 /** Writes the outline of whatever is not one of the fixed {@link Phrases}. */
@@ -16,6 +18,13 @@ final class Outliner {
   private static final Set<String> WINDOW_STARTS =
       Vocabulary.words("partition order rows range groups");
   private static final Set<String> WRITES = Vocabulary.words("insert update delete merge");
+
+  private static final Set<String> AFTER_FROM =
+      Vocabulary.words("where group having window order limit offset fetch for");
+  private static final Set<String> AFTER_LIST = Vocabulary.words("from union intersect except )");
+
+  /** Keywords that can name a function, though not a column. */
+  private static final Set<String> CALLABLE = Vocabulary.words("left right like overlaps");
 
   private final Sketch sketch;
   private final Tokens tokens;
@@ -28,19 +37,39 @@ final class Outliner {
   void run() {
     while (sketch.at < sketch.end) {
       int at = sketch.at;
-      boolean listStarts = tokens.is(at - 1, "select") && !sketch.afterOperand;
-      if (listStarts && Stream.of("from", "where", ")").anyMatch(end -> tokens.is(at, end))) {
-        sketch.write(sketch.leaf(Role.NO_COLUMNS, at), at, true);
+      if (listStarts() && (isAmong(at, AFTER_LIST) || isAmong(at, AFTER_FROM))) {
+        sketch.write(sketch.leaf(Role.NOTHING, at), at, true);
+      } else if (sketch.place() == Place.SELECT_LIST
+          && sketch.afterOperand
+          && isAmong(at, AFTER_FROM)) {
+        sketch.enter(Place.QUERY);
+        sketch.write("FROM " + sketch.leaf(Role.NOTHING, at), at, true);
       } else if (tokens.is(at, ")") || tokens.is(at, "]")) {
         close(at);
       } else if (!Phrases.apply(sketch)) {
         other(at);
       }
     }
+    if (listStarts()) {
+      sketch.write(sketch.leaf(Role.NOTHING, sketch.at), sketch.at, true);
+    }
+  }
+
+  private boolean listStarts() {
+    return tokens.is(sketch.at - 1, "select") && !sketch.afterOperand;
+  }
+
+  private boolean isAmong(int at, Set<String> words) {
+    String word = tokens.get(at).text();
+    return words.contains(word) && tokens.is(at, word);
   }
 
   private void other(int at) {
-    if (tokens.is(at, "(")) {
+    if (tokens.is(at, "operator", "(") && tokens.is(at + 3, ".")) {
+      throw UntraceableException.unsupported("an operator with a schema");
+    } else if (sketch.afterOperand && definesColumns(at)) {
+      columnDefinitions(at);
+    } else if (tokens.is(at, "(")) {
       parenthesis(at);
     } else if (tokens.is(at, "table")) {
       sketch.enter(Place.QUERY);
@@ -50,6 +79,28 @@ final class Outliner {
     } else {
       operand(at);
     }
+  }
+
+  /** Whether a function's columns are listed here with their types. */
+  private boolean definesColumns(int at) {
+    return sketch.place() == Place.QUERY
+        && tokens.is(at, "(")
+        && tokens.get(at + 1).isName()
+        && !Vocabulary.isReserved(tokens.get(at + 1))
+        && tokens.get(at + 2).isName();
+  }
+
+  private void columnDefinitions(int open) {
+    StringJoiner names = new StringJoiner(", ", "(", ")");
+    for (Span column : tokens.split(tokens.inside(open))) {
+      sketch.quote(column.from());
+      int end = sketch.type(column.from() + 1).end();
+      if (end != column.to()) {
+        throw tokens.errorAt(end);
+      }
+      names.add(sketch.leaf(Role.NAME, end, tokens.name(column.from())));
+    }
+    sketch.write(names.toString(), tokens.partner(open) + 1, true);
   }
 
   private void parenthesis(int at) {
@@ -101,6 +152,13 @@ final class Outliner {
       as(at);
     } else if (token.is("collate")) {
       int end = tokens.afterDotted(at + 1);
+      String name = tokens.name(at + 1);
+      if (end == at + 2 && !PublicPath.isBuiltInCollation(name)) {
+        sketch
+            .outline
+            .template()
+            .replace(new Span(at + 1, end), Relation.DEFAULT_SCHEMA + "." + Sql.quote(name));
+      }
       sketch.write("* " + sketch.leaf(Role.OPAQUE, end), end, true);
     } else if (tokens.is(at, "over", "(")) {
       window("* " + sketch.leaf(Role.OPAQUE, at + 1) + " (", at + 2);
@@ -125,6 +183,8 @@ final class Outliner {
       sketch.write(") * " + sketch.leaf(Role.TYPE, end, type.name()), end, true);
     } else if (sketch.place() == Place.WINDOW_LIST) {
       window("AS (ORDER BY ", tokens.expect(at + 1, "("));
+    } else if (definesColumns(at + 1)) {
+      sketch.write("AS " + sketch.leaf(Role.NAME, at + 1, ""), at + 1, true);
     } else {
       sketch.write("AS", at + 1, false);
       alias(at + 1);
@@ -191,7 +251,7 @@ final class Outliner {
       int end = TypeName.modifiers(tokens, at + 1);
       sketch.write(sketch.leaf(Role.OPAQUE, end, token.text()), end, true);
     } else {
-      if (!tokens.is(at, "left", "(") && !tokens.is(at, "right", "(")) {
+      if (!isAmong(at, CALLABLE) || !tokens.is(at + 1, "(")) {
         requireIdentifier(at);
       }
       named(at);
@@ -213,6 +273,9 @@ final class Outliner {
     } else if (tokens.is(at + 1, "=>") && sketch.place() == Place.ARGUMENTS) {
       sketch.quote(at);
       sketch.write("", at + 2, false);
+    } else if (tokens.is(at + 1, ":", "=") && sketch.place() == Place.ARGUMENTS) {
+      sketch.outline.template().replace(new Span(at, at + 3), Sql.quote(tokens.name(at)) + " =>");
+      sketch.write("", at + 3, false);
     } else {
       for (int i = at; i < end; i += 2) {
         sketch.quote(i);
@@ -237,15 +300,20 @@ final class Outliner {
                 : tokens.is(inside, "trailing") ? "rtrim" : "btrim";
       }
     } else {
-      boolean aggregate = Vocabulary.AGGREGATES.contains(name);
-      boolean set = Vocabulary.SET_FUNCTIONS.contains(name);
       boolean inCatalog = parts.size() == 1 || parts.equals(List.of("pg_catalog", name));
-      if (!inCatalog || !(aggregate || set || Vocabulary.FUNCTIONS.contains(name))) {
-        throw UntraceableException.unsupported("function " + String.join(".", parts));
-      }
-      sketch.outline.regroupsRows |= aggregate || set;
       // Qualified, so that a user's function of the same name cannot be the one that runs.
-      sketch.outline.template().replace(new Span(at, open), "pg_catalog." + Sql.quote(name));
+      String qualified = "pg_catalog." + Sql.quote(name);
+      if (inCatalog && name.equals(Vocabulary.NEXTVAL)) {
+        sequence(tokens.inside(open));
+        inside = tokens.partner(open);
+      } else if (!inCatalog || !Vocabulary.FUNCTIONS.contains(name)) {
+        // Nothing says that a pure function is not an aggregate, or gives one row.
+        sketch.outline.regroupsRows = true;
+        if (!inCatalog || !Vocabulary.isHarmlessFunction(name)) {
+          qualified = sketch.outline.pureFunction(parts);
+        }
+      }
+      sketch.outline.template().replace(new Span(at, open), qualified);
     }
     // In FROM, Calcite rejects a call whose arguments begin with another.
     boolean padded =
@@ -253,6 +321,15 @@ final class Outliner {
     sketch.open(name.equals("position") ? Place.POSITION_ARGUMENTS : Place.ARGUMENTS, ")");
     String opening = sketch.leaf(Role.OPAQUE, open, name) + " (";
     sketch.write(opening + (padded ? sketch.leaf(Role.OPAQUE, open) + " +" : ""), inside, false);
+  }
+
+  private void sequence(Span argument) {
+    int at = argument.from();
+    if (!tokens.get(at).isText() || tokens.skip(at + 1, "::", "regclass") != argument.to()) {
+      throw UntraceableException.unsupported("this nextval", "name the sequence with a literal");
+    }
+    sketch.outline.advancesSequence = true;
+    PublicPath.lookUp(sketch.outline.template(), new Span(at, at + 1), "regclass");
   }
 
   private void requireIdentifier(int at) {

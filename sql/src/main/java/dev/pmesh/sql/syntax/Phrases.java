@@ -120,7 +120,7 @@ final class Phrases {
         null,
         open(Place.GROUP_BY, ")"));
     add(IN_QUERY, Fix.INFIX, "order by", null, enter(Place.ORDER_BY));
-    add(ANYWHERE, Fix.POSTFIX, "asc|desc|nulls first|nulls last", "");
+    add(ANYWHERE, Fix.POSTFIX, "asc|desc|using <|using >|nulls first|nulls last", "");
   }
 
   /** Calcite limits by literals only, so these expressions go at the end of ORDER BY. */
@@ -184,7 +184,18 @@ final class Phrases {
         "+");
     add(ANYWHERE, Fix.INFIX, "at time zone", "+ % +");
     add(ANYWHERE, Fix.POSTFIX, "isnull|notnull", "IS NULL");
-    for (String value : List.of("null", "true", "false", "unknown")) {
+    for (String value :
+        List.of(
+            "null",
+            "true",
+            "false",
+            "unknown",
+            "document",
+            "normalized",
+            "nfc normalized",
+            "nfd normalized",
+            "nfkc normalized",
+            "nfkd normalized")) {
       add(ANYWHERE, Fix.POSTFIX, "is " + value + "|is not " + value, "IS NULL");
     }
     add(Set.of(Place.CASE), Fix.PREFIX, "when", "");

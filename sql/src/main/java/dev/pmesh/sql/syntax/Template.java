@@ -21,6 +21,7 @@ public final class Template {
   private final Tokens tokens;
   private final @Nullable Piece[] replacements;
   private final Map<Integer, Piece> insertions = new HashMap<>();
+  private final Map<Integer, String> openings = new HashMap<>();
 
   private final BitSet inConstants = new BitSet();
 
@@ -59,6 +60,12 @@ public final class Template {
             });
   }
 
+  /** Puts text around some tokens, and around all that was put there earlier. */
+  public void surround(Span span, String before, String after) {
+    openings.merge(span.from(), before, (inner, outer) -> outer + inner);
+    append(span.to() - 1, (rewrite, out) -> out.add(after));
+  }
+
   /**
    * Has the server take the uses of one {@code $n} for one value, as it must to find its type or to
    * match an expression in GROUP BY. Those in a {@link #constant} stay apart, so that they get the
@@ -80,7 +87,7 @@ public final class Template {
       if (i > span.from() && replacements[i] != NOTHING) {
         out.add(" ");
       }
-      printToken(i, rewrite, out);
+      printToken(i, rewrite, out.add(openings.getOrDefault(i, "")));
       insertions.getOrDefault(i, NOTHING).print(rewrite, out);
     }
   }

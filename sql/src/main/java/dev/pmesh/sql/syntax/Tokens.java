@@ -176,7 +176,7 @@ public final class Tokens {
 
   /** A syntax error that quotes no literal, since a literal may be someone's data. */
   public UntraceableException errorAt(int index) {
-    return UntraceableException.syntax(
+    return UntraceableException.grammar(
         switch (get(index).type()) {
           case END -> "syntax error at end of input";
           case STRING, NUMBER -> "syntax error at the literal at offset " + get(index).offset();

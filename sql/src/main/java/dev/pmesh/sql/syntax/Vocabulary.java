@@ -41,7 +41,7 @@ public final class Vocabulary {
           jsonb_object_agg lag last_value lead max min mode nth_value ntile percent_rank
           percentile_cont percentile_disc rank regr_avgx regr_avgy regr_count regr_intercept
           regr_r2 regr_slope regr_sxx regr_sxy regr_syy row_number stddev stddev_pop stddev_samp
-          string_agg sum var_pop var_samp variance
+          range_agg range_intersect_agg string_agg sum var_pop var_samp variance
           """);
 
   /** None of these reads a table, a file or a setting, or leaves anything behind. */
@@ -71,6 +71,16 @@ public final class Vocabulary {
           to_json to_jsonb daterange int4range int8range isempty numrange tsrange tstzrange
           plainto_tsquery to_tsquery to_tsvector ts_rank websearch_to_tsquery bool float4 float8
           int2 int4 int8 text gen_random_uuid host masklen network num_nonnulls num_nulls version
+          acosh asinh atanh acosd asind atan2d atand cosd cotd sind tand min_scale like
+          parse_ident unistr trim_array timestamptz
+          jsonb_contained jsonb_contains jsonb_exists_all jsonb_exists_any jsonb_path_match
+          jsonb_set_lax json_to_record jsonb_to_record json_to_tsvector jsonb_to_tsvector
+          datemultirange int4multirange int8multirange multirange nummultirange tsmultirange
+          tstzmultirange lower_inc lower_inf range_merge upper_inc upper_inf
+          array_to_tsvector numnode phraseto_tsquery setweight strip ts_delete ts_filter ts_headline
+          ts_rank_cd tsvector_to_array abbrev broadcast family hostmask inet_merge
+          inet_same_family netmask set_masklen area box center circle diameter height isclosed
+          isopen line lseg npoints point polygon radius width uuidv4 uuidv7
           """);
 
   /** As harmless, but each gives any number of rows. */
@@ -80,8 +90,11 @@ public final class Vocabulary {
           generate_series generate_subscripts json_array_elements json_array_elements_text json_each
           json_each_text json_object_keys jsonb_array_elements jsonb_array_elements_text jsonb_each
           jsonb_each_text jsonb_object_keys jsonb_path_query regexp_matches regexp_split_to_table
-          string_to_table unnest
+          json_to_recordset jsonb_to_recordset string_to_table unnest
           """);
+
+  /** It moves a sequence, whose values carry no label. */
+  public static final String NEXTVAL = "nextval";
 
   private Vocabulary() {}
 

@@ -6,11 +6,13 @@ import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.syntax.Leaf;
 import dev.pmesh.sql.syntax.Leaf.Role;
 import dev.pmesh.sql.syntax.Outline;
+import dev.pmesh.sql.syntax.Vocabulary;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the columns in expressions, and names result columns as PostgreSQL does. */
 final class Expressions {
+  private static final Set<String> SYSTEM_COLUMNS =
+      Vocabulary.words("cmax cmin ctid tableoid xmax xmin");
+
   private final Outline outline;
   private final Queries queries;
   private final IdentityHashMap<SqlNode, List<String>> subqueryColumns = new IdentityHashMap<>();
@@ -89,12 +94,18 @@ final class Expressions {
         String row = "(CASE WHEN false THEN NULL ELSE " + Sql.quote(leaf.last()) + ".* END)";
         outline.template().replace(leaf.span(), row);
       } else {
-        throw UntraceableException.unknownColumn(leaf.toString());
+        throw SYSTEM_COLUMNS.contains(leaf.last())
+            ? UntraceableException.unsupported("system column " + leaf.last())
+            : UntraceableException.unknownColumn(leaf.toString());
       }
     }
   }
 
   private static void wholeRow(Input input, Clause clause) {
+    if (input.renamed()) {
+      // Its fields would go by the aliases, where PostgreSQL's keep their own names.
+      throw UntraceableException.unsupported("a whole row of a table with column aliases");
+    }
     input.fields().forEach(field -> field.read(clause));
     if (input.use() != null) {
       input.use().enclose(true);

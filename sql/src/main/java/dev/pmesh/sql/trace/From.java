@@ -4,6 +4,7 @@ import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Scan.Clause;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
+import dev.pmesh.sql.syntax.LabelColumn;
 import dev.pmesh.sql.syntax.Leaf;
 import dev.pmesh.sql.syntax.Lexer;
 import dev.pmesh.sql.syntax.Outline;
@@ -41,7 +42,8 @@ final class From {
   }
 
   Namespace bind(@Nullable SqlNode from) {
-    return from == null ? new Namespace() : bind(from, outer);
+    boolean none = from instanceof SqlIdentifier && outline.leaf(from).role() == Leaf.Role.NOTHING;
+    return from == null || none ? new Namespace() : bind(from, outer);
   }
 
   /** Binds a chain of joins; {@code lateral} is what a LATERAL item at its start would see. */
@@ -91,7 +93,7 @@ final class From {
     } else if (condition instanceof SqlNodeList using) {
       shared = queries.names(using);
     } else if (condition == null && join.getJoinType() != JoinType.CROSS) {
-      throw UntraceableException.syntax("JOIN needs ON or USING");
+      throw UntraceableException.grammar("JOIN needs ON or USING");
     }
     List<Field> fromLeft = take(left, shared);
     List<Field> fromRight = take(right, shared);
@@ -159,9 +161,11 @@ final class From {
     Leaf function = queries.expressions.function(source);
     if (function != null && !function.parts().isEmpty()) {
       queries.expressions.bind(source, lateral, Clause.JOIN);
-      String name = alias == null ? function.last() : alias;
+      String name = alias == null || alias.isEmpty() ? function.last() : alias;
+      List<String> known = functionColumns((SqlCall) source, function, name);
+      // A function that gives a composite has more columns than can be told here.
       return Input.function(
-          name, Queries.renamed(functionColumns((SqlCall) source, function, name), given));
+          name, given.size() > known.size() ? given : Queries.renamed(known, given));
     }
     return Input.derived(
         alias == null ? "" : alias, Queries.renamed(queries.bind(source, visible), given));
@@ -204,7 +208,7 @@ final class From {
     Relation relation = trace.relation(name.parts());
     if (relation.definition() != null) {
       List<String> columns = view(relation, relation.definition(), name.span());
-      return Input.view(alias, Queries.renamed(columns, given), relation);
+      return Input.view(alias, Queries.renamed(columns, given), relation, !given.isEmpty());
     }
     TableUse use = trace.use(relation, alias, false);
     if (!given.isEmpty()) {
@@ -217,11 +221,17 @@ final class From {
   /** Spells a view out, so that what runs is what was traced, and row filters reach its tables. */
   private List<String> view(Relation view, String definition, Span name) {
     trace.views.add(view);
-    Outline inner = trace.outline(new Lexer(definition, Lexer.Dialect.NATIVE).nextStatement());
+    Outline inner =
+        trace.outline(
+            LabelColumn.leaveOut(new Lexer(definition, Lexer.Dialect.NATIVE).nextStatement()));
     Template body = inner.template();
     Span all = new Span(0, body.tokens().size());
-    List<String> own =
-        new Queries(trace, inner).bind(inner.parse("", all, "").query(), Scope.empty());
+    List<String> own;
+    try {
+      own = new Queries(trace, inner).bind(inner.parse("", all, "").query(), Scope.empty());
+    } catch (UntraceableException e) {
+      throw trace.named(e).inView(view.displayName());
+    }
     List<String> columns = Queries.renamed(own, view.columnNames());
     String names = columns.stream().map(Sql::quote).collect(Collectors.joining(", "));
     boolean renames = !columns.equals(own);

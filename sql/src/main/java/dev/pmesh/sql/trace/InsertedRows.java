@@ -40,6 +40,11 @@ record InsertedRows(List<String> columns, @Nullable KeyRange keys, boolean singl
         tokens.is(at, "(")
             && Stream.of("select", "with", "(").noneMatch(w -> tokens.is(open + 1, w))
             && !tokens.is(at + 1, "values", "(");
+    if (listed
+        && Stream.of(".", "[")
+            .anyMatch(s -> tokens.find(tokens.inside(open), s) < tokens.partner(open))) {
+      throw UntraceableException.unsupported("inserting into a field or an element of a column");
+    }
     List<String> given = listed ? tokens.names(at) : target.table().columnNames();
     at = listed ? tokens.partner(at) + 1 : at;
     int listEnd = at;
@@ -52,7 +57,10 @@ record InsertedRows(List<String> columns, @Nullable KeyRange keys, boolean singl
     }
     Outline.Parsed parsed = queries.outline.parse("", new Span(at, end), "");
     int width = queries.bind(parsed.query(), scope).size();
-    if (width == 0 || width > given.size() || (listed && width < given.size())) {
+    if (width == 0 && !listed) {
+      throw UntraceableException.unsupported("INSERT from a query without columns");
+    }
+    if (width > given.size() || (listed && width < given.size())) {
       throw UntraceableException.syntax(
           "INSERT has " + width + " values for " + given.size() + " columns");
     }

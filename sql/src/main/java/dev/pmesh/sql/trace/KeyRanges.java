@@ -6,8 +6,10 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.graph.Traverser;
+import com.google.common.primitives.Longs;
 import dev.pmesh.sql.Column;
 import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.KeyRange.AnyOf;
 import dev.pmesh.sql.KeyRange.Between;
 import dev.pmesh.sql.KeyRange.Bound;
 import dev.pmesh.sql.KeyRange.OneOf;
@@ -16,6 +18,7 @@ import dev.pmesh.sql.KeyRange.Values;
 import dev.pmesh.sql.KeyType;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.syntax.Outline;
+import dev.pmesh.sql.syntax.TypeName;
 import dev.pmesh.sql.trace.Field.Origin;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -114,10 +117,34 @@ final class KeyRanges {
           && (!(limit.values instanceof Between)
               || type(leader.column()).orElseThrow().hasOneOrder())) {
         follows.get(leader).stream()
-            .filter(follower -> narrow(follower, limit))
+            .filter(
+                follower -> narrow(follower, carried(limit, leader.column(), follower.column())))
             .forEach(changed::add);
       }
     }
+  }
+
+  /** A value without a type would be read in the follower's, which may be too small for it. */
+  private Limit carried(Limit limit, Column leader, Column follower) {
+    if (type(leader).orElseThrow() != KeyType.INTEGER
+        || follower.type().equals(leader.type())
+        || TypeName.of(follower.type()).name().compareTo(TypeName.of(leader.type()).name()) >= 0) {
+      return limit;
+    }
+    Values wide;
+    if (limit.values instanceof Between ends) {
+      wide =
+          new Between(wide(ends.low()), ends.lowIncluded(), wide(ends.high()), ends.highIncluded());
+    } else if (limit.values instanceof AnyOf any) {
+      wide = new AnyOf(Sql.concat("CAST(", any.array(), " AS int8[])"));
+    } else {
+      wide = new OneOf(((OneOf) limit.values).values().stream().map(KeyRanges::wide).toList());
+    }
+    return new Limit(wide, limit.parameters);
+  }
+
+  private static Sql wide(Sql value) {
+    return Longs.tryParse(value.text()) != null ? value : Sql.concat("CAST(", value, " AS int8)");
   }
 
   @Nullable KeyRange of(TableUse use) {

@@ -54,7 +54,7 @@ final class Queries {
         switch (query.getKind()) {
           case UNION -> setOperation(query, scope, null, List.of());
           case VALUES -> values((SqlCall) query, scope);
-          default -> throw UntraceableException.syntax("a query was expected");
+          default -> throw UntraceableException.grammar("a query was expected");
         };
     // The name under which PostgreSQL knows, and prints, the rows of VALUES.
     Scope rows = scope.with(new Namespace().add(Input.derived("*VALUES*", columns)));

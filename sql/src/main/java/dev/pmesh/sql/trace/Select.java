@@ -82,7 +82,7 @@ final class Select {
         }
         value(value, columns.size(), clause);
         columns.add(queries.name(((SqlCall) item).operand(1)));
-      } else if (role != Role.NO_COLUMNS) {
+      } else if (role != Role.NOTHING) {
         value(item, columns.size(), clause);
         columns.add(expressions.name(item));
       }
@@ -107,7 +107,9 @@ final class Select {
     List<Field> fields =
         star.parts().isEmpty() ? scope.names.fields : scope.input(star.parts()).fields();
     if (fields.isEmpty()) {
-      throw UntraceableException.syntax("* stands for no columns here");
+      throw scope.names.inputs.isEmpty()
+          ? UntraceableException.syntax("SELECT * with no tables specified is not valid")
+          : UntraceableException.unsupported("* over a table without columns");
     }
     Tokens tokens = outline.template().tokens();
     // TABLE t is short for SELECT * FROM t.

@@ -21,6 +21,7 @@ import dev.pmesh.sql.syntax.Vocabulary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
@@ -53,8 +54,8 @@ public final class Statements {
   /** How many conditions the WHERE clause joins, if nothing else can drop a row. */
   private int conditions = -1;
 
-  private Statements(Catalog catalog, List<Token> text) {
-    trace = new Trace(catalog);
+  private Statements(Catalog catalog, Predicate<String> pure, List<Token> text) {
+    trace = new Trace(catalog, pure);
     outline = trace.outline(text);
     template = outline.template();
     tokens = template.tokens();
@@ -62,9 +63,13 @@ public final class Statements {
     printed = new Span(0, tokens.size());
   }
 
-  public static Analysis analyze(Catalog catalog, List<Token> text) {
-    Statements statement = new Statements(catalog, text);
-    return statement.finish(statement.bind());
+  public static Analysis analyze(Catalog catalog, Predicate<String> pure, List<Token> text) {
+    Statements statement = new Statements(catalog, pure, text);
+    try {
+      return statement.finish(statement.bind());
+    } catch (UntraceableException e) {
+      throw statement.trace.named(e);
+    }
   }
 
   private Kind bind() {
@@ -220,6 +225,12 @@ public final class Statements {
 
   private Analysis finish(Kind kind) {
     trace.verify();
+    if (trace.advancesSequence()
+        && trace.uses.stream().anyMatch(use -> !use.target || kind != Kind.INSERT)) {
+      // How far the sequence moved would tell anyone how many rows the statement met.
+      throw UntraceableException.unsupported(
+          "nextval in a statement that reads a table", "ask for the value in a query of its own");
+    }
     trace.ranges.settle();
     if (kind == Kind.SELECT || kind == Kind.EXPLAIN) {
       template.shareParameters();
@@ -237,6 +248,7 @@ public final class Statements {
         kind,
         List.copyOf(scans),
         List.copyOf(trace.views),
+        trace.pureFunctions(),
         write,
         created,
         List.copyOf(outputs),

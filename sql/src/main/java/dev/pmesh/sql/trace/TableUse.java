@@ -3,6 +3,7 @@ package dev.pmesh.sql.trace;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.pmesh.sql.Column;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Rewrite;
@@ -38,6 +39,15 @@ final class TableUse {
   }
 
   void read(String column, Clause clause) {
+    note(column, clause);
+    for (Column own : table.columns()) {
+      if (!own.derivedFrom().isEmpty() && own.name().equals(column)) {
+        own.derivedFrom().forEach(input -> note(input, clause));
+      }
+    }
+  }
+
+  private void note(String column, Clause clause) {
     columns.computeIfAbsent(column, name -> EnumSet.noneOf(Clause.class)).add(clause);
   }
 

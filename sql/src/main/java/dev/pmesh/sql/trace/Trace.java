@@ -5,6 +5,7 @@ import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.syntax.Outline;
+import dev.pmesh.sql.syntax.RareForms;
 import dev.pmesh.sql.syntax.Template;
 import dev.pmesh.sql.syntax.Token;
 import dev.pmesh.sql.syntax.Tokens;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** What is gathered about one statement, across its own text and the views that it reads. */
 final class Trace {
@@ -22,6 +24,7 @@ final class Trace {
   final KeyRanges ranges = new KeyRanges();
 
   private final Catalog catalog;
+  private final Predicate<String> pure;
   private final List<Relation> relations = new ArrayList<>();
   private final List<Outline> outlines = new ArrayList<>();
   private int tokens;
@@ -30,7 +33,8 @@ final class Trace {
   private int queries;
   private boolean outerJoins;
 
-  Trace(Catalog catalog) {
+  Trace(Catalog catalog, Predicate<String> pure) {
+    this.pure = pure;
     this.catalog = catalog;
   }
 
@@ -39,7 +43,7 @@ final class Trace {
     if (tokens > Limits.TOKENS) {
       throw UntraceableException.tooLarge("tokens", Limits.TOKENS);
     }
-    Outline outline = new Outline(new Template(new Tokens(text)));
+    Outline outline = new Outline(new Template(new Tokens(text)), pure);
     outlines.add(outline);
     Set<String> likely = new HashSet<>();
     for (int i = 1; i < text.size() && likely.size() < Limits.INPUTS; i++) {
@@ -57,13 +61,20 @@ final class Trace {
         catalog
             .find(schema, name.get(name.size() - 1))
             .filter(found -> name.size() <= 2)
-            .orElseThrow(() -> UntraceableException.unknownTable(String.join(".", name)));
+            .orElseThrow(() -> missing(name));
     if (relation.unreadable() != null) {
       throw UntraceableException.unsupported(
           relation.displayName() + " (" + relation.unreadable() + ")");
     }
     relations.add(relation);
     return relation;
+  }
+
+  private static UntraceableException missing(List<String> name) {
+    String text = String.join(".", name);
+    return text.startsWith("pg_") || text.startsWith("information_schema.")
+        ? UntraceableException.unsupported("the system's " + text)
+        : UntraceableException.unknownTable(text);
   }
 
   TableUse use(Relation table, String alias, boolean target) {
@@ -109,13 +120,30 @@ final class Trace {
     return outlines.stream().anyMatch(Outline::skipsLocked);
   }
 
+  /** A refusal by name in place of a syntax error, if one of the texts has a rare form. */
+  UntraceableException named(UntraceableException error) {
+    return outlines.stream()
+        .filter(outline -> error.isUnparsed())
+        .flatMap(outline -> RareForms.in(outline.template().tokens()).stream())
+        .map(UntraceableException::unsupported)
+        .findFirst()
+        .orElse(error);
+  }
+
+  boolean advancesSequence() {
+    return outlines.stream().anyMatch(Outline::advancesSequence);
+  }
+
+  List<String> pureFunctions() {
+    return outlines.stream().flatMap(o -> o.pureFunctions().stream()).distinct().toList();
+  }
+
   /** The checks that need the whole statement. */
   void verify() {
     Set<String> vouched = new HashSet<>();
     for (Outline outline : outlines) {
       outline.requireAllBound();
-      // A domain or a cast can run a function. A column's own type runs nothing that storing it
-      // did not, so enums can be named.
+      // A domain or a cast can run a function. Those of a column's type are judged with its table.
       for (TypeName type : outline.customTypes()) {
         if (vouched.add(type.qualified()) && !isOfAColumn(type)) {
           throw UntraceableException.unsupported("type " + type.name());

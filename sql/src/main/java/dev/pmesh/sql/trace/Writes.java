@@ -2,6 +2,7 @@ package dev.pmesh.sql.trace;
 
 import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Scan.Clause;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
@@ -11,6 +12,7 @@ import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Template;
 import dev.pmesh.sql.syntax.Tokens;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -106,7 +108,7 @@ final class Writes {
       scope = outer.with(namespace(target, use));
       if (conflict < end) {
         int verb = tokens.find(new Span(conflict, end), "do");
-        onKey = arbiter(target, use, new Span(conflict + 2, verb));
+        onKey = arbiter(target, use, new Span(conflict + 2, verb), scope);
         action = conflictAction(target, use, new Span(verb, end));
       }
       KeyRange keys = rows.keys();
@@ -147,30 +149,50 @@ final class Writes {
     };
   }
 
-  /** Binds what ON CONFLICT names, and says whether that is the primary key. */
-  private boolean arbiter(Target target, TableUse use, Span span) {
-    if (!tokens.is(span.from(), "(")) {
-      if (!span.isEmpty()) {
-        int name = tokens.expect(span.from(), "on", "constraint");
-        template.quote(name);
-        tokens.expect(name + 1, "do");
+  /** Binds what ON CONFLICT names, and says whether only the primary key can decide a conflict. */
+  private boolean arbiter(Target target, TableUse use, Span span, Scope scope) {
+    Relation table = target.table();
+    if (tokens.is(span.from(), "(")) {
+      Set<String> columns = new HashSet<>();
+      boolean plain = tokens.partner(span.from()) + 1 == span.to();
+      for (Span element : tokens.split(tokens.inside(span.from()))) {
+        int at = element.from();
+        if (at + 1 == element.to()) {
+          columns.add(target.column(tokens.name(at)).name());
+          template.quote(at);
+        } else if (tokens.is(element.to() - 1, ")")) {
+          plain = false;
+          queries.expressions.bind(expression(element), scope, Clause.ON_CONFLICT);
+        } else {
+          throw UntraceableException.unsupported("a collation or operator class in ON CONFLICT");
+        }
       }
-      // The catalog does not say which columns are unique, so any may decide the conflict.
-      target.table().columnNames().forEach(column -> use.read(column, Clause.ON_CONFLICT));
-      return false;
+      int rest = tokens.partner(span.from()) + 1;
+      if (rest < span.to()) {
+        Span predicate = new Span(tokens.expect(rest, "where"), span.to());
+        queries.expressions.bind(expression(predicate), scope, Clause.ON_CONFLICT);
+      }
+      columns.forEach(column -> use.read(column, Clause.ON_CONFLICT));
+      if (plain) {
+        return columns.equals(Set.copyOf(table.primaryKey()));
+      }
+    } else if (!span.isEmpty()) {
+      int name = tokens.expect(span.from(), "on", "constraint");
+      template.quote(name);
+      tokens.expect(name + 1, "do");
     }
-    Span list = tokens.inside(span.from());
-    if (list.to() + 1 != span.to() || tokens.find(list, "(") < list.to()) {
-      throw UntraceableException.unsupported("ON CONFLICT on a partial or expression index");
-    }
-    List<String> columns = columnList(target, span.from());
-    columns.forEach(column -> use.read(column, Clause.ON_CONFLICT));
-    return Set.copyOf(columns).equals(Set.copyOf(target.table().primaryKey()));
+    // Any unique index may be the one.
+    table.primaryKey().forEach(column -> use.read(column, Clause.ON_CONFLICT));
+    table.uniqueColumns().forEach(column -> use.read(column, Clause.ON_CONFLICT));
+    return table.uniqueColumns().isEmpty() && !table.primaryKey().isEmpty();
   }
 
   private OnConflict conflictAction(Target target, TableUse use, Span span) {
     if (tokens.is(span.from(), "do", "nothing") && span.from() + 2 == span.to()) {
       return OnConflict.DO_NOTHING;
+    }
+    if (target.alias().equals(EXCLUDED)) {
+      throw UntraceableException.unsupported("an upsert into excluded", "give the table an alias");
     }
     Input excluded = Input.derived(EXCLUDED, target.table().columnNames());
     Scope scope = outer.with(namespace(target, use).add(excluded));
@@ -206,6 +228,9 @@ final class Writes {
         // The rest of the column's value stays.
         use.read(columns.get(0), Clause.SET);
         subscript(new Span(equals + 1, tokens.partner(equals)), scope);
+      }
+      if (tokens.is(equals, ".")) {
+        throw UntraceableException.unsupported("writing a field of a composite value");
       }
       Span value = new Span(tokens.expect(equals, "="), assignment.to());
       queries.expressions.bind(expression(value), scope, Clause.SET);

@@ -9,6 +9,27 @@ import org.junit.jupiter.api.Test;
 
 class DdlCatalogTest {
   @Test
+  void aGeneratedColumnTouchesWhatItDerivesFrom() {
+    String ddl =
+        """
+        CREATE TABLE people (k text GENERATED ALWAYS AS (lower(creed)) STORED, id int, creed text);
+        ALTER TABLE people RENAME creed TO faith;
+        CREATE TABLE slugs (id int);
+        ALTER TABLE slugs ADD s text GENERATED ALWAYS AS (slug(id)) STORED;
+        """;
+    Analyzer analyzer = new Analyzer(DdlCatalog.parse(ddl));
+    assertThat(analyzer.analyze("SELECT k FROM people").columns())
+        .containsExactly("people.faith", "people.k");
+    assertThatThrownBy(() -> analyzer.analyze("SELECT s FROM slugs"))
+        .hasMessageContaining("function slug");
+    assertThat(
+            new Analyzer(DdlCatalog.parse(ddl, "slug"::equals))
+                .analyze("SELECT s FROM slugs")
+                .columns())
+        .containsExactly("slugs.id", "slugs.s");
+  }
+
+  @Test
   void readsADump() {
     DdlCatalog catalog =
         DdlCatalog.parse(
