@@ -98,3 +98,26 @@ changes the fence's protocol, and was not built.
 
 **The stand-in's stores.** `StoreFaultsTest` fails two shards over twice, and restores one from a base backup and one from a dump, under load.
 It found nothing. With the distrust of a restored database taken out, it fails.
+
+## Doubt was a verdict
+
+Reading rows in doubt under their high-water label was safe, and lost data. A public row was blocked for ads, so a consumer committed its five
+events unhandled. A carrier could read the row, and its copy kept the guessed label after the operator had vouched. Refusing only where the guess would block
+mends the first and not the second. So every result that the doubt would raise is refused, and one that it cannot change, such as a scan, is decided
+at once. An operator who cannot vouch then needs a way out, which is `--rolled-back`.
+
+## A standby that was ahead
+
+The wait before a standby's query compared positions in the log. After its primary is rolled back, a standby is ahead, still shows as streaming, and so
+passed at once with its old rows. The stamp hid this unless an earlier crash was already in doubt, since only then does the new one leave the epoch alone.
+A connection now also looks for the primary's newest token, once for each run of the primary.
+
+Reading that code showed a second hole. Under repeatable read, the query that polled the position took the transaction's snapshot, before the wait. The wait now
+comes before the transaction begins.
+
+## A retry that changes nothing
+
+A cancelled wait for the standby leaves the commit visible on the primary alone. The retry finds its row there and writes nothing to the log, so PostgreSQL waits for
+nobody, and a failover loses an acknowledged row. Such a write, and one that meets a duplicate key, now emits an empty transactional message into the log if the server names a standby.
+That needs no table and no right, and rides on a round trip that the write made anyway. Never cancelling a commit would also do, but a statement in auto-commit mode
+cannot be told from its commit.

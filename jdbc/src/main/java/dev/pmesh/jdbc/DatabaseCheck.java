@@ -50,8 +50,8 @@ public final class DatabaseCheck {
 
   private static final String IN_DOUBT =
       """
-      SELECT 'it crashed with no proof that it lost nothing, so rows are read under their '
-        || 'tables'' high-water labels: see ''pmesh sql vouch'''
+      SELECT 'it crashed with no proof that it lost nothing, so reads of rows are refused: '
+        || 'see ''pmesh sql vouch'''
       FROM pmesh.tables WHERE doubt <> '-' LIMIT 1
       """;
 

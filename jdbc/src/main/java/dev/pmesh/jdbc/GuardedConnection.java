@@ -5,8 +5,8 @@ import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a {@link GuardedDataSource}'s connections add to JDBC. Reach it with {@link #unwrap}. A pool
- * does not reset these settings, so put them back before returning the connection.
+ * What a {@link GuardedDataSource}'s connections add to JDBC. Reach it with {@link #unwrap}. These
+ * settings end when a pool takes the connection back.
  */
 public interface GuardedConnection extends Connection {
   /** Checks results and errors against a destination as well as this service; null for none. */
@@ -14,7 +14,8 @@ public interface GuardedConnection extends Connection {
 
   /**
    * Has queries read only the rows that may reach the reader, and audit how many they left out.
-   * Without this, one forbidden row blocks the whole result. Writes are not affected.
+   * Without this, one forbidden row blocks the whole result. Such a result and its statement have a
+   * warning instead. Writes are not affected.
    */
   void setPermittedRowsOnly(boolean only);
 

@@ -23,6 +23,13 @@ import java.util.function.Consumer;
 public final class Vouching {
   private Vouching() {}
 
+  /** Whether a guard has found that the database crashed with no witness. */
+  public static boolean isDue(Connection operator) throws SQLException {
+    return !Access.on(operator)
+        .run("SELECT 1 FROM pmesh.tables WHERE doubt <> '-' LIMIT 1")
+        .isEmpty();
+  }
+
   /**
    * Vouches for a database.
    *

@@ -115,6 +115,7 @@ class DriverParityTest extends OnDatabase {
           Statement query = connection.createStatement();
           ResultSet rows = query.executeQuery(ALL);
           seen.addAll(List.of(query.getMoreResults(), rows.isClosed(), query.getUpdateCount()));
+          seen.addAll(List.of(query.enquoteLiteral("it's"), query.enquoteIdentifier("a b", false)));
           query.closeOnCompletion();
           query.executeQuery(ALL).close();
           seen.add(query.isClosed());

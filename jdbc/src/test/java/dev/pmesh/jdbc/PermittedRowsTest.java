@@ -11,6 +11,7 @@ import dev.pmesh.jdbc.Site.Answer;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -41,6 +42,22 @@ class PermittedRowsTest extends OnDatabase {
         .containsExactly(tuple("notes", "ads", 2L, site.mesh.label("clicks", "no_ads")));
     connection.setReader(null);
     assertThat(site.ask("app", "SELECT count(*) FROM notes").rows()).containsExactly("4");
+  }
+
+  @Test
+  void warningTellsNoMoreThanABlockWould() throws SQLException {
+    site.ask("matcher", "DELETE FROM notes WHERE id = 4");
+    connection.setPermittedRowsOnly(true);
+    try (Scope zone = site.enter("app");
+        Statement statement = connection.createStatement()) {
+      for (String rows : List.of("", " WHERE id = 3", " WHERE id = 4")) {
+        assertThat((Throwable) statement.executeQuery(SUM + rows).getWarnings())
+            .isSameAs(statement.getWarnings())
+            .hasMessage("permitted rows only: the result may lack rows of notes");
+      }
+      statement.executeQuery(SUM + " WHERE id IN (1, 2, 9)");
+      assertThat((Throwable) statement.getWarnings()).isNull();
+    }
   }
 
   @Test

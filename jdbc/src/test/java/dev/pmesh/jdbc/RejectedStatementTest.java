@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
@@ -53,6 +54,22 @@ class RejectedStatementTest extends OnDatabase {
     try (Scope zone = site.enter("ads")) {
       assertFails("42703", () -> Site.run(ads, REJECTED.get(0)));
       assertFails("25P02", () -> Site.run(ads, "INSERT INTO notes (id) VALUES (2)"));
+    }
+  }
+
+  @Test
+  void resultThatATighteningStopsFailsItToo() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (1)", "location");
+    Connection ads = site.connection("ads");
+    ads.setAutoCommit(false);
+    try (Scope zone = site.enter("ads")) {
+      Site.run(ads, "INSERT INTO notes (id) VALUES (2)");
+    }
+    try (Scope zone = site.enter("ads");
+        ResultSet rows = ads.createStatement().executeQuery("SELECT n FROM notes WHERE id = 1")) {
+      site.mesh.apply(Site.TIGHTER);
+      assertBlocked(rows::next);
+      assertFails("25P02", ads::commit);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.pmesh.query;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.pmesh.enforcer.Denial;
@@ -16,6 +17,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -121,19 +123,30 @@ public final class QueryClient implements AutoCloseable {
       for (int i = 0; i < arguments.length; i++) {
         statement.setObject(i + 1, arguments[i]);
       }
-      long count = 0;
-      if (checked(driver, zone, statement::execute)) {
-        ResultSet rows = statement.getResultSet();
-        for (; checked(driver, zone, rows::next); count++) {
-          handler.handle(rows);
+      try {
+        long count = 0;
+        if (checked(driver, zone, statement::execute)) {
+          ResultSet rows = statement.getResultSet();
+          for (; checked(driver, zone, rows::next); count++) {
+            handler.handle(rows);
+          }
+        } else {
+          count = statement.getLargeUpdateCount();
         }
-      } else {
-        count = statement.getLargeUpdateCount();
+        if (streamed) {
+          checked(driver, zone, () -> end(connection, "COMMIT"));
+        }
+        return count;
+      } catch (SQLException | RuntimeException e) {
+        try {
+          if (streamed && !connection.isClosed()) {
+            end(connection, "ROLLBACK");
+          }
+        } catch (SQLException | FlowException alsoFailed) {
+          e.addSuppressed(alsoFailed);
+        }
+        throw e;
       }
-      if (streamed) {
-        checked(driver, zone, () -> commit(connection));
-      }
-      return count;
     }
   }
 
@@ -141,9 +154,12 @@ public final class QueryClient implements AutoCloseable {
     boolean run() throws SQLException;
   }
 
-  private static boolean commit(Connection connection) throws SQLException {
-    connection.commit();
-    return true;
+  /** Whether a write stands may depend on what the handler of its rows has read. */
+  @CanIgnoreReturnValue
+  private boolean end(Connection connection, String how) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return statement.execute(Labels.attach(gate.send(target), how));
+    }
   }
 
   /** Whatever the engine answers is checked before the caller learns of it. */

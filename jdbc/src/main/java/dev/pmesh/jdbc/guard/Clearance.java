@@ -76,6 +76,22 @@ final class Clearance {
     return label;
   }
 
+  /** Whether the result would be allowed. Nothing is audited or counted. */
+  boolean wouldPass() throws SQLException {
+    Policy policy = readers.gate().policy();
+    Sources sources = footprint.sources(policy);
+    Label all = sources.views();
+    for (int i = 0; i < footprint.inputs().size(); i++) {
+      Label part = sources.fixed().get(i).join(rows.get(i).label());
+      if (!isWhole(rows.get(i), sources, i)
+          || footprint.inputs().get(i).store().under(policy).check(part) != Verdict.ALLOW) {
+        return false;
+      }
+      all = all.join(part);
+    }
+    return readers.allow(policy, all);
+  }
+
   private void judge(Policy policy, Sources sources, Zone zone) {
     Gate gate = readers.gate();
     List<Input> inputs = footprint.inputs();

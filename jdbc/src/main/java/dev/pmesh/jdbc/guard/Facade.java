@@ -37,6 +37,8 @@ abstract class Facade implements InvocationHandler {
         }
         yield proxy;
       }
+      case "enquoteLiteral", "enquoteNCharLiteral", "enquoteIdentifier", "isSimpleIdentifier" ->
+          byDefault(proxy, method, arguments);
       case "getWarnings" -> warning();
       case "clearWarnings" -> {
         clearWarnings();
@@ -44,6 +46,18 @@ abstract class Facade implements InvocationHandler {
       }
       default -> call(proxy, method, arguments);
     };
+  }
+
+  /** For JDBC's own code, which asks no database. */
+  private static Object byDefault(Object proxy, Method method, Object[] arguments)
+      throws SQLException {
+    try {
+      return InvocationHandler.invokeDefault(proxy, method, arguments);
+    } catch (Throwable e) {
+      Throwables.throwIfInstanceOf(e, SQLException.class);
+      Throwables.throwIfUnchecked(e);
+      throw new SQLException(e);
+    }
   }
 
   /** Only the guard's own: the server's notices can quote rows. */

@@ -71,8 +71,21 @@ final class PermittedRows {
                       .getResultSet();
               omissions.forEach(gate::record);
               Clearance clearance = new Clearance(session.readers(), plan.footprint(), labels);
-              return Outcome.of(plan, rows, clearance.deliver(), -1);
+              return warned(Outcome.of(plan, rows, clearance.deliver(), -1));
             });
+  }
+
+  /**
+   * Warns wherever the ordinary mode would have blocked. To warn only of rows that are there would
+   * tell them from deleted ones.
+   */
+  private Outcome warned(Outcome partial) throws SQLException {
+    Footprint footprint = plan.footprint();
+    RowLabels all =
+        session.transaction().ownWrites(footprint).addList(runner.probe(footprint, parameters));
+    return omissions.isEmpty() && new Clearance(session.readers(), footprint, all).wouldPass()
+        ? partial
+        : partial.warning("permitted rows only: the result may lack rows of " + footprint.origin());
   }
 
   /** The stored labels that one input's rows may have, and then those that were left out. */

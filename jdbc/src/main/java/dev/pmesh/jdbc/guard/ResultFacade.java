@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.guard;
 
+import dev.pmesh.enforcer.BlockedException;
 import java.lang.reflect.Method;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -127,11 +128,22 @@ final class ResultFacade extends Facade {
     }
     // After the move, which may have waited for the server.
     if (author != null) {
-      rows.clearance().deliver();
+      deliver();
       author.passResult(session.readers().gate());
     }
     undelivered = null;
     return moved;
+  }
+
+  private void deliver() throws SQLException {
+    try {
+      rows.clearance().deliver();
+    } catch (BlockedException e) {
+      if (session.transaction().hasWritten() && !session.transaction().isUntouched()) {
+        session.transaction().reject();
+      }
+      throw e;
+    }
   }
 
   @Override

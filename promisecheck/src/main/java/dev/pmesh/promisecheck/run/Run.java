@@ -152,6 +152,8 @@ public final class Run {
       }
       Chores.sleepUntil(start);
       spawn("strangers", () -> new Strangers(machine).keepTrying(loadEnds));
+      Doubts doubts = new Doubts(machine, Timeline.times(timeline, Action.ROLL_BACK, start));
+      spawn("operator", () -> doubts.keepSettling(loadEnds));
       Analyst analyst =
           new Analyst(
               layout.address(Rules.ENGINE),

@@ -29,7 +29,8 @@ final class Conversation {
   Conversation(Client client, Replies replies, DataSource warehouse) {
     this.client = client;
     this.replies = replies;
-    this.transaction = new Transaction(warehouse, client.name(), settings, named::closePortals);
+    this.transaction =
+        new Transaction(warehouse, client.name(), settings, activity, named::closePortals);
     this.zone = client.newZone();
   }
 
@@ -91,6 +92,17 @@ final class Conversation {
     }
   }
 
+  /** A client that may not write is blocked only for a statement that would have written. */
+  void requireSupported(Command command) throws SQLException {
+    boolean alone = !transaction.holdsConnection();
+    try (PreparedStatement statement = prepare(command, List.of())) {
+      statement.getParameterMetaData();
+    }
+    if (alone) {
+      transaction.giveBackUnused();
+    }
+  }
+
   PreparedStatement prepare(Command command, List<Argument> arguments) throws SQLException {
     PreparedStatement statement = transaction.connection().prepareStatement(command.sql());
     Argument.bind(arguments, statement);
@@ -101,8 +113,18 @@ final class Conversation {
     Command command = portal.command;
     switch (command.kind()) {
       case EMPTY -> replies.signal(Replies.Signal.EMPTY_QUERY);
-      case READ, WRITE -> in(portal, () -> portal.send(limit));
-      case TRANSACTION -> replies.complete(transaction.control(command));
+      case READ, WRITE -> {
+        in(portal, () -> portal.send(limit));
+        if (command.label() != null) {
+          transaction.noteTold(portal.zone.label());
+        }
+      }
+      case TRANSACTION -> {
+        if (command.label() != null) {
+          client.receive(command, zone);
+        }
+        replies.complete(transaction.control(command));
+      }
       case SETTING -> setting(command);
       case DEALLOCATE -> deallocate(command.tokens());
     }

@@ -5,8 +5,10 @@ import dev.pmesh.query.wire.Replies;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ final class Portal {
   private static final int FETCH_BYTES = 1 << 20;
   private static final int CHUNK_BYTES = 64 << 10;
   private static final int VALUE_OVERHEAD_BYTES = 24;
+  private static final Set<String> CHANGES_ROWS = Set.of("INSERT", "UPDATE", "DELETE");
 
   final Command command;
   final Zone zone;
@@ -28,6 +31,7 @@ final class Portal {
   private @Nullable PreparedStatement statement;
   private @Nullable ResultSet rows;
   private @Nullable Columns columns;
+  private @Nullable SQLWarning warning;
   private boolean copying;
   private boolean done;
 
@@ -48,6 +52,9 @@ final class Portal {
   /** Runs the statement if it has not been, and gives its columns, or null if it has none. */
   @Nullable Columns open() throws SQLException {
     if (statement == null) {
+      if (command.kind() == Command.Kind.WRITE && !CHANGES_ROWS.contains(command.verb())) {
+        with.requireSupported(command);
+      }
       with.client.receive(command, zone);
       boolean creates = command.verb().equals("CREATE");
       statement =
@@ -64,6 +71,7 @@ final class Portal {
       if (rows != null) {
         columns = Columns.of(rows.getMetaData(), formats);
         expected.require(columns);
+        warning = with.settings.wantsWarnings() ? rows.getWarnings() : null;
       }
     }
     return columns;
@@ -133,6 +141,10 @@ final class Portal {
   }
 
   private void write(List<List<byte @Nullable []>> chunk, Columns shape, Replies out) {
+    if (warning != null) {
+      out.warning(warning.getSQLState(), String.valueOf(warning.getMessage()));
+      warning = null;
+    }
     Copy copy = command.copy();
     if (copy == null) {
       chunk.forEach(out::row);

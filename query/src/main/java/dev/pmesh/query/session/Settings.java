@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Settings {
   private static final String PERMITTED_ROWS = "pmesh.permitted_rows";
   private static final String ISOLATION = "default_transaction_isolation";
+  private static final String MESSAGES = "client_min_messages";
   private static final Pattern OPTION =
       Pattern.compile("\\G\\s*(?:-c\\s*|--)([\\w.]+)=((?:\\\\.|[^\\s\\\\])*+)\\s*");
 
@@ -44,6 +45,8 @@ final class Settings {
                   "read committed|repeatable read|serializable",
                   true,
                   false),
+              new Setting(
+                  MESSAGES, "notice", "debug[1-5]?|log|info|notice|warning|error", true, false),
               new Setting("client_encoding", "UTF8", "utf-?8|unicode|sql_ascii", false, true),
               new Setting("DateStyle", "ISO, MDY", "iso(, ?mdy)?", false, true),
               new Setting("IntervalStyle", "postgres", "postgres", false, true),
@@ -125,6 +128,10 @@ final class Settings {
 
   boolean permittedRowsOnly() throws SQLException {
     return get(PERMITTED_ROWS).matches("(?i)on|true");
+  }
+
+  boolean wantsWarnings() throws SQLException {
+    return !Ascii.equalsIgnoreCase(get(MESSAGES), "error");
   }
 
   int isolation() throws SQLException {

@@ -1,6 +1,8 @@
 package dev.pmesh.query.session;
 
+import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.GuardedConnection;
+import dev.pmesh.policy.Label;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Tokens;
 import java.sql.Connection;
@@ -17,12 +19,22 @@ final class Transaction {
   private final DataSource warehouse;
   private final String reader;
   private final Settings settings;
+  private final Activity activity;
   private final Runnable beforeEnd;
   private @Nullable Connection connection;
   private boolean explicit;
   private boolean failed;
 
-  Transaction(DataSource warehouse, String reader, Settings settings, Runnable beforeEnd) {
+  /** The label of all that a client with an enforcer has been sent, and may end it by. */
+  private Label told = Label.PUBLIC;
+
+  Transaction(
+      DataSource warehouse,
+      String reader,
+      Settings settings,
+      Activity activity,
+      Runnable beforeEnd) {
+    this.activity = activity;
     this.warehouse = warehouse;
     this.reader = reader;
     this.settings = settings;
@@ -68,8 +80,25 @@ final class Transaction {
     }
   }
 
+  void noteTold(Label label) {
+    if (explicit) {
+      told = told.join(label);
+    }
+  }
+
+  /** Call if the connection was borrowed only to describe a statement. */
+  void giveBackUnused() throws SQLException {
+    try (Connection borrowed = connection) {
+      connection = null;
+      if (borrowed != null) {
+        borrowed.rollback();
+      }
+    }
+  }
+
   /** Carries out a transaction statement, and returns its tag. */
   String control(Command command) throws SQLException {
+    Zone.current().join(told, reader);
     Tokens tokens = command.tokens();
     int rest = tokens.skip(tokens.skip(1, "transaction"), "work");
     switch (command.verb()) {
@@ -118,6 +147,8 @@ final class Transaction {
 
   void end(boolean commit) throws SQLException {
     beforeEnd.run();
+    Zone.current().join(told, reader);
+    told = Label.PUBLIC;
     explicit = false;
     failed = false;
     try (Connection borrowed = connection) {
@@ -126,9 +157,21 @@ final class Transaction {
         return;
       }
       if (commit) {
-        borrowed.commit();
+        commit(borrowed);
       } else {
         borrowed.rollback();
+      }
+    }
+  }
+
+  /** As a statement, so that a client can cancel its wait for a standby. */
+  private void commit(Connection borrowed) throws SQLException {
+    try (Statement statement = borrowed.createStatement()) {
+      activity.begin(statement, Zone.current(), 0);
+      try {
+        statement.execute("COMMIT");
+      } finally {
+        activity.end();
       }
     }
   }

@@ -114,7 +114,16 @@ public final class Replies {
    * @param more further fields, by the letters that the protocol has for them
    */
   public void error(String severity, String sqlState, String message, Map<Character, String> more) {
-    begin('E');
+    report('E', severity, sqlState, message, more);
+  }
+
+  public void warning(String sqlState, String message) {
+    report('N', "WARNING", sqlState, message, Map.of());
+  }
+
+  private void report(
+      char type, String severity, String sqlState, String message, Map<Character, String> more) {
+    begin(type);
     field('S', severity);
     field('V', severity);
     field('C', sqlState);

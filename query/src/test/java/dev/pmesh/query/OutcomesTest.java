@@ -1,0 +1,89 @@
+package dev.pmesh.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.policy.Label;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a client is told besides rows, and what its own decisions tell. */
+class OutcomesTest extends OnEngine {
+  @Test
+  void whatIsOnlyUnsupportedIsNotCalledBlocked() {
+    for (String sql :
+        List.of(
+            "DECLARE c CURSOR FOR SELECT 1",
+            "CREATE VIEW v AS SELECT 1",
+            "CREATE TEMP TABLE t (id int)",
+            "LISTEN news",
+            "VACUUM")) {
+      assertThatThrownBy(() -> ask("visitor", sql))
+          .as(sql)
+          .hasFieldOrPropertyWithValue("SQLState", "42000");
+    }
+    for (String sql : List.of("CREATE TABLE t_new AS SELECT 1 a", "DELETE FROM t_notes")) {
+      assertThatThrownBy(() -> ask("visitor", sql))
+          .hasFieldOrPropertyWithValue("SQLState", "42501");
+    }
+  }
+
+  @Test
+  void omissionComesWithANoticeUnlessTheClientWantsNone() throws SQLException {
+    try (QueryClient app = app();
+        Scope zone = enter("religion")) {
+      app.update("INSERT INTO t_clicks VALUES (1, '/meeting')");
+    }
+    try (Connection ads = connect("marketer");
+        Statement statement = ads.createStatement()) {
+      statement.execute("SET pmesh.permitted_rows = on; SET client_min_messages TO warning");
+      statement.executeQuery("SELECT count(*) FROM t_clicks");
+      assertThat((Throwable) statement.getWarnings()).hasMessageContaining("t_clicks");
+      statement.executeQuery("SELECT count(*) FROM members");
+      assertThat((Throwable) statement.getWarnings()).isNull();
+      statement.execute("SET client_min_messages TO error");
+      statement.executeQuery("SELECT count(*) FROM t_clicks");
+      assertThat((Throwable) statement.getWarnings()).isNull();
+    }
+  }
+
+  @Test
+  void streamedWriteEndsUnderWhatItsHandlerHasRead() throws SQLException {
+    String pick = "INSERT INTO ads_picks VALUES (?) RETURNING id";
+    Label religion = mesh.label("religion");
+    try (QueryClient app = app()) {
+      try (Scope scope = enter()) {
+        app.stream(pick, row -> {}, 1L);
+        assertThatThrownBy(() -> app.stream(pick, row -> scope.zone().join(religion, "test"), 2L))
+            .isInstanceOf(BlockedException.class);
+      }
+      try (Scope scope = enter()) {
+        QueryClient.RowHandler undo =
+            row -> {
+              scope.zone().join(religion, "test");
+              throw new SQLException("not wanted");
+            };
+        assertThatThrownBy(() -> app.stream("INSERT INTO t_clicks VALUES (7) RETURNING id", undo))
+            .hasMessage("not wanted")
+            .hasNoSuppressedExceptions();
+      }
+    }
+    assertThat(ask("marketer", "SELECT id FROM ads_picks")).containsExactly("1");
+    assertThat(ask("marketer", "SELECT id FROM t_clicks WHERE id = 8")).isEmpty();
+    assertThatThrownBy(() -> ask("marketer", "SELECT id FROM t_clicks WHERE id = 7"))
+        .hasFieldOrPropertyWithValue("SQLState", "42501");
+  }
+
+  private static QueryClient app() {
+    return QueryClient.connect(mesh.enforcer("app"), "query", addresses());
+  }
+
+  private static Scope enter(String... categories) {
+    return mesh.enforcer("app").enter("job", mesh.label(categories));
+  }
+}
