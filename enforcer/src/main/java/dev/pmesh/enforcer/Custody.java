@@ -57,6 +57,20 @@ public final class Custody {
     return Scope.resume(zone, unzoned, tenure);
   }
 
+  /** Whether this thread has the zone already, and for good. */
+  public boolean isBound() {
+    return zone != null && Scope.isBoundForGood(zone);
+  }
+
+  /** As {@link #gain}, on a thread where this is in force. */
+  public void raise(Label label, String origin) {
+    if (zone == null) {
+      Scope.gainUnzoned(label);
+    } else {
+      zone.join(label, origin);
+    }
+  }
+
   /** Gives it to a thread that is about to start. */
   public void bequeath(Thread thread, Tenure tenure) {
     Scope.bequeath(thread, zone, unzoned, tenure);
@@ -106,6 +120,11 @@ public final class Custody {
     Scope.dropInheritedZone();
   }
 
+  /** Whether any code has asked for the zone under a scope, as all that reads data does. */
+  public static boolean wasConsulted(Scope scope) {
+    return scope.wasConsulted();
+  }
+
   /** How long resumed work keeps its zone. */
   public enum Tenure {
     /** To its end: it is known to be one request's. */
@@ -114,10 +133,5 @@ public final class Custody {
     TASK,
     /** As a task, and only until the request is over: it may be meant to outlive that. */
     REQUEST
-  }
-
-  /** Whether any code has asked for the zone under a scope, as all that reads data does. */
-  public static boolean wasConsulted(Scope scope) {
-    return scope.wasConsulted();
   }
 }

@@ -123,6 +123,14 @@ public final class Scope implements AutoCloseable {
     return bequest == null ? null : new Scope(bequest);
   }
 
+  static boolean isBoundForGood(Zone zone) {
+    Scope scope = INNERMOST.get();
+    return scope != null
+        && scope.zone == zone
+        && scope.tenure == Tenure.CALLBACK
+        && boundZone() == zone;
+  }
+
   static boolean hasInheritedZone() {
     Scope scope = INNERMOST.get();
     return scope != null && scope.tenure != Tenure.CALLBACK && scope.zone != null;

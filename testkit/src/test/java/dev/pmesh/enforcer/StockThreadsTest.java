@@ -3,12 +3,15 @@ package dev.pmesh.enforcer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultEventExecutor;
+import java.lang.ref.Cleaner;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +128,9 @@ class StockThreadsTest extends MeshFixture {
     var virtual =
         (ExecutorService) Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null);
     assertCarries(virtual);
+    Method start = Thread.class.getMethod("startVirtualThread", Runnable.class);
+    assertCarries(
+        task -> assertThatCode(() -> start.invoke(null, task)).doesNotThrowAnyException());
     assertCarries(virtual::submit);
     assertCarries(task -> ((ScheduledExecutorService) forkJoin).schedule(task, 1, MILLISECONDS));
 
@@ -297,6 +303,16 @@ class StockThreadsTest extends MeshFixture {
       Future<?> unused = ownThread.shutdownGracefully(0, 0, SECONDS);
       unused = borrowedThread.shutdownGracefully(0, 0, SECONDS);
     }
+  }
+
+  @Test
+  void aThreadThatTheJdkStartsForItselfHasNoZone() throws Exception {
+    FutureTask<?> check = new FutureTask<>(this::assertHasNoZone, null);
+    request(
+        () -> {
+          assertThat(Cleaner.create(loop -> new Thread(check))).isNotNull();
+          check.get();
+        });
   }
 
   @Test

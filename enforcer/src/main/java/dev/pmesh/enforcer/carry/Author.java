@@ -56,29 +56,18 @@ enum Author {
           "org.springframework.aop.interceptor.",
           "org.springframework.context.event.SimpleApplicationEventMulticaster",
           "org.springframework.core.task.",
-          "org.springframework.scheduling.",
+          "org.springframework.scheduling.support.",
           "org.springframework.security.concurrent.");
 
   /** The jars and the top packages of the code that has started an enforcer. */
   private static final Set<String> HOMES = ConcurrentHashMap.newKeySet();
 
-  private static final ClassValue<Facts> FACTS =
-      new ClassValue<>() {
-        @Override
-        protected Facts computeValue(Class<?> type) {
-          String location = location(type);
-          return new Facts(known(type, location), topPackage(type), location);
-        }
-      };
-
-  private record Facts(Author known, String topPackage, String location) {}
-
   static Author of(Class<?> type) {
-    Facts facts = FACTS.get(type);
-    return facts.known == LIBRARY
-            && (HOMES.contains(facts.topPackage) || HOMES.contains(facts.location))
-        ? APPLICATION
-        : facts.known;
+    return Profile.of(type).author();
+  }
+
+  static int homeCount() {
+    return HOMES.size();
   }
 
   /** Takes the class's jar and top package for the application's. */
@@ -99,7 +88,8 @@ enum Author {
     return false;
   }
 
-  private static Author known(Class<?> type, String location) {
+  static Author workOut(Class<?> type) {
+    String location = location(type);
     if (isIn(type, ONE_JOB)) {
       return APPLICATION;
     }
@@ -110,7 +100,8 @@ enum Author {
       return PLUMBING;
     }
     boolean inNoJar = location.matches("(?!.*\\.jar!?/$).*/");
-    return inNoJar || type.getName().startsWith("dev.pmesh.") ? APPLICATION : LIBRARY;
+    boolean atHome = HOMES.contains(topPackage(type)) || HOMES.contains(location);
+    return inNoJar || atHome || type.getName().startsWith("dev.pmesh.") ? APPLICATION : LIBRARY;
   }
 
   /** Such as {@code com.acme}, {@code io.github.acme} or {@code acme}. */

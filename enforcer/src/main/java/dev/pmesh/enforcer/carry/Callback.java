@@ -23,13 +23,13 @@ abstract class Callback {
   private final Tenure tenure;
 
   /** It follows the inputs, and then takes in what the action has read. */
-  private final Mark outcome = new Mark();
+  private final Mark outcome;
 
-  private Callback(Object action, Custody custody, Tenure tenure) {
+  private Callback(Object action, Custody custody, Tenure tenure, @Nullable Object input) {
     this.action = action;
     this.custody = custody;
     this.tenure = tenure;
-    outcome.join(custody.label());
+    this.outcome = new Mark(custody.label(), input == null ? null : Mark.of(input));
   }
 
   /** Whether an action needs no wrapping. */
@@ -41,15 +41,18 @@ abstract class Callback {
     return outcome;
   }
 
-  final Scope enter() {
-    Scope scope = custody.resume(tenure);
-    Custody.gain(outcome.settle(), Futures.ORIGIN);
+  /** Null if the thread is in the right zone already, as it is for most stages. */
+  final @Nullable Scope enter() {
+    Scope scope = tenure == Tenure.CALLBACK && custody.isBound() ? null : custody.resume(tenure);
+    custody.raise(outcome.settle(), Futures.ORIGIN);
     return scope;
   }
 
-  final void leave(Scope scope) {
+  final void leave(@Nullable Scope scope) {
     outcome.join(Custody.ofResults());
-    scope.close();
+    if (scope != null) {
+      scope.close();
+    }
   }
 
   /** Of any shape but {@link BiFunction}, whose methods clash with {@link Function}'s. */
@@ -60,12 +63,13 @@ abstract class Callback {
           Consumer<Object>,
           BiConsumer<Object, Object> {
 
-    Plain(Object action) {
-      this(action, Custody.current(), Tenure.CALLBACK);
+    Plain(Object action, Object input) {
+      super(action, Custody.current(), Tenure.CALLBACK, input);
     }
 
-    Plain(Object action, Custody custody, Tenure tenure) {
-      super(action, custody, tenure);
+    /** For a task, which has no input. */
+    Plain(Custody custody, Object action) {
+      super(action, custody, Tenure.TASK, null);
     }
 
     @Override
@@ -126,8 +130,8 @@ abstract class Callback {
 
   /** The stage that it returns gives the outcome, and may be another zone's. */
   static final class Composing extends Plain {
-    Composing(Object action) {
-      super(action);
+    Composing(Object action, Object input) {
+      super(action, input);
     }
 
     @Override
@@ -139,8 +143,8 @@ abstract class Callback {
   }
 
   static final class Binary extends Callback implements BiFunction<Object, Object, Object> {
-    Binary(Object action) {
-      super(action, Custody.current(), Tenure.CALLBACK);
+    Binary(Object action, Object input) {
+      super(action, Custody.current(), Tenure.CALLBACK, input);
     }
 
     @Override

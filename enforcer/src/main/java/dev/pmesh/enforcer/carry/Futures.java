@@ -36,7 +36,7 @@ public final class Futures implements Weaving {
     weaver.advise(future, named("completedFuture"), Completed.class);
     weaver.advise(future, namedOneOf("completedStage", "failedFuture", "failedStage"), Made.class);
     weaver.advise(future, namedOneOf("getNow", "toString"), TakeIfDone.class);
-    weaver.advise(FUTURE_TASK, namedOneOf("set", "setException", "cancel"), GiveIfPending.class);
+    weaver.advise(FUTURE_TASK, namedOneOf("set", "setException", "cancel"), FinishTask.class);
     weaver.advise(FUTURE_TASK, named("toString"), TakeIfFutureDone.class);
     weaver.advise(
         FORK_JOIN, namedOneOf("setDone", "trySetThrown", "trySetCancelled"), Finish.class);
@@ -96,10 +96,19 @@ public final class Futures implements Weaving {
     }
   }
 
+  static final class FinishTask {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Future<?> task) {
+      if (Profile.authorOfTask(task) != Author.PLUMBING) {
+        GiveIfPending.enter(task);
+      }
+    }
+  }
+
   static final class Finish {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This Object task, @Advice.FieldValue("status") int status) {
-      if (status >= 0 && Adapters.authorOf(task) != Author.PLUMBING) {
+      if (status >= 0 && Profile.authorOfTask(task) != Author.PLUMBING) {
         Mark.give(task);
       }
     }
@@ -162,9 +171,7 @@ public final class Futures implements Weaving {
           || listener.getClass().getName().startsWith(GUAVA + "AbstractFuture$")) {
         return listener;
       }
-      Callback callback = new Callback.Plain(listener);
-      callback.outcome().follow(Mark.of(future));
-      return callback;
+      return new Callback.Plain(listener, future);
     }
   }
 

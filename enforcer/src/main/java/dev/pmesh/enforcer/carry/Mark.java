@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,10 @@ final class Mark {
   private static final ConcurrentMap<Object, Mark> MARKS =
       new MapMaker().weakKeys().concurrencyLevel(32).makeMap();
 
-  private volatile Label label = Label.PUBLIC;
+  private static final AtomicReferenceFieldUpdater<Mark, @Nullable Source> SOURCES =
+      AtomicReferenceFieldUpdater.newUpdater(Mark.class, Source.class, "sources");
+
+  private volatile Label label;
 
   /** The marks of futures whose outcome may become this one's with no callback to see it. */
   private volatile @Nullable Source sources;
@@ -31,15 +35,22 @@ final class Mark {
 
   private record Source(Mark mark, @Nullable Source next) {}
 
+  Mark(Label label, @Nullable Mark source) {
+    this.label = label;
+    if (source != null) {
+      this.sources = new Source(source, null);
+    }
+  }
+
   static @Nullable Mark find(Object holder) {
-    return holder instanceof MarkedFuture<?> marked ? marked.mark() : MARKS.get(holder);
+    return holder instanceof MarkedFuture<?> marked ? marked.markIfAny() : MARKS.get(holder);
   }
 
   static Mark of(Object holder) {
     if (holder instanceof MarkedFuture<?> marked) {
       return marked.mark();
     }
-    Mark fresh = new Mark();
+    Mark fresh = new Mark(Label.PUBLIC, null);
     Mark known = MARKS.putIfAbsent(holder, fresh);
     return known == null ? fresh : known;
   }
@@ -76,8 +87,9 @@ final class Mark {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // Within one request it is nearly always the same object.
   void join(Label more) {
-    if (!label.covers(more)) {
+    if (label != more && !label.covers(more)) {
       synchronized (this) {
         label = label.join(more);
       }
@@ -85,8 +97,11 @@ final class Mark {
   }
 
   /** Gains whatever the source has when this one is settled. */
-  synchronized void follow(Mark source) {
-    sources = new Source(source, sources);
+  void follow(Mark source) {
+    Source known;
+    do {
+      known = sources;
+    } while (!SOURCES.compareAndSet(this, known, new Source(source, known)));
   }
 
   /** Gains whatever the zone reads, also after the value is there. */
@@ -95,16 +110,11 @@ final class Mark {
   }
 
   /** The label, once each source that bears on the value is complete. It lets go of the sources. */
-  @SuppressWarnings("ReferenceEquality")
   Label settle() {
     Source first = sources;
     if (first != null) {
       join(labelOf(first));
-      synchronized (this) {
-        if (sources == first) {
-          sources = null;
-        }
-      }
+      SOURCES.compareAndSet(this, first, null);
     }
     return own();
   }

@@ -33,7 +33,7 @@ public final class Pools implements Weaving {
 
   @Override
   public void declare(Weaver weaver) {
-    weaver.open(Adapters.PACKAGE);
+    weaver.open(Profile.ADAPTERS);
     weaver.advise(POOL, named("execute"), Execute.class);
     weaver.advise(POOL, named("reject"), Reject.class);
     weaver.advise(POOL, named("remove"), Remove.class);

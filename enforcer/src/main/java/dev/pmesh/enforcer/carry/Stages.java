@@ -77,13 +77,9 @@ public final class Stages implements Weaving {
     return adopted;
   }
 
-  private static Callback after(Callback callback, Object input) {
-    callback.outcome().follow(Mark.of(input));
+  private static Callback alsoAfter(Callback callback, CompletionStage<?> other) {
+    callback.outcome().follow(Mark.of(other.toCompletableFuture()));
     return callback;
-  }
-
-  private static Callback after(Callback callback, Object input, CompletionStage<?> other) {
-    return after(after(callback, input), other.toCompletableFuture());
   }
 
   private static void giveOutcome(@Nullable Object callback, Object dependent) {
@@ -96,7 +92,7 @@ public final class Stages implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(value = 1, typing = DYNAMIC))
     static Object enter(@Advice.This Object input, @Advice.Argument(1) Object action) {
-      return Callback.isPlumbing(action) ? action : after(new Callback.Plain(action), input);
+      return Callback.isPlumbing(action) ? action : new Callback.Plain(action, input);
     }
 
     @Advice.OnMethodExit(inline = false)
@@ -109,7 +105,7 @@ public final class Stages implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(value = 1, typing = DYNAMIC))
     static Object enter(@Advice.This Object input, @Advice.Argument(1) Object action) {
-      return Callback.isPlumbing(action) ? action : after(new Callback.Binary(action), input);
+      return Callback.isPlumbing(action) ? action : new Callback.Binary(action, input);
     }
 
     @Advice.OnMethodExit(inline = false)
@@ -122,7 +118,7 @@ public final class Stages implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(value = 1, typing = DYNAMIC))
     static Object enter(@Advice.This Object input, @Advice.Argument(1) Object action) {
-      return Callback.isPlumbing(action) ? action : after(new Callback.Composing(action), input);
+      return Callback.isPlumbing(action) ? action : new Callback.Composing(action, input);
     }
 
     @Advice.OnMethodExit(inline = false)
@@ -138,7 +134,9 @@ public final class Stages implements Weaving {
         @Advice.This Object input,
         @Advice.Argument(1) CompletionStage<?> other,
         @Advice.Argument(2) Object action) {
-      return Callback.isPlumbing(action) ? action : after(new Callback.Plain(action), input, other);
+      return Callback.isPlumbing(action)
+          ? action
+          : alsoAfter(new Callback.Plain(action, input), other);
     }
 
     @Advice.OnMethodExit(inline = false)
@@ -156,7 +154,7 @@ public final class Stages implements Weaving {
         @Advice.Argument(2) Object action) {
       return Callback.isPlumbing(action)
           ? action
-          : after(new Callback.Binary(action), input, other);
+          : alsoAfter(new Callback.Binary(action, input), other);
     }
 
     @Advice.OnMethodExit(inline = false)
@@ -169,9 +167,7 @@ public final class Stages implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(value = 1, typing = DYNAMIC))
     static Object enter(@Advice.Argument(1) Object action) {
-      return Callback.isPlumbing(action)
-          ? action
-          : new Callback.Plain(action, Custody.current(), Tenure.TASK);
+      return Callback.isPlumbing(action) ? action : new Callback.Plain(Custody.current(), action);
     }
 
     @Advice.OnMethodExit(inline = false)
@@ -186,7 +182,7 @@ public final class Stages implements Weaving {
     @Advice.AssignReturned.ToArguments(@ToArgument(value = 1, typing = DYNAMIC))
     static Object enter(@Advice.Argument(1) Object action) {
       Ticket ticket = Callback.isPlumbing(action) ? null : Ticket.issue(action, false);
-      return ticket == null ? action : new Callback.Plain(action, ticket.custody(), Tenure.TASK);
+      return ticket == null ? action : new Callback.Plain(ticket.custody(), action);
     }
 
     @Advice.OnMethodExit(inline = false)

@@ -50,7 +50,16 @@ public final class Threads implements Weaving {
       List.of(
           "com.google.common.collect.Queues", "com.google.common.util.concurrent.Uninterruptibles");
 
-  private static final List<String> THREADS = List.of("java.lang.", "jdk.internal.");
+  /** The ways in which a call reaches the start of a thread. */
+  private static final List<String> THREADS =
+      List.of(
+          "java.lang.Thread",
+          "java.lang.VirtualThread",
+          "java.lang.System$",
+          "java.lang.invoke.",
+          "java.lang.reflect.",
+          "jdk.internal.misc.ThreadFlock",
+          "jdk.internal.reflect.");
 
   @Override
   public void declare(Weaver weaver) {

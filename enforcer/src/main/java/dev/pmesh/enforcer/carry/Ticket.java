@@ -14,7 +14,7 @@ record Ticket(Custody custody, boolean periodic, int waiting) {
 
   /** The ticket for a task that this thread hands on now, or null if the task is plumbing. */
   static @Nullable Ticket issue(Object task, boolean periodic) {
-    return switch (Adapters.authorOf(task)) {
+    return switch (Profile.authorOfTask(task)) {
       case PLUMBING -> null;
       case APPLICATION -> new Ticket(Custody.current(), periodic, 1);
       case LIBRARY -> new Ticket(Custody.of(Custody.current().label()), periodic, 1);
@@ -31,7 +31,8 @@ record Ticket(Custody custody, boolean periodic, int waiting) {
 
   /** Takes the ticket that is kept with a task, if it has one. */
   static @Nullable Ticket detach(@Nullable Object task) {
-    Mark mark = task == null || Adapters.authorOf(task) == Author.PLUMBING ? null : Mark.find(task);
+    Mark mark =
+        task == null || Profile.authorOfTask(task) == Author.PLUMBING ? null : Mark.find(task);
     return mark == null ? null : mark.dequeue();
   }
 
