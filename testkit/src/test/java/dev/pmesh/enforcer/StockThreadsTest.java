@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.Timer;
 import java.util.TimerTask;
@@ -23,6 +24,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -284,6 +286,22 @@ class StockThreadsTest extends MeshFixture {
             job.get();
           });
     }
+  }
+
+  @Test
+  void aTaskThatDrainsASharedQueueSendsOnlyInTheZonesThatItIsGiven() throws Exception {
+    Queue<Sealed<String>> batch = new ConcurrentLinkedQueue<>();
+    request(() -> batch.add(Sealed.of(readReligion())));
+    Runnable flush =
+        () -> {
+          Sealed<String> item = batch.poll();
+          assertHasNoZone();
+          try (Scope job = enforcer.enter("home")) {
+            assertThat(item.open()).isEqualTo("a faith");
+            assertHoldsReligion();
+          }
+        };
+    request(() -> run(pool, flush));
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.pmesh.enforcer.carry;
 
 import static net.bytebuddy.matcher.ElementMatchers.isPublic;
 import static net.bytebuddy.matcher.ElementMatchers.nameMatches;
+import static net.bytebuddy.matcher.ElementMatchers.nameStartsWith;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
@@ -71,6 +72,9 @@ public final class Threads implements Weaving {
           isPublic().and(nameMatches("(take|poll)(First|Last)?|drainTo")),
           TakeWork.class);
     }
+    for (String queue : List.of("ConcurrentLinkedQueue", "ConcurrentLinkedDeque")) {
+      weaver.advise("java.util.concurrent." + queue, nameStartsWith("poll"), PollWork.class);
+    }
   }
 
   /** Takes the code that is starting an enforcer on this thread for the application's. */
@@ -111,6 +115,16 @@ public final class Threads implements Weaving {
         }
       }
       return null;
+    }
+  }
+
+  /** Libraries poll these queues all the time, mostly for objects of their own. */
+  static final class PollWork {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Return @Nullable Object item) {
+      if (item != null && Custody.isInherited() && Author.of(item.getClass()) != Author.PLUMBING) {
+        TakeWork.enter();
+      }
     }
   }
 
