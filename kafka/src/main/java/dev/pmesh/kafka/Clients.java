@@ -25,6 +25,7 @@ record Clients(Credentials credentials, String bootstrap, BrokerTls.Proof proof)
   Producer<byte[], byte[]> producer(Map<String, ?> overrides) {
     Map<String, Object> settings = KafkaSettings.producer(credentials, bootstrap);
     settings.putAll(overrides);
+    settings.remove(Interceptors.SETTING);
     return new KafkaProducer<>(
         proven(settings), new ByteArraySerializer(), new ByteArraySerializer());
   }
@@ -45,6 +46,10 @@ record Clients(Credentials credentials, String bootstrap, BrokerTls.Proof proof)
               + " Call them from the handler");
     }
     Map<String, Object> settings = KafkaSettings.consumer(credentials, bootstrap, group);
+    if (overrides.containsKey(ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG)) {
+      // It was chosen for Kafka's own, much longer session.
+      settings.remove(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG);
+    }
     if (parse(overrides, ConsumerConfig.GROUP_PROTOCOL_CONFIG, ConfigDef.Type.STRING)
             instanceof String protocol
         && protocol.equalsIgnoreCase(GroupProtocol.CONSUMER.name)) {

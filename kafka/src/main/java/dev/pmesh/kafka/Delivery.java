@@ -269,7 +269,11 @@ final class Delivery<K, V> implements AutoCloseable {
       return true;
     }
     if (parking == null) {
-      backlog.stopAt(first, UNSENDABLE);
+      // An output may rest on data that changes, and stopping takes an admin: it gets a second try.
+      if (first.hadUnsendableOutput) {
+        backlog.stopAt(first, UNSENDABLE);
+      }
+      first.hadUnsendableOutput = true;
       return false;
     }
     parking.park(first, failure);

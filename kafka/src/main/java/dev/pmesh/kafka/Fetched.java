@@ -17,6 +17,9 @@ final class Fetched {
   /** Set while the record is not to be handed over. */
   @Nullable Denial denial;
 
+  /** Whether Kafka has turned down an output of it. */
+  boolean hadUnsendableOutput;
+
   /** Why it can never be handled as things are. */
   @Nullable String fault;
 

@@ -45,6 +45,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
   private final Map<String, ?> settings;
   private final Serializer<K> keys;
   private final Serializer<V> values;
+  private final Interceptors interceptors;
   private volatile Producer<byte[], byte[]> wire;
   private volatile @Nullable Uncommitted uncommitted;
 
@@ -63,6 +64,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
     this.gate = kafka.gate();
     this.clients = clients;
     this.settings = settings;
+    this.interceptors = new Interceptors(settings);
     this.wire = clients.get();
     this.keys = keys;
     this.values = values;
@@ -83,7 +85,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
   public Future<RecordMetadata> send(ProducerRecord<K, V> record, @Nullable Callback callback) {
     Zone zone = gate.zone();
     ProducerRecord<byte[], byte[]> bytes = serialize(record);
-    Output output = new Output(zone, callback);
+    Output output = new Output(zone, interceptors.before(callback, bytes.headers()));
     Denial.requireNone(trySend(zone, zone.label(), bytes, output));
     return output;
   }
@@ -100,7 +102,8 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
     try (Scope scope = Zone.find().orElse(null) == zone ? null : zone.attach()) {
       Zone sender = scope == null ? zone : scope.zone();
       ProducerRecord<byte[], byte[]> bytes = serialize(record);
-      return trySend(sender, sender.label(), bytes, new Output(sender, callback));
+      Output output = new Output(sender, interceptors.before(callback, bytes.headers()));
+      return trySend(sender, sender.label(), bytes, output);
     }
   }
 
@@ -137,13 +140,14 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
     topics.forEach(wire::partitionsFor);
   }
 
-  /** Comes before the check, because a serializer is application code and may raise the zone. */
+  /** Comes before the check, because serializers and interceptors may raise the zone. */
   private ProducerRecord<byte[], byte[]> serialize(ProducerRecord<K, V> record) {
     String topic = record.topic();
     Headers headers = new RecordHeaders(record.headers());
     byte[] key = keys.serialize(topic, headers, record.key());
     byte[] value = values.serialize(topic, headers, record.value());
-    return new ProducerRecord<>(topic, record.partition(), record.timestamp(), key, value, headers);
+    return interceptors.onSend(
+        new ProducerRecord<>(topic, record.partition(), record.timestamp(), key, value, headers));
   }
 
   boolean sharesBrokersWith(GuardedProducer<?, ?> other) {
@@ -278,7 +282,8 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
       closed = true;
     }
     try (keys;
-        values) {
+        values;
+        interceptors) {
       wire.close(timeout);
     }
   }

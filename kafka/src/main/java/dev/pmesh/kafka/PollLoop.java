@@ -36,6 +36,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
   private static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(10);
   private static final long LONGEST_PAUSE_NANOS = MILLISECONDS.toNanos(500);
   private static final long ASK_ADMIN_NANOS = SECONDS.toNanos(1);
+  private static final long LONGEST_TURN_NANOS = SECONDS.toNanos(1);
   private static final long LOG_GAP_NANOS = SECONDS.toNanos(10);
 
   private record Rewind(Instant time, CompletableFuture<Void> done) {}
@@ -63,6 +64,10 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
   /** Zero unless the last round failed. */
   private long pauseNanos;
 
+  /** Whether the last turn of the handler ran out of time. */
+  private boolean behind;
+
+  private boolean paused;
   private long askedAdminNanos = System.nanoTime();
   private long loggedNanos = System.nanoTime() - LOG_GAP_NANOS;
 
@@ -176,26 +181,40 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
       serveRewinds();
     }
     if (delivery.nanosUntilScreening() <= 0) {
-      backlog.screen();
-      while (!lanes.isClosing()
-          && lanes.unconfirmed.failed() == null
-          && delivery.nanosUntilDue() <= 0) {
-        delivery.step();
-      }
+      handOver();
       lanes.commit();
     }
-    if (pauseNanos > 0) {
-      pauseNanos = 0;
+    if (paused && !behind) {
+      paused = false;
       lanes.resume();
     }
+    pauseNanos = 0;
     restartDecidedLanes();
   }
 
-  /** While it cannot hand over, the consumer still polls but fetches nothing. */
+  /**
+   * A slow handler's turn ends before the records do. If one poll's took longer than {@code
+   * max.poll.interval.ms}, the group would reject their commit, and they would come again for ever.
+   */
+  private void handOver() {
+    backlog.screen();
+    long began = System.nanoTime();
+    while (!behind
+        && !lanes.isClosing()
+        && lanes.unconfirmed.failed() == null
+        && delivery.nanosUntilDue() <= 0) {
+      delivery.step();
+      behind = System.nanoTime() - began > LONGEST_TURN_NANOS;
+    }
+  }
+
+  /** While it cannot hand over, or has enough to, the consumer still polls but fetches nothing. */
   private void poll() {
     long waitNanos = Math.max(0, Math.min(delivery.nanosUntilScreening(), LONGEST_POLL_NANOS));
-    if (pauseNanos > 0) {
+    if (pauseNanos > 0 || behind) {
       lanes.pause();
+      paused = true;
+      behind = false;
       waitNanos = 0;
     }
     // Kafka waits whole milliseconds, and rounding down would spin through the last one.

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Deserializer;
@@ -268,9 +269,32 @@ class ConsumerTest extends KafkaScenario {
     List<String> seen = new CopyOnWriteArrayList<>();
     closing(
         consumer("ads", events)
-            .settings(Map.of("enable.auto.commit", "false", "interceptor.classes", ""))
+            .settings(
+                Map.of(
+                    "enable.auto.commit",
+                    "false",
+                    "interceptor.classes",
+                    "",
+                    "heartbeat.interval.ms",
+                    10_000))
             .start(record -> seen.add(record.value())));
     expect(seen, "weather");
+  }
+
+  @Test
+  void aPollThatTakesLongerToHandleThanTheGroupWaitsIsHandledOnce() {
+    IntStream.range(0, 25).forEach(n -> emit("event " + n));
+    List<String> seen = new CopyOnWriteArrayList<>();
+    closing(
+        consumer("worker", events)
+            .settings(Map.of("max.poll.interval.ms", 3000))
+            .start(
+                record -> {
+                  seen.add(record.value());
+                  Thread.sleep(200);
+                }));
+    until(() -> seen.size() > 25 || broker.committed(group("worker", events), events) == 25);
+    assertThat(seen).hasSize(25);
   }
 
   @Test

@@ -12,7 +12,10 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.kafka.admin.Calls;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.producer.ProducerInterceptor;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.serialization.Serializer;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +63,42 @@ class ProducerTest extends KafkaScenario {
     gateway = closing(kafka("gateway").producer(WRITE, enriching));
     emit("enriched");
     expect(watch("matchmaking", events), "enriched [religion]");
+  }
+
+  /** Adds a member's faith as a header, and notes its zone when it is shown that again. */
+  public static final class Enricher implements ProducerInterceptor<byte[], byte[]> {
+    private ProducerTest test;
+
+    @Override
+    public void configure(Map<String, ?> settings) {
+      test = (ProducerTest) settings.get("test");
+    }
+
+    @Override
+    public ProducerRecord<byte[], byte[]> onSend(ProducerRecord<byte[], byte[]> record) {
+      test.readReligion();
+      record.headers().add("faith", new byte[] {1});
+      return record;
+    }
+
+    @Override
+    public void onAcknowledgement(RecordMetadata at, Exception failure, Headers headers) {
+      test.acknowledged.complete(test.labelled(headers.lastHeader("faith").key()));
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final CompletableFuture<String> acknowledged = new CompletableFuture<>();
+
+  @Test
+  void anInterceptorRunsBeforeTheCheckAndAlwaysInTheSendersZone() {
+    var settings = Map.of("interceptor.classes", Enricher.class.getName(), "test", this);
+    gateway = closing(kafka("gateway").producer(WRITE, WRITE, settings));
+    emit("click");
+    assertThat(acknowledged).isCompletedWithValue("faith [religion]");
+    expect(watch("matchmaking", events), "click [religion]");
   }
 
   @Test
