@@ -7,7 +7,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
 
-/** Finds out whether a primary's commits hang, for want of its synchronous standby. */
+/** Finds out whether a primary's synchronous standby holds up its commits, or misses them. */
 public final class StandbyCheck {
   private static final int PATIENCE_SECONDS = 3;
 
@@ -18,6 +18,14 @@ public final class StandbyCheck {
       WHERE current_setting('synchronous_standby_names') <> ''
       """;
 
+  /** It has log that the primary lacks, so it seems to have every commit before it gets any. */
+  private static final String DIVERGED =
+      """
+      SELECT 'the standby ' || application_name || ' is ahead of the primary, which must have been'
+        || ' rolled back, and confirms commits that it never gets: rebuild it'
+      FROM pg_stat_replication WHERE flush_lsn > pg_current_wal_insert_lsn()
+      """;
+
   /** It changes no table, but its commit is in the log and waits like any other. */
   private static final String COMMIT = "SELECT pg_logical_emit_message(true, 'pmesh', '')";
 
@@ -26,11 +34,15 @@ public final class StandbyCheck {
   private StandbyCheck() {}
 
   /**
-   * The cause and the cure, if commits hang.
+   * The cause and the cure, if it does.
    *
    * @param operator a superuser's connection to the primary, in auto-commit mode
    */
   public static Optional<String> problem(Connection operator) throws SQLException {
+    List<String> diverged = Queries.run(operator, DIVERGED);
+    if (!diverged.isEmpty()) {
+      return Optional.of(diverged.get(0));
+    }
     List<Awaited> awaited =
         Queries.list(operator, AWAITED, row -> new Awaited(row.getString(1), row.getBoolean(2)));
     if (awaited.isEmpty() || (awaited.get(0).connected && commits(operator))) {

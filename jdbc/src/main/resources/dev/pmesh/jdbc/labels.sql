@@ -62,3 +62,15 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     UPDATE pmesh.tables t SET high_water = pmesh.joined(t.high_water, given.label)
     FROM unnest(keys, labels) given (key, label) WHERE t.key = given.key RETURNING 1)
   SELECT count(*) FROM raised $$;
+
+-- Has every read of a table carry a label. Guards cache the floor, so a rise changes the stamp.
+CREATE FUNCTION pmesh.raise_floor(table_id int, label text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch'));
+  UPDATE pmesh.tables SET floor = pmesh.merge(floor, label)
+  WHERE id = table_id AND NOT pmesh.covers(floor, label);
+  IF FOUND THEN
+    PERFORM pmesh.new_epoch();
+  END IF;
+END $$;

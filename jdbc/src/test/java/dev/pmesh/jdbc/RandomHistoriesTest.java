@@ -39,6 +39,11 @@ class RandomHistoriesTest extends OnDatabase {
         if (i % 50 == 0) {
           sql.refocus();
         }
+        // Secret choices label whole tables in time, which would leave little to compare.
+        if (i % 150 == 149) {
+          refill(site);
+          refill(twin);
+        }
         if (i % 50 == 20 || i % 50 == 30) {
           for (Site each : List.of(site, twin)) {
             end(each, "app", !see(each, "app", sql.write(), "religion").failed);
@@ -57,8 +62,7 @@ class RandomHistoriesTest extends OnDatabase {
         } else if (!here.result.equals(there.result)) {
           telling++;
         }
-        // Rows that a write leaves alone keep their labels, so it must be secret in both or
-        // neither.
+        // A write that is secret in only one may have met no row there, and so labelled none.
         boolean keep = !here.failed && !there.failed && here.secret == there.secret;
         end(site, service, keep);
         end(twin, service, keep);
@@ -101,6 +105,11 @@ class RandomHistoriesTest extends OnDatabase {
           site.connection("ads").setAutoCommit(random.nextBoolean());
           Seen partial = see(site, "ads", call);
           end(site, "ads", false);
+          if (partial.secret) {
+            forgetRemovals();
+            partial = see(site, "ads", call);
+            end(site, "ads", false);
+          }
           assertSame(partial, permitted, call);
         }
       }
@@ -109,6 +118,12 @@ class RandomHistoriesTest extends OnDatabase {
         assertSame(see(site, "app", all), plain, all);
       }
     }
+  }
+
+  /** Once a secret has chosen which rows are left, they would be blocked for the rest of a run. */
+  private void forgetRemovals() throws SQLException {
+    site.admin(
+        "DELETE FROM pmesh.tombstones; UPDATE pmesh.tables SET floor = '-'; SELECT pmesh.new_epoch()");
   }
 
   private static void assertSame(Seen guarded, Connection plain, Call call) {
@@ -135,6 +150,19 @@ class RandomHistoriesTest extends OnDatabase {
     at.connection("app").setAutoCommit(false);
     at.connection("ads").setAutoCommit(false);
     at.connection("ads").setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+  }
+
+  private static void refill(Site at) throws SQLException {
+    at.admin(
+        """
+        TRUNCATE %s; DELETE FROM pmesh.tombstones;
+        UPDATE pmesh.tables SET floor = '-', high_water = '-' WHERE key <> 't_dates';
+        SELECT pmesh.new_epoch()"""
+            .formatted(String.join(", ", RandomSql.TABLES)));
+    for (String table : RandomSql.TABLES) {
+      at.write(RandomSql.fill(table));
+      end(at, "app", true);
+    }
   }
 
   private static String dates(int year) {

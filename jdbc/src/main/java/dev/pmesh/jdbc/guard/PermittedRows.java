@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.guard.Footprint.Sources;
+import dev.pmesh.jdbc.store.ChoiceLabels;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -19,8 +20,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Runs a query over only those rows that its readers may see, and audits the rest. A row that is
- * left out looks like one that was deleted or never there, so tombstones play no part.
+ * Runs a query over only those rows that its readers may see, and audits the rest. The result also
+ * carries the label of each write that took rows out of their sight: a delete or a change of key,
+ * and an update that chose among the rows.
  */
 final class PermittedRows {
   private final Session session;
@@ -69,8 +71,10 @@ final class PermittedRows {
                   runner
                       .query(filtered(oneSnapshot), streamed, parameters, lists.toArray())
                       .getResultSet();
-              omissions.forEach(gate::record);
+              addRemovals();
               Clearance clearance = new Clearance(session.readers(), plan.footprint(), labels);
+              clearance.check(gate.zone());
+              omissions.forEach(gate::record);
               return warned(Outcome.of(plan, rows, clearance.deliver(), -1));
             });
   }
@@ -125,6 +129,32 @@ final class PermittedRows {
       omissions.add(omission(input, omitted, count));
     }
     return List.of(permitted.toArray(String[]::new), refused.toArray(String[]::new));
+  }
+
+  /** Call after the query, so that it finds every write that the query saw. */
+  private void addRemovals() throws SQLException {
+    List<Input> inputs = plan.footprint().inputs();
+    List<Sql> queries = new ArrayList<>();
+    for (int i = 0; i < inputs.size(); i++) {
+      Input input = inputs.get(i);
+      String columns = "SELECT DISTINCT " + i + ", had, label";
+      queries.add(Sql.concat(columns, new Tombstones(input.table()).in(input.range())));
+      queries.add(Sql.of(columns + ChoiceLabels.stored(input.table())));
+    }
+    if (queries.isEmpty()) {
+      return;
+    }
+    Sql all = Sql.builder().join(" UNION ALL ", queries).build();
+    for (ResultSet found = runner.run(all, parameters).getResultSet(); found.next(); ) {
+      if (!wasHidden(StoredLabel.parse(found.getString(2)).label())) {
+        labels.add(found.getInt(1), StoredLabel.parse(found.getString(3)));
+      }
+    }
+  }
+
+  /** The absence of a row that would be left out anyway tells nothing. */
+  private boolean wasHidden(Label row) {
+    return policy.knows(row) && !session.readers().allow(policy, sources.all().join(row));
   }
 
   private AuditEvent omission(Input input, Label omitted, long count) {

@@ -6,6 +6,7 @@ import dev.pmesh.jdbc.guard.Decision.Debt;
 import dev.pmesh.jdbc.store.GuardRole;
 import dev.pmesh.jdbc.store.Queries;
 import dev.pmesh.jdbc.store.Queries.Work;
+import dev.pmesh.jdbc.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.sql.Sql;
 import java.sql.Connection;
@@ -34,6 +35,7 @@ final class Transaction {
   private final Decision decision = new Decision();
   private final Map<Target, Label> labels = new HashMap<>();
   private final Map<Target, Input> tables = new HashMap<>();
+  private final Map<Table, Label> floors = new HashMap<>();
   private boolean guards;
   private boolean unconfirmed;
   private volatile boolean aborted;
@@ -82,6 +84,7 @@ final class Transaction {
       conflicts.forget();
       labels.clear();
       tables.clear();
+      floors.clear();
       decision.forget();
       unconfirmed = false;
     }
@@ -105,6 +108,11 @@ final class Transaction {
   /** Call after a write that changed no row. */
   void confirmAtCommit() {
     unconfirmed = true;
+  }
+
+  /** No sooner, since it ends the stamp that the transaction's other statements carry. */
+  void raiseFloorAtCommit(Table table, Label label) {
+    floors.merge(table, label, Label::join);
   }
 
   void wrote(Input table, Label label) {
@@ -200,6 +208,14 @@ final class Transaction {
       }
       if (!debts.isEmpty()) {
         new Relabelling(session, debts).beforeCommit();
+      }
+      for (Map.Entry<Table, Label> floor : floors.entrySet()) {
+        session
+            .access()
+            .run(
+                "SELECT pmesh.raise_floor(?, ?)",
+                floor.getKey().id(),
+                StoredLabel.text(floor.getValue()));
       }
       String confirm = unconfirmed ? CONFIRM + "; " : "";
       return Deadline.within(

@@ -41,6 +41,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
         return outcome;
       }
     }
+    leftovers().expect(label);
     return transaction.atomically(
         () -> {
           transaction.wrote(plan.whole(), label);
@@ -134,6 +135,11 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     }
     plan.table().covered(labels.get(plan.target()).label());
     clearance(labels).deliver();
+    for (int i = 0; i < counts.length; i++) {
+      if (counts[i] == 0) {
+        leftovers().label(labels, entries.get(i));
+      }
+    }
   }
 
   /** Checks the label that rows are about to get, and has the high-water label cover it. */
@@ -239,6 +245,9 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
       labels.addList(probeAndConfirm(parameters));
     }
     Clearance clearance = clearance(labels).deliver();
+    if (count == 0) {
+      leftovers().label(labels, parameters);
+    }
     if (tracked) {
       leaveToCaller(count == 1 ? label.join(labels.get(plan.target()).label()) : label, keys(rows));
     }
@@ -290,10 +299,15 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
             ? labels.addAll(plan.target(), rows, plan.width() + 1)
             : Long.parseLong(Runner.text(rows));
     Clearance clearance = clearance(labels).deliver();
+    leftovers().label(labels, parameters);
     if (tracked && count > 0) {
       leaveToCaller(label, plan.write().returning() ? keys(rows) : rows.getString(2));
     }
     return Outcome.of(plan, rows, clearance, count);
+  }
+
+  private Leftovers leftovers() {
+    return new Leftovers(session, runner, plans, plan);
   }
 
   private Clearance clearance(RowLabels labels) {

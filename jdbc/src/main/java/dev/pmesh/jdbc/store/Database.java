@@ -29,6 +29,7 @@ public final class Database implements AutoCloseable {
   private final Servers servers;
   private final SpareConnection spare;
   private final SpareConnection forTokens;
+  private final ChoiceLabels choices = new ChoiceLabels();
   private final ServerClock clock = new ServerClock();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -65,6 +66,10 @@ public final class Database implements AutoCloseable {
 
   public Servers servers() {
     return servers;
+  }
+
+  public ChoiceLabels choices() {
+    return choices;
   }
 
   public ServerClock clock() {

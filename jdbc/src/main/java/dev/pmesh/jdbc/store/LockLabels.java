@@ -19,7 +19,7 @@ public final class LockLabels {
   private static final String RAISE =
       "SELECT pmesh.bury(-id, 0, 0, '-', ?) FROM unnest(?::int[]) id WHERE pmesh.at(?) IS NULL";
   private static final String READ =
-      "SELECT label FROM pmesh.tombstones WHERE tbl = ANY (?::int[])";
+      "SELECT label FROM pmesh.tombstones WHERE tbl = ANY (?::int[]) AND slot = 0";
 
   /** The far end of each foreign key of some tables, in either direction. */
   private static final String TIED =
