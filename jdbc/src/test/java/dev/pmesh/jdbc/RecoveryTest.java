@@ -156,6 +156,9 @@ class RecoveryTest {
       assertThatThrownBy(() -> Site.run(reader, "SELECT count(*) FROM notes"))
           .hasMessageContaining("has diverged");
     }
+    try (Connection operator = site.operator()) {
+      assertThat(StandbyCheck.problem(operator).orElseThrow()).contains("b is ahead", "rebuild it");
+    }
   }
 
   @Test
