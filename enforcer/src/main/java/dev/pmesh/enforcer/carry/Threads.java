@@ -118,11 +118,13 @@ public final class Threads implements Weaving {
     }
   }
 
-  /** Libraries poll these queues all the time, mostly for objects of their own. */
+  /** gRPC polls these queues for its own tasks in every call, which is not worth a look. */
   static final class PollWork {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.Return @Nullable Object item) {
-      if (item != null && Custody.isInherited() && Author.of(item.getClass()) != Author.PLUMBING) {
+      boolean isPlumbing =
+          item instanceof Runnable && Author.of(item.getClass()) == Author.PLUMBING;
+      if (item != null && !isPlumbing) {
         TakeWork.enter();
       }
     }
