@@ -106,6 +106,23 @@ class CopiesTest {
   }
 
   @Test
+  void renamedColumnAnswersForWhatWasReadUnderItsOldName() {
+    String text = TEXT + "  surveys.creed: [religion]\n";
+    FlowCount renamed =
+        new FlowCount(
+            "surveys.creed",
+            List.of("surveys.answer"),
+            "surveys",
+            Label.PUBLIC,
+            Outcome.RENAMED,
+            1);
+    List<FlowCount> flows = List.of(renamed, READ, flow("app", "t_copy", ""));
+    assertThat(open(copies(text, complete(flows), POLICY))).containsExactly("t_copy");
+    Evidence gap = new Evidence(List.of(renamed, LISTED), Map.of("app", "died"), List.of());
+    assertThat(open(copies(text, gap, POLICY))).contains("t_*");
+  }
+
+  @Test
   void narrowerPurposesCountAsAGain() {
     String text = TEXT + "  surveys: {categories: [], purposes: [matchmaking]}\n";
     CopiesView copies = copies(text, complete(List.of(READ, flow("app", "t_copy", ""))), POLICY);

@@ -2,7 +2,6 @@ package dev.pmesh.audit.copies;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.pmesh.policy.Kind;
@@ -25,8 +24,9 @@ import java.util.TreeSet;
 /** Where the versions of the policy let some sources' data go without a flow being recorded. */
 final class Allowance {
   private final Evidence evidence;
-  private final Policy next;
-  private final Set<String> unread;
+
+  /** Sources that could not yet be read, with what each gains. */
+  private final Map<String, Label> unread;
 
   /** For each table that a guard has met, its columns that can be read with no source. */
   private final SetMultimap<String, String> openColumns = HashMultimap.create();
@@ -46,11 +46,10 @@ final class Allowance {
   private final Map<String, Kind> kinds = new HashMap<>();
   private final ListMultimap<Rule.Place, String> unreached = ArrayListMultimap.create();
 
-  /** Goes through the versions, oldest first, and then the one that gives the sources more. */
-  Allowance(Evidence evidence, Collection<String> sources, Iterable<Policy> versions, Policy next) {
-    this.next = next;
+  /** Goes through the versions, oldest first. */
+  Allowance(Evidence evidence, Map<String, Label> gains, Iterable<Policy> versions) {
     this.evidence = evidence;
-    this.unread = new HashSet<>(sources);
+    this.unread = new HashMap<>(gains);
     for (FlowCount flow : evidence.flows()) {
       destinations.add(flow.destination());
       if (flow.outcome() == FlowCount.Outcome.LISTED) {
@@ -58,13 +57,13 @@ final class Allowance {
       }
     }
     Policy before = Policy.EMPTY;
-    for (Policy policy : Iterables.concat(versions, List.of(next))) {
+    for (Policy policy : versions) {
       boolean moved = !policy.rules().destinations().saysTheSameAs(before.rules().destinations());
       if (moved) {
         learnPlaces(policy);
       }
       if (moved || !policy.rules().sources().saysTheSameAs(before.rules().sources())) {
-        unread.removeIf(source -> becomesReadable(policy, source));
+        unread.entrySet().removeIf(gain -> becomesReadable(policy, gain.getKey(), gain.getValue()));
       }
       declassify(policy);
       readable.asMap().forEach((label, names) -> expose(policy, label, names));
@@ -111,7 +110,7 @@ final class Allowance {
             });
   }
 
-  private boolean becomesReadable(Policy policy, String source) {
+  private boolean becomesReadable(Policy policy, String source, Label gain) {
     boolean closed =
         policy.source(source).isEmpty()
             && Growth.tableOf(policy, source)
@@ -120,9 +119,7 @@ final class Allowance {
                         openColumns.containsKey(table) && !openColumns.containsEntry(table, source))
                 .isPresent();
     Optional<Label> least = closed ? Optional.empty() : Growth.leastLabel(policy, source);
-    least
-        .filter(label -> !label.covers(next.source(source).orElseThrow()))
-        .ifPresent(label -> readable.put(label, source));
+    least.filter(label -> !label.covers(gain)).ifPresent(label -> readable.put(label, source));
     return least.isPresent();
   }
 

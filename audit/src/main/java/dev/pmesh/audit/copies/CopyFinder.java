@@ -1,5 +1,6 @@
 package dev.pmesh.audit.copies;
 
+import com.google.common.collect.Iterables;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.wire.EarlierCopies;
@@ -24,6 +25,7 @@ public final class CopyFinder {
 
   private final Policy current;
   private final Policy next;
+  private final Aliases aliases;
   private final Allowance allowance;
   private final Lineage lineage;
   private final Map<String, Map<String, State>> states = new TreeMap<>();
@@ -31,10 +33,21 @@ public final class CopyFinder {
   private final Set<String> services = new TreeSet<>();
   private final EarlierCopies.Builder found = EarlierCopies.newBuilder();
 
-  private CopyFinder(Policy current, Policy next, Evidence evidence, Allowance allowance) {
+  private CopyFinder(
+      List<Debt> debts, Policy current, Policy next, Evidence evidence, Iterable<Policy> versions) {
     this.current = current;
     this.next = next;
-    this.allowance = allowance;
+    this.aliases = new Aliases(evidence.flows());
+    Map<String, Label> gains = new HashMap<>();
+    for (Debt debt : debts) {
+      debt.growth()
+          .sources()
+          .forEach(
+              (part, names) ->
+                  aliases.of(names).forEach(name -> gains.merge(name, part, Label::join)));
+    }
+    // Work that began under an older version can still write where only the next one lets it.
+    this.allowance = new Allowance(evidence, gains, Iterables.concat(versions, List.of(next)));
     this.lineage = new Lineage(evidence.flows(), next, allowance::kind);
   }
 
@@ -47,9 +60,7 @@ public final class CopyFinder {
    */
   public static EarlierCopies find(
       List<Debt> debts, Policy current, Policy next, Evidence evidence, Iterable<Policy> versions) {
-    List<String> sources = debts.stream().flatMap(debt -> debt.growth().names().stream()).toList();
-    var finder =
-        new CopyFinder(current, next, evidence, new Allowance(evidence, sources, versions, next));
+    var finder = new CopyFinder(debts, current, next, evidence, versions);
     for (Debt debt : debts) {
       debt.growth().sources().forEach((part, names) -> finder.add(part, names, debt.waivers()));
     }
@@ -64,7 +75,8 @@ public final class CopyFinder {
         .orElseGet(() -> policy.describe(part));
   }
 
-  private void add(Label part, List<String> sources, List<Waiver> waivers) {
+  private void add(Label part, List<String> names, List<Waiver> waivers) {
+    List<String> sources = aliases.of(names);
     String category = category(next, part);
     found.putOwners(category, owner(category));
     Set<String> waived = new HashSet<>();

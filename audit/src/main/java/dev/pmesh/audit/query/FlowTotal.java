@@ -48,7 +48,7 @@ final class FlowTotal {
         sum.total(),
         coverage.reporters(),
         coverage.gaps(fromMillis, toMillis),
-        keptFromMillis,
+        keptFromMillis > fromMillis ? keptFromMillis : 0,
         completeness);
   }
 }

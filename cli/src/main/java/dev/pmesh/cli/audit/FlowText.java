@@ -105,11 +105,21 @@ public final class FlowText {
     if (!coverage.unreached().isEmpty()) {
       lines.add("GAP: no answer from " + String.join(", ", coverage.unreached().keySet()) + ".");
     }
+    if (coverage.retainedFrom() != null) {
+      lines.add("GAP: counts from before " + coverage.retainedFrom() + " are past retention.");
+    }
+    if (coverage.olderEnforcers() > 0) {
+      lines.add(
+          "GAP: "
+              + coverage.olderEnforcers()
+              + " enforcers of an older release count no copies made inside SQL.");
+    }
+    String until = coverage.reportedUntil() == null ? "" : " up to " + coverage.reportedUntil();
     lines.add(
         "Counted by "
             + coverage.enforcers()
             + " enforcers"
-            + (lines.isEmpty() ? ", with no gap." : "."));
+            + (lines.isEmpty() ? ", with no gap" + until + "." : "."));
     return String.join("\n", lines);
   }
 }

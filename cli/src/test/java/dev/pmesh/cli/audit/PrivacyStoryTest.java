@@ -31,6 +31,7 @@ class PrivacyStoryTest {
         city: {owner: geo, allow: [matchmaking, ads]}
       destinations:
         gateway: {kind: service, carrier: true}
+        visits: {kind: table, carrier: true}
         ads-feed: {kind: sink, purposes: [ads]}
         safety-review: {kind: sink, purposes: [safety]}
       sources:
@@ -129,6 +130,28 @@ class PrivacyStoryTest {
     assertThat(Files.readAllLines(dir.resolve("ads-feed")).stream().distinct())
         .containsExactly("before", "shadowed", "unapproved", "rolled back");
     assertThat(dir.resolve("safety-review")).hasContent("applied");
+  }
+
+  @Test
+  void aSourceGainsACategoryOnceItsOwnerHasWaivedTheEarlierCopy() throws IOException {
+    try (Scope request = gateway.enter("nearby")) {
+      gateway.gate().send(gateway.gate().target("visits"));
+    }
+    deliver("nearby", "ads-feed", "before");
+    String grown = file("grown.yaml", BEFORE.replace("nearby: [city]", "nearby: [city, religion]"));
+
+    assertThat(pmesh(0, "policy", "diff", grown))
+        .contains("source nearby -> ads-feed", "nearby -> gateway -> visits")
+        .contains("visits: OPEN for religion (owner privacy)")
+        .containsPattern("may break +gateway -> ads-feed +1 +religion does not allow ads");
+    assertThat(pmesh(1, "policy", "apply", grown)).contains("religion: visits");
+    pmesh(1, "policy", "waive", grown, "--owner=geo", "--all", "-m", "not mine");
+    pmesh(0, "policy", "waive", grown, "--owner=privacy", "--store=visits", "-m", "emptied");
+    assertThat(pmesh(0, "policy", "apply", grown)).contains("was fenced", "restart: gateway");
+
+    assertThat(pmesh(0, "policy", "history")).contains("privacy waived religion", "emptied");
+    assertThat(pmesh(0, "audit", "--kind=waiver"))
+        .containsPattern("owner:privacy +visits +religion");
   }
 
   @Test

@@ -80,4 +80,7 @@ export const blindSpots = (coverage) => [
     notice(`${number(coverage.gaps.length)} gaps in the counts, the first of ${coverage.gaps[0].service}
       from ${time(coverage.gaps[0].from)} to ${time(coverage.gaps[0].to)}.`),
   coverage.uncounted > 0 && notice(`${number(coverage.uncounted)} transfers had too many distinct flows to list.`),
+  coverage.retainedFrom && notice(`Counts from before ${time(coverage.retainedFrom)} are past retention.`),
+  coverage.olderEnforcers > 0 &&
+    notice(`${number(coverage.olderEnforcers)} enforcers of an older release count no copies made inside SQL.`),
 ];

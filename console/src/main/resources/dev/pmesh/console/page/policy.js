@@ -50,25 +50,45 @@ async function past(version) {
 
 async function preview() {
   show($('#diff'), faint('No preview yet.'));
-  const { replaces, diff, replay } = await post('policy/diff', { yaml: editor.value });
+  const { replaces, diff, replay, copies } = await post('policy/diff', { yaml: editor.value });
   show($('#diff'),
     h('h2', {}, `The candidate, against version ${replaces}`),
     replay ? traffic(replay) : notice('The audit did not answer, so recent traffic was not replayed.'),
+    copies ? earlier(copies) : notice('The roots did not say which stores may hold earlier copies.'),
     changes(diff));
 }
 
 const part = (title, headings, items, cells) => items.length > 0 && [h('h3', {}, title), table(headings, items, cells)];
 
-function traffic({ transfers, broken, opened, coverage }) {
+function traffic({ transfers, broken, opened, relabelled, downstream, coverage }) {
   const headings = ['From', 'To', 'Transfers', 'Rule'];
   const cells = ({ flow, reason }) => [flow.source, flow.destination, number(flow.count), reason];
   const count = broken.reduce((sum, { flow }) => sum + flow.count, 0);
   return [
-    h('p', { class: `notice ${count > 0 ? 'bad' : 'good'}` },
-      `It would block ${number(count)} more of the ${number(transfers)} transfers of the last 15 minutes.`),
+    h('p', { class: `notice ${count > 0 || downstream.length > 0 ? 'bad' : 'good'}` },
+      `It would block ${number(count)} more of the ${number(transfers)} transfers of the last 15 minutes.`,
+      downstream.length > 0 && ' Stricter labels may stop others further on.'),
     blindSpots(coverage),
     part('Live traffic that would break', headings, broken, cells),
+    part('Traffic further on that may break', headings, downstream, cells),
+    part('Traffic that would get a stricter label', headings, relabelled, cells),
     part('Blocked traffic that would pass', headings, opened, cells),
+  ];
+}
+
+function earlier({ open, stores, gaps }) {
+  const some = (names) => (names.length > 20 ? [...names.slice(0, 20), `and ${number(names.length - 20)} more`] : names);
+  return [
+    open > 0 && h('p', { class: 'notice bad' },
+      `It cannot be applied until each open store is labelled in sources or waived by its owner. Open: ${number(open)}.`),
+    part('Stores that may hold earlier copies', ['Stores', 'Open', 'Labelled', 'Waived', 'Why'], stores.slice(0, 200), (entry) => [
+      pills(some(entry.names)),
+      pills(entry.open, 'bad'),
+      pills(entry.labelled, 'good'),
+      pills(entry.waived),
+      entry.path.join(' → ') || `Allowed during a gap: ${some(gaps).join('; ')}`,
+    ]),
+    stores.length > 200 && faint(`${number(stores.length - 200)} more; pmesh policy diff --json lists all.`),
   ];
 }
 

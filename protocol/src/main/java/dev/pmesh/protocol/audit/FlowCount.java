@@ -45,7 +45,12 @@ public record FlowCount(
     /** Made of data that was there already: a join's whole result, or a table's own values. */
     DERIVED,
     /** No data moved. {@code through} has all of a table's columns that need no source. */
-    LISTED;
+    LISTED,
+    /**
+     * No data moved. The source is a table or column that has also had the names in {@code
+     * through}.
+     */
+    RENAMED;
 
     /** Whether data was let through. */
     public boolean tookPlace() {
@@ -54,7 +59,7 @@ public record FlowCount(
 
     /** Whether it says that data went, or tried to go, from one place to another. */
     public boolean isTransfer() {
-      return this != DECLASSIFIED && this != DERIVED && this != LISTED;
+      return this == ALLOWED || this == BLOCKED || this == SHADOW_BLOCKED || this == SHADOW_ALLOWED;
     }
   }
 }
