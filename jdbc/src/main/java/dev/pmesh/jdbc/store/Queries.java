@@ -53,7 +53,8 @@ public final class Queries {
       }
       statement.setQueryTimeout(seconds);
       List<T> mapped = new ArrayList<>();
-      if (statement.execute()) {
+      // A query may follow a setting that is just for it.
+      if (statement.execute() || statement.getMoreResults()) {
         for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
           mapped.add(mapper.map(rows));
         }

@@ -3,6 +3,9 @@
 -- have the ids from 16384. The object 'database' stands for what any statement can reach.
 --
 -- Expressions are read from their stored trees, as pg_depend leaves built-in functions out.
+
+-- The planner expects far more rows than come, and would spend seconds compiling the query.
+SET LOCAL jit = off;
 SELECT w.kind, w.id, e.role, e.part, e.to_kind, e.to_id, n.nspname, f.proname
 FROM unnest((SELECT ?::text[]), (SELECT ?::int8[]::oid[])) w (kind, id),
 LATERAL (
