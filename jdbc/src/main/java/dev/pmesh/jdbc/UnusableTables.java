@@ -96,7 +96,7 @@ public final class UnusableTables {
     boolean view = relation.definition() != null;
     Optional<String> unreadable =
         Optional.ofNullable(relation.unreadable())
-            .or(() -> impure(table.calls(false)))
+            .or(() -> impure(table.calls(List.of())))
             .or(() -> view ? untraceable(relation) : Optional.empty());
     if (unreadable.isPresent()) {
       found.add(table.name() + " cannot be used: " + unreadable.get());
@@ -107,7 +107,7 @@ public final class UnusableTables {
     }
     if (!view) {
       Optional.ofNullable(relation.unwritable())
-          .or(() -> impure(table.calls(true)))
+          .or(() -> impure(table.calls()))
           .ifPresent(cause -> found.add(table.name() + " cannot be written: " + cause));
     }
     if (table.deleteCascades()) {
@@ -128,8 +128,10 @@ public final class UnusableTables {
     try {
       return impure(
           analyzer.analyze("SELECT FROM " + view.sqlName()).scans().stream()
-              .flatMap(scan -> table(scan.table().schema(), scan.table().name()).stream())
-              .flatMap(table -> table.calls(false).stream())
+              .flatMap(
+                  scan ->
+                      table(scan.table().schema(), scan.table().name()).stream()
+                          .flatMap(table -> table.calls(scan.columns()).stream()))
               .toList());
     } catch (UntraceableException e) {
       return Optional.ofNullable(e.getMessage());

@@ -80,13 +80,14 @@ class SchemaListTest extends OnDatabase {
   }
 
   @Test
-  void aDefaultOutsideTheVocabularyStopsOnlyWrites() throws SQLException {
+  void aDefaultOutsideTheVocabularyStopsWritesAndReadsOfItsColumn() throws SQLException {
     create(
         """
         CREATE TABLE t_b (id int,
           x text DEFAULT query_to_xml('select faith from public.members', false, true, '')::text)""");
     assertRefused("INSERT INTO t_b VALUES (1) RETURNING x", "query_to_xml", "default of column x");
-    assertThat(site.ask("ads", "SELECT x FROM t_b").rows()).isEmpty();
+    assertRefused("SELECT x FROM t_b", "query_to_xml");
+    assertThat(site.ask("ads", "SELECT id FROM t_b").rows()).isEmpty();
     site.admin("ALTER TABLE t_b ALTER x SET DEFAULT upper('a')");
     assertThat(site.ask("ads", "INSERT INTO t_b VALUES (1) RETURNING x").rows())
         .containsExactly("A");

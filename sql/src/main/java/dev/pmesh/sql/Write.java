@@ -1,7 +1,6 @@
 package dev.pmesh.sql;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What an INSERT, UPDATE or DELETE changes.
@@ -9,8 +8,6 @@ import org.jspecify.annotations.Nullable;
  * @param alias the quoted name by which the statement knows the table
  * @param columns those that are given values
  * @param changesKey whether a SET clause assigns a primary-key column
- * @param insertedKeys covers the keys of the rows that an INSERT offers; null if they are not all
- *     literals and parameters, and for other statements
  * @param conflictOnKey whether only the primary key can decide ON CONFLICT
  * @param conflictFilter whether DO UPDATE has a WHERE clause
  * @param returning whether the statement has a RETURNING list of its own
@@ -22,7 +19,6 @@ public record Write(
     String alias,
     List<String> columns,
     boolean changesKey,
-    @Nullable KeyRange insertedKeys,
     OnConflict onConflict,
     boolean conflictOnKey,
     boolean conflictFilter,

@@ -79,6 +79,7 @@ class AnalyzerTest {
       SELECT query_to_xml('select religion from members', true, true, '') | function query_to_xml
       SELECT * FROM pg_read_file('x') | function pg_read_file
       SELECT nextval('s') FROM members | nextval in a statement that reads
+      INSERT INTO members (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET score = nextval('s') | nextval in a
       SELECT nextval(name) FROM members | name the sequence with a literal
       SELECT setval('s', 1) | function setval
       INSERT INTO orders (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET id = length(excluded::text) | a whole row of EXCLUDED

@@ -172,13 +172,13 @@ final class Plans {
       return List.of();
     }
     Set<Call> calls = new LinkedHashSet<>(schema.dependencies().ofDatabase(access));
-    plan.footprint().inputs().forEach(input -> calls.addAll(input.table().calls(false)));
-    plan.footprint().views().forEach(view -> calls.addAll(view.calls(false)));
+    plan.footprint().inputs().forEach(input -> calls.addAll(input.table().calls(input.columns())));
+    plan.footprint().views().forEach(view -> calls.addAll(view.calls(List.of())));
     if (plan instanceof WritePlan write) {
-      calls.addAll(write.table().calls(true));
+      calls.addAll(write.table().calls());
     }
     for (String function : plan.analysis().pureFunctions()) {
-      calls.add(new Call(function, "the statement", false));
+      calls.add(new Call(function, "the statement", null));
       calls.addAll(schema.dependencies().ofSignature(access, function));
     }
     return List.copyOf(calls);

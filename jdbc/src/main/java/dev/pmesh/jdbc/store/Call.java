@@ -4,6 +4,7 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.UntraceableException;
 import java.util.Collection;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A function outside the vocabulary of statements that the server may run on a statement's behalf.
@@ -11,9 +12,10 @@ import java.util.Optional;
  *
  * @param function as a policy names it
  * @param caller what leads to it, in words
- * @param onlyOnWrite whether that is a column's default
+ * @param defaultOf the column whose default that is, or null. It may have filled that column when
+ *     it was added, and otherwise runs only in writes.
  */
-public record Call(String function, String caller, boolean onlyOnWrite) {
+public record Call(String function, String caller, @Nullable String defaultOf) {
   /** The refusal for the first call that the policy does not allow. */
   public static Optional<UntraceableException> refusal(Collection<Call> calls, Policy policy) {
     for (Call call : calls) {

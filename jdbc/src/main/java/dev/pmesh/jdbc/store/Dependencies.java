@@ -88,7 +88,7 @@ public final class Dependencies {
     for (Edge edge : edges(DATABASE)) {
       if (!edge.role.equals("overload") || Vocabulary.isHarmlessFunction(edge.part)) {
         String caller = "the " + edge.role + " " + edge.part + " among the built-in ones";
-        addCalls(reached(edge.to, node -> true), caller, false, calls);
+        addCalls(reached(edge.to, node -> true), caller, null, calls);
       }
     }
     return List.copyOf(calls);
@@ -118,7 +118,7 @@ public final class Dependencies {
             .toList();
     load(access, types);
     Set<Call> calls = new LinkedHashSet<>();
-    types.forEach(type -> addCalls(reached(type, node -> true), caller, false, calls));
+    types.forEach(type -> addCalls(reached(type, node -> true), caller, null, calls));
     return List.copyOf(calls);
   }
 
@@ -144,7 +144,7 @@ public final class Dependencies {
       }
       String role = column ? "type of column" : edge.role.replace("default", "default of column");
       String caller = "the " + role + " " + edge.part + " of " + relation;
-      addCalls(nodes, caller, edge.role.equals("default"), calls);
+      addCalls(nodes, caller, edge.role.equals("default") ? edge.part : null, calls);
     }
     return new Reach(List.copyOf(calls), Set.copyOf(extended));
   }
@@ -154,10 +154,10 @@ public final class Dependencies {
   }
 
   private static void addCalls(
-      List<Node> nodes, String caller, boolean isDefault, Set<Call> calls) {
+      List<Node> nodes, String caller, @Nullable String defaultOf, Set<Call> calls) {
     for (Node node : nodes) {
       if (node.function != null && !(node.id < FIRST_USER_ID && isListed(node.function))) {
-        calls.add(new Call(node.function, caller, isDefault));
+        calls.add(new Call(node.function, caller, defaultOf));
       }
     }
   }

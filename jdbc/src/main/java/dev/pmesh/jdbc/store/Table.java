@@ -121,9 +121,16 @@ public final class Table {
     relation = relation.withInexact(found.extended());
   }
 
-  /** What a statement that reads it, or also writes it, may have the server run. */
-  public List<Call> calls(boolean written) {
-    return reach.calls().stream().filter(call -> written || !call.onlyOnWrite()).toList();
+  /** What a statement that writes it may have the server run. */
+  public List<Call> calls() {
+    return reach.calls();
+  }
+
+  /** Those of them that bear on a statement which only reads some columns. */
+  public List<Call> calls(Collection<String> read) {
+    return calls().stream()
+        .filter(c -> c.defaultOf() == null || read.contains(c.defaultOf()))
+        .toList();
   }
 
   /** The columns that cannot be used, as their types come from an extension. */

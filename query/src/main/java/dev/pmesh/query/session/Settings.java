@@ -3,6 +3,7 @@ package dev.pmesh.query.session;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import dev.pmesh.query.wire.Replies;
+import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Token;
 import dev.pmesh.sql.syntax.Tokens;
 import java.sql.Connection;
@@ -21,6 +22,8 @@ final class Settings {
   private static final String PERMITTED_ROWS = "pmesh.permitted_rows";
   private static final String ISOLATION = "default_transaction_isolation";
   private static final String MESSAGES = "client_min_messages";
+  private static final String PRESENT_ISOLATION = "transaction_isolation";
+  private static final String READ_ONLY = "transaction_read_only";
   private static final Pattern OPTION =
       Pattern.compile("\\G\\s*(?:-c\\s*|--)([\\w.]+)=((?:\\\\.|[^\\s\\\\])*+)\\s*");
 
@@ -55,11 +58,16 @@ final class Settings {
               new Setting("search_path", "public", "public", false, false),
               new Setting("integer_datetimes", "on", "on", false, true),
               new Setting("server_encoding", "UTF8", "utf8", false, true),
+              new Setting(PRESENT_ISOLATION, "", "(?!)", false, false),
+              new Setting(READ_ONLY, "off", "(?!)", false, false),
+              new Setting("max_identifier_length", "63", "(?!)", false, false),
+              new Setting("server_version_num", "150000", "(?!)", false, false),
               new Setting("server_version", "15.0 (Purpose Mesh)", "(?!)", false, true))
           .stream()
           .collect(ImmutableMap.toImmutableMap(s -> Ascii.toLowerCase(s.name), s -> s));
 
   private final Map<String, String> values = new HashMap<>();
+  private final Map<String, String> ofTransaction = new HashMap<>();
   private final Map<String, String> reported = new HashMap<>();
   private Map<String, String> atStartup = Map.of();
 
@@ -117,17 +125,34 @@ final class Settings {
 
   /** The name of the setting that SHOW asks for. */
   String shown(Tokens tokens) throws SQLException {
-    boolean isolation =
-        tokens.is(1, "transaction", "isolation", "level") || tokens.is(1, "transaction_isolation");
-    return isolation ? ISOLATION : setting(name(tokens, 1)).name;
+    return tokens.is(1, "transaction", "isolation", "level")
+        ? PRESENT_ISOLATION
+        : setting(name(tokens, 1)).name;
   }
 
   String get(String name) throws SQLException {
-    return values.getOrDefault(name, setting(name).initial);
+    String initial = name.equals(PRESENT_ISOLATION) ? get(ISOLATION) : setting(name).initial;
+    return ofTransaction.getOrDefault(name, values.getOrDefault(name, initial));
+  }
+
+  /** Notes the modes in BEGIN or SET TRANSACTION, once the warehouse has accepted them. */
+  void noteModes(Tokens tokens) {
+    for (int at = 0; at < tokens.size(); at++) {
+      if (tokens.is(at, "isolation", "level")) {
+        int end = at + (tokens.is(at + 2, "serializable") ? 3 : 4);
+        ofTransaction.put(PRESENT_ISOLATION, tokens.text(new Span(at + 2, end)));
+      } else if (tokens.is(at, "read", "only") || tokens.is(at, "read", "write")) {
+        ofTransaction.put(READ_ONLY, tokens.is(at + 1, "only") ? "on" : "off");
+      }
+    }
+  }
+
+  void forgetModes() {
+    ofTransaction.clear();
   }
 
   boolean permittedRowsOnly() throws SQLException {
-    return get(PERMITTED_ROWS).matches("(?i)on|true");
+    return get(PERMITTED_ROWS).equals("on");
   }
 
   boolean wantsWarnings() throws SQLException {
@@ -135,7 +160,7 @@ final class Settings {
   }
 
   int isolation() throws SQLException {
-    return switch (Ascii.toLowerCase(get(ISOLATION))) {
+    return switch (get(ISOLATION)) {
       case "serializable" -> Connection.TRANSACTION_SERIALIZABLE;
       case "repeatable read" -> Connection.TRANSACTION_REPEATABLE_READ;
       default -> Connection.TRANSACTION_READ_COMMITTED;
@@ -144,7 +169,10 @@ final class Settings {
 
   /** Zero for no limit. */
   long timeoutMillis() throws SQLException {
-    String value = Ascii.toLowerCase(get("statement_timeout"));
+    return millis(get("statement_timeout"));
+  }
+
+  private static long millis(String value) {
     long unit = value.endsWith("min") ? 60_000 : value.matches("[\\d ]+s") ? 1000 : 1;
     return unit * Long.parseLong(value.replaceAll("\\D", ""));
   }
@@ -166,8 +194,28 @@ final class Settings {
       throw new SQLException("the engine does not support this value of " + setting.name, "22023");
     }
     if (setting.kept) {
-      values.put(setting.name, value);
+      values.put(setting.name, printed(setting.name, value));
     }
+  }
+
+  /** A value as PostgreSQL shows it, however it was written. */
+  private static String printed(String name, String value) {
+    String lower = Ascii.toLowerCase(value);
+    return switch (name) {
+      case "application_name" -> value;
+      case "TimeZone" -> lower.equals("utc") ? "UTC" : value;
+      case PERMITTED_ROWS -> lower.matches("on|true") ? "on" : "off";
+      case "statement_timeout" -> duration(millis(lower));
+      default -> lower;
+    };
+  }
+
+  /** In the largest unit that leaves no rest, up to minutes. */
+  private static String duration(long millis) {
+    if (millis % 1000 != 0) {
+      return millis + "ms";
+    }
+    return millis == 0 ? "0" : millis % 60_000 == 0 ? millis / 60_000 + "min" : millis / 1000 + "s";
   }
 
   private static @Nullable ZoneId zone(String name) {
@@ -181,7 +229,11 @@ final class Settings {
   private static Setting setting(String name) throws SQLException {
     Setting setting = KNOWN.get(Ascii.toLowerCase(name));
     if (setting == null) {
-      throw new SQLException("unrecognized configuration parameter \"" + name + "\"", "42704");
+      throw new SQLException(
+          "unrecognized configuration parameter \""
+              + name
+              + "\": the engine has only a few of PostgreSQL's",
+          "42704");
     }
     return setting;
   }

@@ -3,6 +3,7 @@ package dev.pmesh.query.session;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.GuardedConnection;
 import dev.pmesh.policy.Label;
+import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Tokens;
 import java.sql.Connection;
@@ -108,6 +109,7 @@ final class Transaction {
         if (rest < tokens.size()) {
           // The driver has begun already, and a second BEGIN sets the transaction's modes.
           run(connection(), "BEGIN " + tokens.text(new Span(rest, tokens.size())));
+          settings.noteModes(tokens);
         }
         return command.verb().equals("START") ? "START TRANSACTION" : command.verb();
       }
@@ -122,6 +124,10 @@ final class Transaction {
           run(borrow(), command.sql());
           failed = false;
           return "ROLLBACK";
+        }
+        if (tokens.is(rest, "and") || tokens.is(rest, "prepared")) {
+          throw UntraceableException.unsupported(
+              command.verb() + (tokens.is(rest, "and") ? " AND CHAIN" : " PREPARED"));
         }
         if (rest < tokens.size()) {
           throw tokens.errorAt(rest);
@@ -149,6 +155,7 @@ final class Transaction {
     beforeEnd.run();
     Zone.current().join(told, reader);
     told = Label.PUBLIC;
+    settings.forgetModes();
     explicit = false;
     failed = false;
     try (Connection borrowed = connection) {

@@ -225,8 +225,11 @@ public final class Statements {
 
   private Analysis finish(Kind kind) {
     trace.verify();
-    if (trace.advancesSequence()
-        && trace.uses.stream().anyMatch(use -> !use.target || kind != Kind.INSERT)) {
+    boolean plainInsert =
+        kind == Kind.INSERT && write != null && write.onConflict() == Write.OnConflict.FAIL;
+    boolean reads =
+        !trace.views.isEmpty() || trace.uses.stream().anyMatch(use -> !use.target || !plainInsert);
+    if (trace.advancesSequence() && reads) {
       // How far the sequence moved would tell anyone how many rows the statement met.
       throw UntraceableException.unsupported(
           "nextval in a statement that reads a table", "ask for the value in a query of its own");
