@@ -8,6 +8,8 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.audit.AuditClient;
+import dev.pmesh.enforcer.link.WardenLink;
 import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.Cell;
@@ -84,7 +86,11 @@ final class LiveMesh implements AutoCloseable {
     await()
         .atMost(PATIENCE)
         .until(() -> nodes.stream().allMatch(n -> n.auditNode().stats().caughtUp()));
-    gateway = keep(Enforcer.connect(credentials(Role.SERVICE, "gateway").dir(), addresses()));
+    // Connecting would claim the whole process for the service, and it is the control nodes' too.
+    Credentials service = credentials(Role.SERVICE, "gateway");
+    WardenLink link = new WardenLink(service, addresses());
+    gateway = keep(Enforcer.start(service, link, new AuditClient(service, link)));
+    await().atMost(PATIENCE).until(() -> gateway.awaitLease(Duration.ZERO));
   }
 
   List<String> addresses() {

@@ -3,6 +3,7 @@ package dev.pmesh.enforcer;
 import com.google.common.base.Splitter;
 import dev.pmesh.enforcer.audit.AuditClient;
 import dev.pmesh.enforcer.carry.Threads;
+import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.link.WardenLink;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.enforcer.weave.Installer;
@@ -14,6 +15,7 @@ import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -34,6 +36,7 @@ public final class Enforcer implements AutoCloseable {
   private final AuditSink audit;
   private final Gate gate;
   private final Future<?> reporting;
+  private volatile @Nullable Exits exits;
 
   private Enforcer(Credentials credentials, ControlLink link, AuditSink audit) {
     this.credentials = credentials;
@@ -49,7 +52,8 @@ public final class Enforcer implements AutoCloseable {
   }
 
   /**
-   * Joins the mesh, and waits up to a minute for a first lease.
+   * Joins the mesh, and waits up to a minute for a first lease. From here on the process's sockets,
+   * files and logs are {@linkplain Exits guarded} too.
    *
    * @param credentials a folder with ca.pem, cert.pem and key.pem
    * @param controlAddresses the {@code host:port} of some control nodes
@@ -61,6 +65,7 @@ public final class Enforcer implements AutoCloseable {
     WardenLink link = new WardenLink(own, controlAddresses);
     AuditClient audit = new AuditClient(own, link);
     Enforcer enforcer = start(own, link, audit);
+    enforcer.exits = Exits.guard(enforcer.gate);
     try {
       if (enforcer.awaitLease(FIRST_LEASE)) {
         audit.awaitFirstCounts();
@@ -189,6 +194,7 @@ public final class Enforcer implements AutoCloseable {
       gate.tallies().report(true);
       audit.close();
       link.close();
+      Optional.ofNullable(exits).ifPresent(Exits::close);
     }
   }
 }

@@ -108,6 +108,11 @@ public final class Transfer implements AutoCloseable {
     return true;
   }
 
+  /** Whether the newest policy that this enforcer has seen forbids it, with a lease or without. */
+  public boolean isForbidden() {
+    return !gate.lease().allows(gate.lease().held().policy(), label, target);
+  }
+
   /** Runs once, on another thread, if the policy comes to forbid the transfer while it is open. */
   public void onForbidden(Runnable stop) {
     if (slot != null) {

@@ -47,6 +47,7 @@ public final class Zone {
     this.outer = null;
     this.id = id;
     this.last = new Rise(label, origin, label, null, 1);
+    gate.noteHeld(label);
   }
 
   private Zone(Zone outer, Rise last) {
@@ -118,6 +119,7 @@ public final class Zone {
   }
 
   private synchronized void raise(Label joined, String origin) {
+    gate.noteHeld(joined);
     Rise before = last;
     Label label = before.label.join(joined);
     last =
@@ -234,7 +236,8 @@ public final class Zone {
     return next;
   }
 
-  Gate gate() {
+  /** The checks of the enforcer that this zone belongs to. For adapters. */
+  public Gate gate() {
     return gate;
   }
 
@@ -276,6 +279,7 @@ public final class Zone {
   }
 
   Zone lowered(Label given, Label label, String origin) {
+    gate.noteHeld(label);
     Zone lowered = new Zone(this, new Rise(label, origin, label, null, 1));
     lowered.released = given;
     return lowered;

@@ -7,6 +7,8 @@ import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.HandOver;
+import dev.pmesh.enforcer.exits.Pass;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -76,7 +78,8 @@ public final class FileSink implements Closeable {
     int start = record.position();
     HandOver handOver = HandOver.begin(gate, zone, zone.label(), target, aborted -> abort(file));
     handOver.require();
-    try (handOver) {
+    try (handOver;
+        Pass pass = Pass.of(handOver)) {
       while (record.hasRemaining()) {
         file.write(record);
       }
@@ -110,7 +113,9 @@ public final class FileSink implements Closeable {
   }
 
   private static FileChannel append(Path path) throws IOException {
-    return FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    try (Pass opening = Pass.withoutData()) {
+      return FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    }
   }
 
   @Override

@@ -1,20 +1,22 @@
 package dev.pmesh.exits;
 
 import ch.qos.logback.classic.spi.ILoggingEvent;
-import ch.qos.logback.classic.spi.IThrowableProxy;
-import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.Appender;
-import ch.qos.logback.core.OutputStreamAppender;
+import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.FileAppender;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
 import ch.qos.logback.core.spi.AppenderAttachable;
 import ch.qos.logback.core.spi.AppenderAttachableImpl;
+import com.google.common.collect.Iterators;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.HandOver;
+import dev.pmesh.enforcer.exits.LogbackEvents;
+import dev.pmesh.enforcer.exits.Pass;
 import java.io.IOException;
 import java.util.Iterator;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,25 +68,27 @@ public final class GuardedAppender extends UnsynchronizedAppenderBase<ILoggingEv
       withhold(event, zone == null ? "no zone" : "request " + zone.id() + ", no enforcer");
       return;
     }
-    render(event);
+    Zone from = LogbackEvents.sender(event, zone);
     try {
-      Interruption.handOver(log, zone, zone.label(), () -> appenders.appendLoopOnAppenders(event));
+      if (Iterators.all(appenders.iteratorForAppenders(), GuardedAppender::endsInAFileStream)) {
+        HandOver handOver = log.restingHandOver(from, from.label(), HandOver::close);
+        handOver.require();
+        try (handOver;
+            Pass pass = Pass.of(handOver)) {
+          appenders.appendLoopOnAppenders(event);
+        }
+      } else {
+        Interruption.handOver(
+            log, from, from.label(), () -> appenders.appendLoopOnAppenders(event));
+      }
     } catch (FlowException | IOException e) {
       withhold(event, "request " + zone.id() + ", " + e.getMessage());
     }
   }
 
-  /** Runs the values' {@code toString} before the check, since that may read labelled data. */
-  private static void render(ILoggingEvent event) {
-    event.prepareForDeferredProcessing();
-    if (event.getKeyValuePairs() != null) {
-      event
-          .getKeyValuePairs()
-          .forEach(
-              pair -> {
-                String unused = pair.toString();
-              });
-    }
+  /** The agent sets the timer for each write to such a stream, so the wait for it needs none. */
+  private static boolean endsInAFileStream(Appender<ILoggingEvent> appender) {
+    return appender instanceof ConsoleAppender || appender instanceof FileAppender;
   }
 
   private @Nullable Peer peer() {
@@ -98,27 +102,13 @@ public final class GuardedAppender extends UnsynchronizedAppenderBase<ILoggingEv
   }
 
   private void withhold(ILoggingEvent event, String why) {
-    boolean constant = Literals.isMessageOf(event);
-    StringBuilder message = new StringBuilder(constant ? event.getMessage() : "(message withheld)");
-    for (IThrowableProxy e = event.getThrowableProxy(); e != null; e = e.getCause()) {
-      message.append(" <").append(e.getClassName()).append('>');
-    }
-    LoggingEvent bare = new LoggingEvent();
-    bare.setLoggerContextRemoteView(event.getLoggerContextVO());
-    bare.setInstant(event.getInstant());
-    bare.setLevel(event.getLevel());
-    bare.setLoggerName(event.getLoggerName());
-    bare.setThreadName(event.getThreadName());
-    bare.setMDCPropertyMap(Map.of());
-    bare.setCallerData(new StackTraceElement[0]);
-    bare.setMessage(message.append(" [").append(why).append(']').toString());
-    appenders.appendLoopOnAppenders(bare);
+    LogbackEvents.withhold(event, why, appenders::appendLoopOnAppenders);
   }
 
   /** Takes only appenders that have written an event when they return. */
   @Override
   public void addAppender(Appender<ILoggingEvent> appender) {
-    if (appender instanceof OutputStreamAppender<?> stream && stream.isImmediateFlush()) {
+    if (LogbackEvents.isDirect(appender)) {
       appenders.addAppender(appender);
     } else {
       addError(

@@ -1,6 +1,8 @@
 package dev.pmesh.exits;
 
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.HandOver;
+import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.policy.Label;
 import java.io.IOException;
 import java.util.concurrent.locks.LockSupport;
@@ -38,7 +40,8 @@ public final class Interruption {
     Interruption interruption = new Interruption();
     HandOver handOver = peer.handOver(zone, label, aborted -> interruption.interruptUntilDone());
     handOver.require();
-    try (handOver) {
+    try (handOver;
+        Pass pass = Pass.of(handOver)) {
       write.run();
     } catch (IOException e) {
       handOver.require();

@@ -8,6 +8,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.LabelFormatException;
 import dev.pmesh.protocol.audit.AuditId;
@@ -105,6 +106,12 @@ public final class Peer {
   @CheckReturnValue
   public HandOver handOver(Zone zone, Label label, Consumer<HandOver> abort) {
     return HandOver.begin(gate, zone, label, target, abort);
+  }
+
+  /** See {@link HandOver#resting}. */
+  @CheckReturnValue
+  public HandOver restingHandOver(Zone zone, Label label, Consumer<HandOver> abort) {
+    return HandOver.resting(gate, zone, label, target, abort);
   }
 
   /**

@@ -1,5 +1,5 @@
 /**
  * Plain exits, where labels end: files, logs and peers without an enforcer. No later check guards
- * them, so each write is a {@link dev.pmesh.exits.HandOver}.
+ * them, so each write is a {@link dev.pmesh.enforcer.exits.HandOver}.
  */
 package dev.pmesh.exits;

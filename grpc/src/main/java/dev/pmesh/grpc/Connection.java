@@ -1,5 +1,6 @@
 package dev.pmesh.grpc;
 
+import dev.pmesh.enforcer.exits.Outlet;
 import dev.pmesh.protocol.tls.GrpcTls;
 import dev.pmesh.protocol.tls.Role;
 import io.grpc.Attributes;
@@ -34,6 +35,8 @@ final class Connection {
 
   private final Channel channel;
 
+  private @Nullable Outlet outlet;
+
   // Written without a lock: any reader may look it up again.
   private @Nullable Role role;
 
@@ -53,6 +56,15 @@ final class Connection {
       role = known;
     }
     return known;
+  }
+
+  /** Only a connection to a plain peer needs one. */
+  synchronized Outlet outlet() {
+    if (outlet == null) {
+      outlet = new Outlet();
+      outlet.addSocket(channel);
+    }
+    return outlet;
   }
 
   /** Closes the socket without a goodbye, which drops all that is queued, then runs the action. */

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.ListenableFuture;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.protocol.tls.GrpcTls;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
@@ -36,14 +37,14 @@ public final class MeshGrpc {
   /** As {@link #channel}, to be tuned. Interceptors added to it see only what has been checked. */
   public static NettyChannelBuilder channelBuilder(
       Enforcer enforcer, String service, List<String> addresses) {
-    return Fleet.channelBuilder(enforcer.credentials(), service, addresses)
+    return GrpcTls.own(Fleet.channelBuilder(enforcer.credentials(), service, addresses))
         .intercept(new ClientGuard(enforcer.gate(), service));
   }
 
   /** As {@link #channelBuilder}, for a gRPC target such as {@code dns:///ranker:8443}. */
   public static NettyChannelBuilder targetBuilder(
       Enforcer enforcer, String service, String target) {
-    return Fleet.targetBuilder(enforcer.credentials(), service, target)
+    return GrpcTls.own(Fleet.targetBuilder(enforcer.credentials(), service, target))
         .intercept(new ClientGuard(enforcer.gate(), service));
   }
 

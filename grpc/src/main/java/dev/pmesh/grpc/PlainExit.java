@@ -3,7 +3,7 @@ package dev.pmesh.grpc;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.HandOver;
+import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.policy.Label;
 import java.util.HashSet;
@@ -13,7 +13,8 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The hand-over of one call's bytes to a peer without an enforcer. It lasts as long as the call.
+ * The hand-over of one call's bytes to a peer without an enforcer. It lasts as long as the call,
+ * and has its timer only while the socket is written.
  */
 final class PlainExit {
   private final Peer peer;
@@ -30,6 +31,9 @@ final class PlainExit {
 
   synchronized void use(Connection connection) {
     connections.add(connection);
+    if (handOver != null) {
+      handOver.leavesBy(connection.outlet());
+    }
   }
 
   /** Checks a label, and widens the hand-over to it. Earlier bytes may still be queued. */
@@ -40,7 +44,10 @@ final class PlainExit {
     if (finished) {
       return peer.gate().refuse(RefusedException.Reason.PEER);
     }
-    handOver = peer.handOver(zone, label, this::abort);
+    handOver = peer.restingHandOver(zone, label, this::abort);
+    for (Connection connection : connections) {
+      handOver.leavesBy(connection.outlet());
+    }
     return handOver.denial();
   }
 

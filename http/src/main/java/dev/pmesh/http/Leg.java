@@ -4,7 +4,8 @@ import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.HandOver;
+import dev.pmesh.enforcer.exits.HandOver;
+import dev.pmesh.enforcer.exits.Outlet;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.exits.Readers;
 import dev.pmesh.http.MeshHeaders.Direction;
@@ -32,6 +33,7 @@ final class Leg<T> {
   private static final Set<Integer> REDIRECTS = Set.of(301, 302, 303, 307, 308);
 
   private final HttpClient client;
+  private final Outlet outlet;
   private final Peer peer;
   private final Zone zone;
   private final Readers readers;
@@ -47,6 +49,7 @@ final class Leg<T> {
 
   Leg(Route route, Zone zone, HttpRequest request, BodyHandler<T> handler, boolean follow) {
     this.client = route.client();
+    this.outlet = route.outlet();
     this.peer = route.peer();
     this.zone = zone;
     this.readers = new Readers(zone);
@@ -119,7 +122,8 @@ final class Leg<T> {
         copy(body == null ? null : RequestBodies.checked(body, zone, this::checkPiece))
             .version(HttpClient.Version.HTTP_1_1)
             .build();
-    HandOver started = peer.handOver(zone, zone.label(), aborted -> cancel());
+    HandOver started = peer.restingHandOver(zone, zone.label(), aborted -> cancel());
+    started.leavesBy(outlet);
     handOver = started;
     Denial denial = started.denial();
     return denial == null ? start(wire) : failure(denial);

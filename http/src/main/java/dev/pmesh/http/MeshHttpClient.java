@@ -11,6 +11,7 @@ import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.Outlet;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
@@ -223,13 +224,15 @@ public final class MeshHttpClient extends HttpClient {
               () -> {
                 HttpClient.Builder builder = HttpClient.newBuilder();
                 settings.andThen(tls).accept(builder);
-                HttpClient client = builder.followRedirects(Redirect.NEVER).build();
+                Outlet outlet = new Outlet();
+                HttpClient client =
+                    ClientSockets.build(builder.followRedirects(Redirect.NEVER), outlet);
                 Preconditions.checkArgument(
                     client.cookieHandler().isEmpty(),
                     "a cookie handler would carry values from one request to another without their"
                         + " labels: read Set-Cookie and write the Cookie header yourself, and keep"
                         + " the value in a Sealed between requests");
-                return new Route(peer, client);
+                return new Route(peer, client, outlet);
               });
       for (URI origin : origins) {
         Preconditions.checkArgument(

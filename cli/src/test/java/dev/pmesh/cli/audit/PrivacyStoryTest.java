@@ -176,6 +176,8 @@ class PrivacyStoryTest {
       forbidden("why", id, other);
     }
     forbidden("audit", "flows", service);
+    // The commands run in this process, which may use no bare HTTP client while it is the gateway.
+    gateway.close();
     forbidden("console", service);
 
     pmesh(0, "why", id, auditor);

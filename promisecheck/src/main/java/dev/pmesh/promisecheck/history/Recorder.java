@@ -2,6 +2,7 @@ package dev.pmesh.promisecheck.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.promisecheck.history.Event.Hop;
 import dev.pmesh.promisecheck.history.Event.Kind;
 import java.io.FileOutputStream;
@@ -19,8 +20,11 @@ public final class Recorder implements AutoCloseable {
     out = new FileOutputStream(dir.resolve(name + "-" + Event.now() + ".v1.events").toFile(), true);
   }
 
+  /**
+   * The judge must see forbidden deliveries too. An event names a payload, and holds none of it.
+   */
   public void add(Event event) {
-    try {
+    try (Pass noPayload = Pass.withoutData()) {
       out.write(event.line().getBytes(UTF_8));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -44,7 +44,7 @@ public final class WardenChannels implements AutoCloseable {
   private Reconnecting connect(Member warden) {
     Identity expected = new Identity(Role.CONTROL, warden.name());
     return new Reconnecting(
-        GrpcTls.channel(warden.address(), credentials, expected::equals)
+        GrpcTls.own(GrpcTls.channel(warden.address(), credentials, expected::equals))
             .directExecutor()
             .disableRetry()
             .maxInboundMessageSize(MAX_REPLY_BYTES)

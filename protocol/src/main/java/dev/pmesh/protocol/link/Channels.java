@@ -42,7 +42,7 @@ public final class Channels implements AutoCloseable {
   }
 
   private NettyChannelBuilder builder(String address) {
-    return GrpcTls.channel(address, credentials, peer -> peer.role() == Role.CONTROL)
+    return GrpcTls.own(GrpcTls.channel(address, credentials, peer -> peer.role() == Role.CONTROL))
         .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
         .maxInboundMessageSize(MAX_MESSAGE_BYTES)
         .flowControlWindow(WINDOW_BYTES)

@@ -9,13 +9,32 @@ import io.grpc.TlsChannelCredentials;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.channel.DefaultMessageSizeEstimator;
+import io.grpc.netty.shaded.io.netty.channel.MessageSizeEstimator;
 import java.net.InetSocketAddress;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLSession;
 
 /** gRPC channels and servers with mutual TLS. */
 public final class GrpcTls {
+  /**
+   * Netty's default in all but identity. An option is the one thing that gRPC hands from a builder
+   * to its sockets before they connect.
+   */
+  private static final MessageSizeEstimator OWN = new DefaultMessageSizeEstimator(8);
+
   private GrpcTls() {}
+
+  /** Tells the enforcer's guard of sockets that an adapter checks this channel's calls. */
+  public static NettyChannelBuilder own(NettyChannelBuilder builder) {
+    return builder.withOption(ChannelOption.MESSAGE_SIZE_ESTIMATOR, OWN);
+  }
+
+  public static boolean isOwn(Channel socket) {
+    return socket.config().getMessageSizeEstimator() == OWN;
+  }
 
   /** A channel to {@code host:port} that connects only to an accepted identity. */
   public static NettyChannelBuilder channel(

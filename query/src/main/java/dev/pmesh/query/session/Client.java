@@ -5,7 +5,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.HandOver;
+import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Verdict;

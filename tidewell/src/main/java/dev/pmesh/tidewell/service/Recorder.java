@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import dev.pmesh.checker.History;
 import dev.pmesh.checker.Provenance;
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.tidewell.meter.Count;
 import dev.pmesh.tidewell.meter.Meter;
 import dev.pmesh.tidewell.meter.Wait;
@@ -49,14 +50,21 @@ final class Recorder {
 
   void record(double second, Consumer<History> entry) {
     if (ThreadLocalRandom.current().nextInt(TIME_ONE_IN) != 0) {
-      entry.accept(history);
+      write(entry);
       return;
     }
     long before = System.nanoTime();
-    entry.accept(history);
+    write(entry);
     long took = Math.min(System.nanoTime() - before, LONGEST_SAMPLE_NANOS);
     meter.count(second, Count.RECORDER_NANOS, took * TIME_ONE_IN);
     meter.count(second, Count.RECORDED, TIME_ONE_IN);
+  }
+
+  /** An entry names where a payload came from, and holds none of it. It may grow the file. */
+  private void write(Consumer<History> entry) {
+    try (Pass noPayload = Pass.withoutData()) {
+      entry.accept(history);
+    }
   }
 
   /** A payload reached a destination, through a check that came after {@code from}. */

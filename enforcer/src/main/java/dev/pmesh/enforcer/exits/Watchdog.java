@@ -1,4 +1,4 @@
-package dev.pmesh.exits;
+package dev.pmesh.enforcer.exits;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.util.concurrent.Executor;

@@ -1,5 +1,6 @@
-package dev.pmesh.exits;
+package dev.pmesh.enforcer.exits;
 
+import com.google.common.collect.ImmutableList;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
@@ -8,6 +9,7 @@ import dev.pmesh.enforcer.Transfer;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.HolderClock;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -25,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * to end the process when the lease that covers it runs out. So a process that freezes here cannot
  * wake up and write what has been forbidden since. In a running process a watchdog checks a slow
  * hand-over again, and either moves the timer or aborts the write in time.
+ *
+ * <p>A {@linkplain #resting resting} hand-over has its timer only during each write to the
+ * operating system. It can wait for a reply or a slow reader through a pause of any length.
  */
 public final class HandOver implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(HandOver.class);
@@ -37,7 +42,10 @@ public final class HandOver implements AutoCloseable {
 
   static {
     if (KernelTimer.AVAILABLE) {
-      KernelTimer.load();
+      // JNA unpacks its library to a file, from whichever zone comes here first.
+      try (Pass unpacking = Pass.withoutData()) {
+        KernelTimer.load();
+      }
     } else {
       log.warn("No kernel timer on this system: a frozen process may write after a tightening");
     }
@@ -49,6 +57,7 @@ public final class HandOver implements AutoCloseable {
   private final Gate gate;
   private final Target target;
   private final Consumer<HandOver> abort;
+  private final boolean armedThroughout;
   private final int hash = ThreadLocalRandom.current().nextInt();
   private Zone zone;
   private Transfer transfer;
@@ -57,7 +66,15 @@ public final class HandOver implements AutoCloseable {
   private boolean closed;
   private boolean slow;
 
-  private HandOver(Gate gate, Zone zone, Label label, Target target, Consumer<HandOver> abort) {
+  /** Writes under way, which need the timer. A hand-over that never rests counts as one. */
+  private int writes;
+
+  private List<Outlet> outlets = List.of();
+
+  private HandOver(
+      Gate gate, Zone zone, Label label, Target target, Consumer<HandOver> abort, int writes) {
+    this.writes = writes;
+    this.armedThroughout = writes > 0;
     this.gate = gate;
     this.zone = zone;
     this.target = target;
@@ -73,13 +90,21 @@ public final class HandOver implements AutoCloseable {
    */
   public static HandOver begin(
       Gate gate, Zone zone, Label label, Target target, Consumer<HandOver> abort) {
-    HandOver handOver = new HandOver(gate, zone, label, target, abort);
-    handOver.start();
-    return handOver;
+    return new HandOver(gate, zone, label, target, abort, 1).start();
+  }
+
+  /**
+   * As {@link #begin}, for bytes that can reach the operating system only through an {@link Outlet}
+   * or under a {@link Pass}. It is aborted if its flow is forbidden. Without a lease it stays open,
+   * and its writes fail.
+   */
+  public static HandOver resting(
+      Gate gate, Zone zone, Label label, Target target, Consumer<HandOver> abort) {
+    return new HandOver(gate, zone, label, target, abort, 0).start();
   }
 
   /** No other thread knows of the hand-over until it is among the open ones. */
-  private void start() {
+  private HandOver start() {
     boolean armed = false;
     try {
       Denial denied = transfer.denial() != null ? transfer.denial() : arm();
@@ -94,6 +119,7 @@ public final class HandOver implements AutoCloseable {
         close();
       }
     }
+    return this;
   }
 
   private @Nullable Denial arm() {
@@ -112,19 +138,18 @@ public final class HandOver implements AutoCloseable {
 
   /** Sets or moves the timer straight after a check, or says why it cannot. */
   private RefusedException.@Nullable Reason setTimer() {
-    if (transfer.leftNanos() < MARGIN_NANOS) {
-      return RefusedException.Reason.NO_LEASE;
-    }
-    if (KernelTimer.AVAILABLE) {
+    return transfer.leftNanos() < MARGIN_NANOS ? RefusedException.Reason.NO_LEASE : moveTimer();
+  }
+
+  private RefusedException.@Nullable Reason moveTimer() {
+    if (KernelTimer.AVAILABLE && writes > 0) {
       KernelTimer later = KernelTimer.at(transfer.deadlineNanos());
       if (later == null) {
         return transfer.deadlineNanos() - HolderClock.nanos() > 0
             ? RefusedException.Reason.OVERLOAD
             : RefusedException.Reason.NO_LEASE;
       }
-      if (timer != null) {
-        timer.release();
-      }
+      releaseTimer();
       timer = later;
     }
     return null;
@@ -158,6 +183,50 @@ public final class HandOver implements AutoCloseable {
     return timerDenial();
   }
 
+  /** Sets the timer for one write, to be followed by {@link #rest}. After false, do not write. */
+  synchronized boolean wake() {
+    if (closed) {
+      return false;
+    }
+    // A flow that is forbidden by now is covered until its old deadline: the fence waits for it.
+    long left =
+        transfer.renew() ? transfer.leftNanos() : transfer.deadlineNanos() - HolderClock.nanos();
+    writes++;
+    if (left < MARGIN_NANOS || moveTimer() != null) {
+      rest();
+      return false;
+    }
+    return true;
+  }
+
+  synchronized void rest() {
+    if (--writes == 0) {
+      releaseTimer();
+    }
+  }
+
+  boolean isArmedThroughout() {
+    return armedThroughout;
+  }
+
+  synchronized boolean isClosed() {
+    return closed;
+  }
+
+  /** Says that the bytes leave through this outlet. Call it before any of them is queued there. */
+  public synchronized void leavesBy(Outlet outlet) {
+    if (!closed && !outlets.contains(outlet)) {
+      outlets = ImmutableList.<Outlet>builder().addAll(outlets).add(outlet).build();
+      outlet.add(this);
+    }
+  }
+
+  /** Why a write could not be made. */
+  Denial obstacle() {
+    Denial stopped = denial;
+    return stopped != null ? stopped : gate.refuse(RefusedException.Reason.NO_LEASE);
+  }
+
   private synchronized void watch() {
     if (closed || denial != null) {
       return;
@@ -165,10 +234,17 @@ public final class HandOver implements AutoCloseable {
     // Most hand-overs end within microseconds, which is cheaper for everyone than an abort.
     if (!slow) {
       slow = true;
-    } else if (!transfer.renew() || setTimer() != null) {
+    } else if (writes == 0 ? transfer.isForbidden() : !transfer.renew() || setTimer() != null) {
       Denial again = gate.trySend(zone, transfer.label(), target);
       denial = again != null ? again : gate.refuse(RefusedException.Reason.NO_LEASE);
       Watchdog.ABORTS.execute(() -> abort.accept(this));
+    }
+  }
+
+  private void releaseTimer() {
+    if (timer != null) {
+      timer.release();
+      timer = null;
     }
   }
 
@@ -177,9 +253,10 @@ public final class HandOver implements AutoCloseable {
     if (!closed) {
       closed = true;
       OPEN.remove(this);
-      if (timer != null) {
-        timer.release();
+      for (Outlet outlet : outlets) {
+        outlet.remove(this);
       }
+      releaseTimer();
       transfer.close();
     }
   }

@@ -1,4 +1,4 @@
-package dev.pmesh.exits;
+package dev.pmesh.enforcer.exits;
 
 import com.sun.jna.Native;
 import com.sun.jna.Platform;

@@ -1,15 +1,27 @@
-package dev.pmesh.exits;
+package dev.pmesh.enforcer.exits;
 
-import ch.qos.logback.classic.spi.ILoggingEvent;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import org.objectweb.asm.ClassReader;
+import java.util.function.Predicate;
+import net.bytebuddy.jar.asm.ClassReader;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a log message that a programmer typed from one that came out of data. */
 final class Literals {
   private static final int CONSTANT_STRING_TAG = 8;
+  private static final List<String> LOGGING =
+      List.of(
+          "dev.pmesh.enforcer.exits.",
+          "java.",
+          "jdk.",
+          "sun.",
+          "org.apache.commons.logging.",
+          "org.apache.juli.",
+          "org.apache.logging.",
+          "org.slf4j.");
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
   private static final ClassValue<Set<String>> OF_CLASS =
@@ -22,23 +34,22 @@ final class Literals {
 
   private Literals() {}
 
-  /** Whether the event's message is a literal of the class that is logging it on this thread. */
-  static boolean isMessageOf(ILoggingEvent event) {
-    String message = event.getMessage();
-    if (message == null || !isInterned(message)) {
-      return false;
-    }
+  /** The message if it is a literal of the class that called a logger, or else a stand-in. */
+  static String orWithheld(@Nullable String message) {
+    return orWithheld(message, name -> LOGGING.stream().noneMatch(name::startsWith));
+  }
+
+  /** As above, where the caller is the nearest class on this thread's stack with such a name. */
+  static String orWithheld(@Nullable String message, Predicate<String> isCaller) {
     // Interned is not enough: so are an enum's names, and the keys that a JSON parser has read.
-    StackTraceElement[] callers = event.getCallerData();
-    return callers.length > 0
-        && STACK
-            .walk(
-                frames ->
-                    frames
-                        .filter(frame -> frame.getClassName().equals(callers[0].getClassName()))
-                        .findFirst())
-            .filter(caller -> OF_CLASS.get(caller.getDeclaringClass()).contains(message))
-            .isPresent();
+    return message != null
+            && isInterned(message)
+            && STACK
+                .walk(frames -> frames.filter(f -> isCaller.test(f.getClassName())).findFirst())
+                .filter(caller -> OF_CLASS.get(caller.getDeclaringClass()).contains(message))
+                .isPresent()
+        ? message
+        : Withheld.MESSAGE;
   }
 
   /** A copy is interned, as interning the message itself would make it look like a literal. */

@@ -1,0 +1,67 @@
+package dev.pmesh.enforcer.exits;
+
+import dev.pmesh.enforcer.Zone;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.logging.ConsoleHandler;
+import java.util.logging.FileHandler;
+import java.util.logging.Handler;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
+
+/** The events of java.util.logging. */
+final class JulEvents {
+  private JulEvents() {}
+
+  /** Says whether it has dealt with the event, so that the logger must not. */
+  static boolean divert(Object anyLogger, Object anyEvent) {
+    Logger logger = (Logger) anyLogger;
+    LogRecord event = (LogRecord) anyEvent;
+    Logs.read(event.getThrown());
+    Zone holder = Exits.holder();
+    if (holder == null || !logger.isLoggable(event.getLevel())) {
+      return false;
+    }
+    List<Handler> handlers = handlers(logger);
+    boolean direct = handlers.stream().allMatch(handler -> isDirect(handler) || isBridge(handler));
+    if (handlers.stream().allMatch(JulEvents::isBridge) || Logs.isCovered(() -> direct)) {
+      return false;
+    }
+    // The event finds its caller on the stack when first asked, and later would find this class.
+    String unused = event.getSourceClassName();
+    Logs.deliver(holder, direct, () -> logger.log(event), why -> logger.log(bare(event, why)));
+    return true;
+  }
+
+  private static List<Handler> handlers(Logger logger) {
+    List<Handler> handlers = new ArrayList<>();
+    for (Logger at = logger; at != null; at = at.getUseParentHandlers() ? at.getParent() : null) {
+      handlers.addAll(Arrays.asList(at.getHandlers()));
+    }
+    return handlers;
+  }
+
+  private static boolean isDirect(Handler handler) {
+    return handler instanceof ConsoleHandler || handler instanceof FileHandler;
+  }
+
+  /** The library behind a bridge has its own check, and may have a sink of its own. */
+  private static boolean isBridge(Handler handler) {
+    String type = handler.getClass().getName();
+    return type.equals("org.slf4j.bridge.SLF4JBridgeHandler")
+        || type.equals("org.apache.logging.log4j.jul.Log4jBridgeHandler");
+  }
+
+  private static LogRecord bare(LogRecord event, String why) {
+    LogRecord bare =
+        new LogRecord(
+            event.getLevel(),
+            Literals.orWithheld(event.getMessage()) + Withheld.classes(event.getThrown()) + why);
+    bare.setInstant(event.getInstant());
+    bare.setLoggerName(event.getLoggerName());
+    bare.setSourceClassName(event.getSourceClassName());
+    bare.setSourceMethodName(event.getSourceMethodName());
+    return bare;
+  }
+}

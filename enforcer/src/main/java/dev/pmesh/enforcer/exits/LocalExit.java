@@ -1,0 +1,109 @@
+package dev.pmesh.enforcer.exits;
+
+import com.google.common.collect.MapMaker;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.PerVersion;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Policy;
+import java.io.Closeable;
+import java.io.FileDescriptor;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file or a child process that code writes to without an adapter. Public data may go to any, and
+ * other data only to one that the policy lists.
+ */
+final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
+  private static final Map<Object, LocalExit> OPEN = new MapMaker().weakKeys().makeMap();
+
+  /** Stands for a stream that was made from a bare descriptor. */
+  private static final String NAMELESS = "file:(descriptor)";
+
+  private final String name;
+
+  private LocalExit(String name) {
+    this.name = name;
+  }
+
+  static LocalExit file(String path) {
+    return new LocalExit("file:" + Path.of(path).toAbsolutePath().normalize());
+  }
+
+  static LocalExit process(String command) {
+    return new LocalExit("process:" + command);
+  }
+
+  /** The exit behind an open file's descriptor. */
+  static LocalExit behind(FileDescriptor descriptor, @Nullable String path) {
+    return OPEN.computeIfAbsent(
+        descriptor, unused -> path == null ? new LocalExit(NAMELESS) : file(path));
+  }
+
+  void isBehind(FileDescriptor descriptor) {
+    OPEN.put(descriptor, this);
+  }
+
+  /** The audit gets the policy's entry and not the path, which may itself hold data. */
+  @Override
+  protected Optional<String> lookUp(Policy policy) {
+    return Exits.entry(policy, name);
+  }
+
+  /** Checks a use that hands over no more than a name or a few arguments. */
+  void check(Zone zone) throws IOException {
+    HandOver handOver = start(zone, () -> {}, sink -> Exits.rest(zone, sink));
+    if (handOver != null) {
+      handOver.close();
+    }
+  }
+
+  /**
+   * Starts a hand-over, or closes the stream and throws.
+   *
+   * @return null if the write needs none
+   */
+  @Nullable HandOver start(Zone zone, Closeable stream, Function<String, HandOver> toSink)
+      throws IOException {
+    if (name.equals("file:/dev/null")) {
+      return null;
+    }
+    try {
+      Optional<String> entry = under(zone.gate().policy());
+      if (entry.isEmpty() && isInitializingAClass()) {
+        return null;
+      }
+      return toSink.apply(entry.orElse(name.substring(0, name.indexOf(':') + 1) + "(unlisted)"));
+    } catch (FlowException denied) {
+      if (isInitializingAClass()) {
+        return null;
+      }
+      throw failure(stream, denied);
+    }
+  }
+
+  IOException failure(Closeable stream, FlowException denied) {
+    Exits.shut(stream);
+    return new IOException(
+        denied.getMessage()
+            + ". This zone holds data that is not public. To let it go to "
+            + name
+            + ", "
+            + Exits.listing(name)
+            + (name.startsWith("file:") ? ", or write with a FileSink" : ""),
+        denied);
+  }
+
+  /**
+   * Libraries unpack their native code when they are first used, which may be in any request. A
+   * static initializer is given nothing by that request, and its failure would be for good.
+   */
+  private static boolean isInitializingAClass() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
+  }
+}

@@ -1,0 +1,105 @@
+package dev.pmesh.enforcer.exits;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.MapMaker;
+import com.google.common.collect.Sets;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Label;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The labels of values that outlive their zone on the way to a log: exceptions, and what is put in
+ * a logger's context map.
+ */
+final class Marks {
+  private static final Map<Object, Mark> ALL = new MapMaker().weakKeys().makeMap();
+
+  /** What a zone held when it made a value. */
+  record Mark(Zone zone, Label label) {}
+
+  private Marks() {}
+
+  static void mark(Object value, Zone holder) {
+    ALL.put(value, new Mark(holder, holder.label()));
+  }
+
+  static @Nullable Mark of(@Nullable Object value) {
+    return value == null ? null : ALL.get(value);
+  }
+
+  /** A marked copy if this thread's zone holds data. The string itself may be a shared literal. */
+  static @Nullable String copy(@Nullable String value) {
+    Zone holder = value == null ? null : Exits.holder();
+    if (holder == null || Pass.current() != null) {
+      return value;
+    }
+    String copy = new String(value);
+    Mark before = of(value);
+    ALL.put(
+        copy,
+        new Mark(holder, holder.label().join(before == null ? Label.PUBLIC : before.label())));
+    return copy;
+  }
+
+  /**
+   * Raises this thread's zone by a value's label. False if the thread is in no zone and does not
+   * hold that label.
+   */
+  static boolean read(@Nullable Object value) {
+    Mark mark = of(value);
+    if (mark == null) {
+      return true;
+    }
+    Zone reader = Zone.find().orElse(null);
+    if (reader != null) {
+      reader.join(mark.label(), "a value that another zone left");
+    }
+    return reader != null || Custody.covers(mark.label());
+  }
+
+  /** A failure, its causes and all that they suppressed. */
+  static List<Throwable> chain(@Nullable Throwable failure) {
+    Set<Throwable> seen = Sets.newIdentityHashSet();
+    List<Throwable> chain = new ArrayList<>();
+    Deque<Throwable> rest = new ArrayDeque<>();
+    Optional.ofNullable(failure).ifPresent(rest::add);
+    for (Throwable next; (next = rest.poll()) != null; ) {
+      if (seen.add(next)) {
+        chain.add(next);
+        Optional.ofNullable(next.getCause()).ifPresent(rest::add);
+        rest.addAll(Arrays.asList(next.getSuppressed()));
+      }
+    }
+    return chain;
+  }
+
+  /**
+   * The zone that holds what this thread's does and these values too, without raising the thread's.
+   * Null if all that is public.
+   */
+  static @Nullable Zone holderOf(Iterable<?> values, String origin) {
+    Zone own = Exits.holder();
+    Zone all = own;
+    for (Object value : values) {
+      Mark mark = of(value);
+      if (mark != null && (all == null || !all.label().covers(mark.label()))) {
+        if (all == own) {
+          Zone named = own != null ? own : mark.zone();
+          all = named.gate().open(own != null ? own.label() : mark.label(), origin, named.id());
+        }
+        requireNonNull(all).join(mark.label(), origin);
+      }
+    }
+    return all;
+  }
+}

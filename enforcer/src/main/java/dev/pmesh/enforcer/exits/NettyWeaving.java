@@ -1,0 +1,137 @@
+package dev.pmesh.enforcer.exits;
+
+import static net.bytebuddy.matcher.ElementMatchers.named;
+
+import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.weave.Weaver;
+import dev.pmesh.enforcer.weave.Weaving;
+import dev.pmesh.protocol.tls.GrpcTls;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
+import java.net.SocketAddress;
+import java.util.List;
+import net.bytebuddy.asm.Advice;
+import org.jspecify.annotations.Nullable;
+
+/** Guards Netty's native transports, which make their system calls without the JDK. */
+@AutoService(Weaving.class)
+public final class NettyWeaving implements Weaving {
+  /** Under any prefix, since many clients bring a copy of their own. */
+  private static final String CHANNELS = "netty.channel.";
+
+  @Override
+  public void declare(Weaver weaver) {
+    for (String type :
+        List.of(
+            "epoll.AbstractEpollChannel",
+            "kqueue.AbstractKQueueChannel",
+            "socket.nio.NioSocketChannel")) {
+      weaver.adviseRelocated(CHANNELS + type, named("doConnect"), Connect.class);
+    }
+    for (String type :
+        List.of(
+            "epoll.AbstractEpollStreamChannel",
+            "kqueue.AbstractKQueueStreamChannel",
+            "socket.nio.NioSocketChannel",
+            "uring.AbstractIoUringChannel")) {
+      weaver.adviseRelocated(CHANNELS + type, named("doWrite"), Write.class);
+    }
+    for (String type :
+        List.of(
+            "epoll.EpollDatagramChannel",
+            "epoll.EpollDomainDatagramChannel",
+            "kqueue.KQueueDatagramChannel",
+            "kqueue.KQueueDomainDatagramChannel",
+            "uring.IoUringDatagramChannel")) {
+      weaver.adviseRelocated(CHANNELS + type, named("filterOutboundMessage"), Datagram.class);
+    }
+  }
+
+  private static boolean isOwn(Object channel) {
+    return channel instanceof Channel grpc && GrpcTls.isOwn(grpc);
+  }
+
+  private static boolean isOnJdk(Object channel) {
+    for (Class<?> type = channel.getClass(); type != null; type = type.getSuperclass()) {
+      if (type.getName().endsWith(".NioSocketChannel")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Each copy of Netty has types of its own. Its abstract classes are not all public. */
+  private static @Nullable Object get(Object netty, String getter) {
+    try {
+      Method method = netty.getClass().getMethod(getter);
+      method.setAccessible(true);
+      return method.invoke(netty);
+    } catch (NoSuchMethodException absent) {
+      return null;
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot guard " + netty.getClass(), e);
+    }
+  }
+
+  static final class Connect {
+    @Advice.OnMethodEnter(inline = false)
+    static @Nullable Object enter(@Advice.This Object channel, @Advice.Argument(0) SocketAddress to)
+        throws IOException {
+      if (isOwn(channel)) {
+        return Sockets.ownUntilRun();
+      }
+      if (!isOnJdk(channel)) {
+        Sockets.beforeConnect(channel, to, false);
+      }
+      return null;
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Enter @Nullable Object after) {
+      Sockets.finish(after);
+    }
+  }
+
+  static final class Write {
+    /** Netty closes a channel whose write throws, and a write here never blocks. */
+    private static final Closeable BY_NETTY = () -> {};
+
+    @Advice.OnMethodEnter(inline = false)
+    static @Nullable Object enter(@Advice.This Object channel) throws IOException {
+      Wire wire = Sockets.known(channel);
+      if (wire == null) {
+        boolean checkedElsewhere =
+            isOwn(channel) || isOnJdk(channel) || get(channel, "parent") != null;
+        wire =
+            checkedElsewhere
+                ? Wire.OWN
+                : Sockets.early(channel, (SocketAddress) get(channel, "remoteAddress"));
+        wire = Sockets.knowIfNew(channel, wire);
+      }
+      return wire.beforeWrite(BY_NETTY, false);
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Enter @Nullable Object after) {
+      Sockets.finish(after);
+    }
+  }
+
+  static final class Datagram {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object channel, @Advice.Argument(0) Object message) {
+      Object recipient = get(message, "recipient");
+      Object to = recipient != null ? recipient : get(channel, "remoteAddress");
+      try {
+        if (to instanceof SocketAddress address) {
+          new Outbound(address, true).beforeConnect(false);
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}

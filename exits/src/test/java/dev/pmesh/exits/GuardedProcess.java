@@ -1,0 +1,85 @@
+package dev.pmesh.exits;
+
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.testkit.TestMesh;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * This JVM with its exits guarded, as after {@code Enforcer.connect}, on a policy of the test's.
+ */
+final class GuardedProcess implements AutoCloseable {
+  static final String FAITH = "quaker";
+
+  private static final String POLICY =
+      """
+      purposes: [matchmaking, ads]
+      categories:
+        religion: {owner: privacy, allow: [matchmaking]}
+      sources:
+        home: []
+        faith: [religion]
+      destinations:
+        app: {kind: service, carrier: true}
+      """;
+
+  final TestMesh mesh;
+  final Enforcer enforcer;
+  private final Exits exits;
+
+  /** Takes the name of each sink, followed by its purpose. */
+  GuardedProcess(String... sinks) throws Exception {
+    this(Duration.ofSeconds(30), sinks);
+  }
+
+  GuardedProcess(Duration term, String... sinks) throws Exception {
+    mesh = TestMesh.start(policy(sinks), term);
+    enforcer = mesh.enforcer("app");
+    exits = Exits.guard(enforcer.gate());
+  }
+
+  static String policy(String... sinks) {
+    StringBuilder policy = new StringBuilder(POLICY);
+    for (int i = 0; i < sinks.length; i += 2) {
+      policy.append("  \"%s\": {kind: sink, purposes: [%s]}\n".formatted(sinks[i], sinks[i + 1]));
+    }
+    return policy.toString();
+  }
+
+  /** Another JVM, for a test that needs its standard streams. */
+  static ProcessBuilder jvm(Class<?> main, String... arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-Xmx128m", "-XX:TieredStopAtLevel=1"));
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command);
+  }
+
+  /** Work that may throw. */
+  interface Step {
+    void run() throws Exception;
+  }
+
+  void inPublic(Step step) throws Exception {
+    try (Scope request = enforcer.enter("home")) {
+      step.run();
+    }
+  }
+
+  void withFaith(Step step) throws Exception {
+    try (Scope request = enforcer.enter("faith")) {
+      step.run();
+    }
+  }
+
+  @Override
+  public void close() {
+    exits.close();
+    mesh.close();
+  }
+}
