@@ -119,6 +119,21 @@ class DecisionTest extends OnDatabase {
   }
 
   @Test
+  void readerOfPermittedRowsCannotTellACommitFromARollback() throws SQLException {
+    String ids = "SELECT id FROM notes ORDER BY 1";
+    site.write("INSERT INTO notes (id) VALUES (1), (2), (3), (4)");
+    decide(c -> Site.run(c, "INSERT INTO notes (id) VALUES (5)"), Connection::commit);
+    decide(c -> Site.run(c, "INSERT INTO notes (id) VALUES (6)"), Connection::rollback);
+    decide(c -> Site.run(c, "UPDATE notes SET n = 1 WHERE id = 2"), Connection::commit);
+    decide(c -> Site.run(c, "UPDATE notes SET n = 1 WHERE id = 3"), Connection::rollback);
+    site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+    assertThat(site.ask("ads", ids).rows()).containsExactly("1", "4");
+
+    decide(c -> Site.run(c, "DELETE FROM notes WHERE id = 4"), Connection::commit);
+    assertBlocked(() -> site.ask("ads", ids));
+  }
+
+  @Test
   void writersZoneCountsWhoeverEndsTheTransaction() throws SQLException {
     for (int id = 1; id <= 2; id++) {
       try (Connection c = begin()) {

@@ -1,14 +1,15 @@
 package dev.pmesh.jdbc.guard;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
-import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.guard.Decision.Debt;
 import dev.pmesh.jdbc.store.Queries;
 import dev.pmesh.jdbc.store.Table;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -25,11 +26,11 @@ record Relabelling(Session session, List<Debt> debts) {
 
   /** In the transaction, so that the labels and the rows take effect together. */
   void beforeCommit() throws SQLException {
-    Gate gate = session.readers().gate();
     for (Debt debt : debts) {
       if (!debt.undone()) {
-        String zone = Zone.find().map(Zone::id).orElse("");
-        gate.check(debt.label(), debt.table().store(), gate.self().name(), zone);
+        if (!isAllowed(debt)) {
+          check(debt);
+        }
         session.transaction().created(debt.table().store(), debt.label());
         if (debt.keys() == null) {
           throw new SQLException(
@@ -54,8 +55,8 @@ record Relabelling(Session session, List<Debt> debts) {
           session.access().call(idle -> Queries.inTransaction(idle, () -> alone(idle, rises)));
         }
         return true;
-      } catch (RefusedException noCommitEither) {
-        // A commit would have been refused as well, so the rollback tells nothing.
+      } catch (FlowException noCommitEither) {
+        // A commit would have been turned down as well, so the rollback tells nothing.
         return false;
       } catch (SQLException e) {
         if (tries == TRIES || !"40P01".equals(e.getSQLState())) {
@@ -78,12 +79,11 @@ record Relabelling(Session session, List<Debt> debts) {
    * have been committed there, so its absence says nothing.
    */
   private Map<Rise, StringJoiner> payable() throws SQLException {
-    Gate gate = session.readers().gate();
     Map<Rise, StringJoiner> rises = new LinkedHashMap<>();
     for (Debt debt : debts) {
       Input table = debt.table();
-      if (debt.keys() != null
-          && (table.store().under(gate.policy()).check(debt.label()) == Verdict.ALLOW)) {
+      if (debt.keys() != null && isAllowed(debt)) {
+        check(debt);
         session.raiseHighWater(table.table(), debt.label());
         rises
             .computeIfAbsent(
@@ -92,6 +92,18 @@ record Relabelling(Session session, List<Debt> debts) {
       }
     }
     return rises;
+  }
+
+  private boolean isAllowed(Debt debt) {
+    Policy policy = session.readers().gate().policy();
+    return debt.table().store().under(policy).check(debt.label()) == Verdict.ALLOW;
+  }
+
+  /** Blocks the flow into the table, or counts it. */
+  private void check(Debt debt) {
+    Gate gate = session.readers().gate();
+    String zone = Zone.find().map(Zone::id).orElse("");
+    gate.check(debt.label(), debt.table().store(), gate.self().name(), zone);
   }
 
   private static void apply(Runner runner, Map<Rise, StringJoiner> rises) throws SQLException {

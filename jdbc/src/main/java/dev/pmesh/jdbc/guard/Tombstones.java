@@ -19,17 +19,20 @@ import org.jspecify.annotations.Nullable;
 record Tombstones(Table table) {
   /** Leaves a tombstone for the row under an alias, and gives that row's last label. */
   Sql bury(String alias, Sql writer) {
-    return bury(alias, label(alias), writer);
+    return bury(alias, Sql.of(label(alias)), writer);
   }
 
-  /** Raises or leaves the tombstone of a key under an alias, which no row has. */
+  /**
+   * Raises or leaves the tombstone of a key under an alias, which no row has. A new one stands for
+   * a row that was never seen without that label, so it closes no read of permitted rows.
+   */
   Sql raise(String alias, Sql writer) {
-    return bury(alias, "NULL", writer);
+    return bury(alias, writer, writer);
   }
 
-  private Sql bury(String alias, String own, Sql writer) {
+  private Sql bury(String alias, Sql own, Sql writer) {
     return Sql.concat(
-        "pmesh.bury(" + table.id() + ", ", place(alias), ", " + own + ", ", writer, ")");
+        "pmesh.bury(" + table.id() + ", ", place(alias), ", ", own, ", ", writer, ")");
   }
 
   /** The label of a row that has just got its key, once it has taken in that key's tombstone. */
