@@ -17,6 +17,7 @@ import java.util.Set;
 import net.bytebuddy.asm.Advice;
 import net.bytebuddy.asm.AsmVisitorWrapper;
 import net.bytebuddy.description.method.MethodDescription;
+import net.bytebuddy.dynamic.ClassFileLocator;
 import net.bytebuddy.jar.asm.ClassReader;
 import net.bytebuddy.jar.asm.ClassWriter;
 import net.bytebuddy.jar.asm.Type;
@@ -56,7 +57,11 @@ final class Linker {
 
   AsmVisitorWrapper visitor(Weaver.Rule rule) {
     if (rule.intercepted() == null) {
-      return advice.computeIfAbsent(rule.advice(), mapping::to).on(rule.methods());
+      return advice
+          .computeIfAbsent(
+              rule.advice(),
+              type -> mapping.to(new AsIfPublic(type), ClassFileLocator.NoOp.INSTANCE))
+          .on(rule.methods());
     }
     Method handler =
         Arrays.stream(rule.advice().getDeclaredMethods())
