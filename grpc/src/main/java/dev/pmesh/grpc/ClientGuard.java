@@ -1,6 +1,5 @@
 package dev.pmesh.grpc;
 
-import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.exits.Peer;
 import io.grpc.CallOptions;
@@ -11,15 +10,11 @@ import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.grpc.stub.InternalClientCalls;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Guards the calls of a channel to one service. It must be the interceptor nearest the wire. */
 final class ClientGuard implements ClientInterceptor {
-  static final CallOptions.Key<Boolean> UNSHARED =
-      CallOptions.Key.createWithDefault("pmesh-unshared", false);
-
   /** A call in this context closes at once, on its executor, and never reaches the network. */
   private static final Context CANCELLED = cancelledContext();
 
@@ -42,13 +37,6 @@ final class ClientGuard implements ClientInterceptor {
   @Override
   public <Q, R> ClientCall<Q, R> interceptCall(
       MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-    Preconditions.checkState(
-        options.getOption(InternalClientCalls.getStubTypeOption()) == null
-            || InternalClientCalls.getStubType(options) != InternalClientCalls.StubType.FUTURE
-            || options.getOption(UNSHARED),
-        "a future of %s would give its reply to other requests without the label: call it through"
-            + " MeshGrpc.future, or use MeshGrpc.unshared(stub) if no other request reads it",
-        method.getFullMethodName());
     return new GuardedClientCall<>(this, method, options, next);
   }
 

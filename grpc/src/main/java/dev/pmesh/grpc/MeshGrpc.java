@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * gRPC channels and servers on which everything that a call carries is labelled and checked. Stubs
- * and services are used as they are, but a future stub needs {@link #future} or {@link #unshared}.
+ * and services are used as they are.
  *
  * <p>A blocked call ends with {@code PERMISSION_DENIED}, and a refused one with {@code
  * UNAVAILABLE}. {@link #outcome} tells them from the same codes set by an application.
@@ -53,14 +53,11 @@ public final class MeshGrpc {
     return new MeshServerBuilder(enforcer, address);
   }
 
-  /**
-   * Makes a future stub's call, and gives a future that requests may share: each one that takes the
-   * outcome gains its label, and a callback runs in the zone that registers it.
-   */
+  /** Makes a future stub's call, and gives its outcome as a {@link CompletableFuture}. */
   public static <S extends AbstractFutureStub<S>, R> CompletableFuture<R> future(
       S stub, Function<S, ListenableFuture<R>> call) {
     Zone zone = Zone.current();
-    ListenableFuture<R> sent = call.apply(unshared(stub));
+    ListenableFuture<R> sent = call.apply(stub);
     CompletableFuture<R> relay = new CompletableFuture<>();
     Futures.addCallback(
         sent,
@@ -75,18 +72,15 @@ public final class MeshGrpc {
             relay.completeExceptionally(failure);
           }
         },
-        task -> zone.wrap(task).run());
+        Runnable::run);
     CompletableFuture<R> shared = zone.adopt(relay);
     Future<?> unused = shared.whenComplete((reply, failure) -> sent.cancel(true));
     return shared;
   }
 
-  /**
-   * A future stub that gives gRPC's own futures. Reading those raises no zone, so only the request
-   * that made a call may read its future. Without this or {@link #future}, the call is refused.
-   */
+  /** The stub itself. gRPC's own futures carry labels, so requests may share those too. */
   public static <S extends AbstractFutureStub<S>> S unshared(S stub) {
-    return stub.withOption(ClientGuard.UNSHARED, true);
+    return stub;
   }
 
   /** The block or refusal that ended a call, if one did. It works for plain callers too. */

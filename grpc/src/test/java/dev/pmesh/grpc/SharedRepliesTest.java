@@ -19,6 +19,7 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** One request makes a call, and another reads the reply. */
@@ -101,15 +102,14 @@ class SharedRepliesTest extends MeshFixture {
   }
 
   @Test
-  void aBareFutureIsRefusedUnlessItsRequestKeepsItToItself() throws Exception {
-    Stub stub = stub();
-    try (Scope scope = profiles.enter("entry")) {
-      assertThatThrownBy(stub::faith)
-          .isInstanceOf(IllegalStateException.class)
-          .hasMessageContaining("MeshGrpc.future");
-      ListenableFuture<String> reply = MeshGrpc.unshared(stub).faith();
-      CompletableFuture.runAsync(this::replyWithFaith).join();
-      assertHoldsReligion(reply.get());
+  void aBareFutureRaisesEachRequestThatTakesItsReply() throws Exception {
+    ListenableFuture<String> shared;
+    try (Scope first = profiles.enter("entry")) {
+      shared = stub().faith();
+    }
+    replyWithFaith();
+    try (Scope second = profiles.enter("entry")) {
+      assertHoldsReligion(shared.get());
     }
   }
 
@@ -130,15 +130,19 @@ class SharedRepliesTest extends MeshFixture {
     }
     Thread reader = Thread.currentThread();
 
+    AtomicBoolean reading = new AtomicBoolean();
+    CompletableFuture<Void> replied =
+        CompletableFuture.runAsync(
+            () -> {
+              await()
+                  .atMost(PATIENCE)
+                  .until(() -> reading.get() && reader.getState() == Thread.State.WAITING);
+              replyWithFaith();
+            });
     try (Scope second = profiles.enter("entry")) {
       assertThat(shared.next()).isEqualTo("public");
       assertThat(second.zone().label()).isEqualTo(Label.PUBLIC);
-      CompletableFuture<Void> replied =
-          CompletableFuture.runAsync(
-              () -> {
-                await().atMost(PATIENCE).until(() -> reader.getState() == Thread.State.WAITING);
-                replyWithFaith();
-              });
+      reading.set(true);
       assertHoldsReligion(shared.next());
       replied.join();
     }

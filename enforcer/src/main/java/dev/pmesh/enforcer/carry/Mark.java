@@ -50,9 +50,7 @@ final class Mark {
     if (holder instanceof MarkedFuture<?> marked) {
       return marked.mark();
     }
-    Mark fresh = new Mark(Label.PUBLIC, null);
-    Mark known = MARKS.putIfAbsent(holder, fresh);
-    return known == null ? fresh : known;
+    return MARKS.computeIfAbsent(holder, first -> new Mark(Label.PUBLIC, null));
   }
 
   /** Gives a mark to a holder that no other code has seen yet. */
