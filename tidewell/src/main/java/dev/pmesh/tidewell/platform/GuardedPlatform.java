@@ -2,6 +2,7 @@ package dev.pmesh.tidewell.platform;
 
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.FileSink;
 import dev.pmesh.grpc.MeshGrpc;
@@ -10,8 +11,10 @@ import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.kafka.GuardedConsumer;
 import dev.pmesh.kafka.GuardedKafka;
 import dev.pmesh.kafka.GuardedProducer;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.query.QueryClient;
 import dev.pmesh.tidewell.plan.PolicyText;
+import dev.pmesh.tidewell.plan.RunClock;
 import dev.pmesh.tidewell.wire.Truths;
 import dev.pmesh.tidewell.workload.Flow;
 import io.grpc.ManagedChannelBuilder;
@@ -39,7 +42,21 @@ public final class GuardedPlatform implements Platform {
   /** Takes over an enforcer that holds a lease. */
   public GuardedPlatform(Enforcer enforcer, Truths truths) {
     this.enforcer = enforcer;
-    this.categories = new Beliefs(enforcer.gate().policy(), truths);
+    this.categories = new Beliefs(awaitPolicy(enforcer), truths);
+  }
+
+  /** A first lease can lapse at once on a machine where a whole fleet is starting. */
+  private static Policy awaitPolicy(Enforcer enforcer) {
+    for (int triesLeft = 600; ; triesLeft--) {
+      try {
+        return enforcer.gate().policy();
+      } catch (RefusedException noLease) {
+        if (triesLeft == 0) {
+          throw noLease;
+        }
+        RunClock.now().sleep(0.1);
+      }
+    }
   }
 
   @Override
