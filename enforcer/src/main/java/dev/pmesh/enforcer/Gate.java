@@ -189,6 +189,7 @@ public final class Gate {
   }
 
   /** Refuses a transfer for a cause that the adapter found, and counts that. */
+  @CheckReturnValue
   public Denial refuse(Reason reason) {
     return denials.refuse(reason);
   }

@@ -134,7 +134,6 @@ class ZoneInsideZoneTest extends MeshFixture {
     assertThat(Arrays.stream(Gate.class.getMethods()))
         .filteredOn(
             method -> List.of(Denial.class, Transfer.class).contains(method.getReturnType()))
-        .filteredOn(method -> !method.getName().equals("refuse"))
         .isNotEmpty()
         .allMatch(method -> method.isAnnotationPresent(CheckReturnValue.class));
   }
