@@ -63,6 +63,27 @@ class FlowCountsTest extends OnDatabase {
         .containsOnly("notes.id", "notes.body", "notes.n");
   }
 
+  @Test
+  void renamedColumnIsTiedToItsOldNameBeforeItCanBeRead() throws SQLException {
+    site.admin("ALTER TABLE notes RENAME body TO creed");
+    site.ask("app", "SELECT id FROM notes");
+
+    assertThat(counted(Outcome.RENAMED))
+        .map(flow -> flow.source() + " " + flow.through())
+        .containsExactly("notes.creed [notes.body]");
+  }
+
+  @Test
+  void readOfAGeneratedColumnNamesWhatItIsMadeFrom() throws SQLException {
+    site.create(
+        "CREATE TABLE t_g (id int PRIMARY KEY, a int, g int GENERATED ALWAYS AS (a + 1) STORED)");
+    site.ask("app", "SELECT g FROM t_g");
+
+    assertThat(counted(Outcome.ALLOWED))
+        .flatExtracting(FlowCount::through)
+        .contains("t_g.a", "t_g.g");
+  }
+
   private List<FlowCount> counted(Outcome outcome) {
     site.mesh.enforcer("app").close();
     return site.mesh.tallies().stream()

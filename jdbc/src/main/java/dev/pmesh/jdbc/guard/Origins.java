@@ -30,11 +30,19 @@ final class Origins {
       List<String> through = new ArrayList<>(ofViews);
       through.addAll(table.sourceNames(input.columns()));
       origins.add(new Origin(table.name(), through));
-      table
-          .listOnce()
-          .map(open -> new Origin(table.name(), open))
-          .ifPresent(open -> gate.count(open, input.store(), Label.PUBLIC, Outcome.LISTED));
+      table.listOnce().ifPresent(open -> describe(input, open));
     }
+  }
+
+  /** Tells the roots which new sources can have no earlier copies, and which have older names. */
+  private void describe(Input input, List<String> openColumns) {
+    Table table = input.table();
+    gate.count(new Origin(table.name(), openColumns), input.store(), Label.PUBLIC, Outcome.LISTED);
+    table
+        .renamings()
+        .forEach(
+            (now, former) ->
+                gate.count(new Origin(now, former), input.store(), Label.PUBLIC, Outcome.RENAMED));
   }
 
   /** Counts an allowed flow from one input to a reader or a table. */

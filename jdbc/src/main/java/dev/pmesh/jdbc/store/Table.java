@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -255,6 +257,20 @@ public final class Table {
     return listed.compareAndSet(false, true)
         ? Optional.of(sourceNames(enrolledColumns))
         : Optional.empty();
+  }
+
+  /** The source names of it and its columns that were once others, each with those others. */
+  public Map<String, List<String>> renamings() {
+    List<String> former = sourceNames(List.of());
+    Map<String, List<String>> renamings = new HashMap<>(Map.of(displayName, former));
+    for (String column : relation.columnNames()) {
+      String now = displayName + "." + column;
+      List<String> others = sourceNames(List.of(column));
+      others.removeIf(name -> name.equals(now) || former.contains(name));
+      renamings.put(now, others);
+    }
+    renamings.values().removeIf(List::isEmpty);
+    return renamings;
   }
 
   private Stream<String> formerNamesOf(String column) {
