@@ -10,6 +10,7 @@ import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import io.grpc.Status;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -50,6 +51,12 @@ public final class ControlOptions {
   /** Whether the command speaks to a cluster that {@code pmesh up} runs, with its authority. */
   public boolean local() {
     return control == null && credentials == null && !Detached.running(cluster()).isEmpty();
+  }
+
+  /** Whether the control nodes are those of a cluster that {@code pmesh up} runs here. */
+  public boolean reachesLocal() {
+    return !Detached.running(cluster()).isEmpty()
+        && !Collections.disjoint(addresses(), cluster().controlAddresses());
   }
 
   /** The policy in force. */

@@ -3,6 +3,9 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.HikariDataSource;
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -45,6 +48,27 @@ class UnguardedTest extends OnDatabase {
     }
     assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows())
         .containsExactly("Ann");
+  }
+
+  @Test
+  void aPoolUnderTheGuardLendsItsRoleToNobodyElse() throws SQLException {
+    HikariConfig config = new HikariConfig();
+    config.setDataSource(bare());
+    config.setMaximumPoolSize(2);
+    String read = "SELECT name FROM public.members";
+    try (HikariDataSource pool = new HikariDataSource(config)) {
+      try (GuardedDataSource guarded = new GuardedDataSource(site.mesh.enforcer("ads"), pool);
+          Connection connection = guarded.getConnection();
+          Scope scope = site.enter("ads")) {
+        connection.setAutoCommit(false);
+        assertThat(Site.run(connection, read)).hasSize(3);
+      }
+      try (Connection one = pool.getConnection();
+          Connection two = pool.getConnection()) {
+        assertFails("42501", () -> Site.run(one, read));
+        assertFails("42501", () -> Site.run(two, read));
+      }
+    }
   }
 
   @Test

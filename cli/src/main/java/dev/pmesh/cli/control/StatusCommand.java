@@ -43,7 +43,7 @@ public final class StatusCommand extends AdminCommand {
 
   private List<String> databaseProblems() {
     List<String> examined =
-        databases.given().isEmpty() && control.local()
+        databases.given().isEmpty() && control.reachesLocal()
             ? Databases.local(control)
             : databases.given();
     return examined.parallelStream().flatMap(servers -> problems(servers).stream()).toList();

@@ -78,11 +78,12 @@ public final class DoctorCommand implements Subcommand {
   private List<Credentials> plainClients(Policy policy) {
     List<Credentials> all = new ArrayList<>(List.of(control.credentials(Role.ADMIN)));
     clients.forEach(folder -> all.add(Credentials.load(folder)));
-    if (control.local()) {
+    if (control.reachesLocal()) {
       policy.destinations(Kind.SERVICE).stream()
           .filter(name -> !name.endsWith("*"))
           .findFirst()
-          .ifPresent(name -> all.add(control.credentials(new Identity(Role.SERVICE, name))));
+          .ifPresent(
+              name -> all.add(control.cluster().credentials(new Identity(Role.SERVICE, name))));
     }
     return all;
   }

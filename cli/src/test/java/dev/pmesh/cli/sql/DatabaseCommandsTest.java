@@ -2,6 +2,7 @@ package dev.pmesh.cli.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.cli.Pmesh;
 import dev.pmesh.cluster.ClusterFolder;
@@ -56,7 +57,7 @@ class DatabaseCommandsTest {
 
   @Test
   void aDatabaseIsEnrolledAndALabelCorrectedWithItsOwnersApproval() throws Exception {
-    String topology = file("topology.json", "{\"queues\": 0}");
+    String topology = file("topology.json", "{\"queues\": 0, \"standby\": true}");
     pmesh(0, "up", "--topology", topology, "--policy", file("policy.yaml", POLICY));
     try (Connection operator = plain(cluster().credentials(Role.OPERATOR)).getConnection();
         Statement sql = operator.createStatement()) {
@@ -90,6 +91,19 @@ class DatabaseCommandsTest {
 
     assertThat(pmesh(0, "sql", "vouch")).contains("Vouched for the database");
     assertThat(pmesh(0, "audit", "--json")).contains("was not rolled back");
+
+    pmesh(0, "doctor");
+    pmesh(0, "status");
+    try (Connection operator = plain(cluster().credentials(Role.OPERATOR)).getConnection();
+        Statement sql = operator.createStatement()) {
+      sql.execute("ALTER ROLE \"service:ads\" SET role = pmesh_guard");
+      sql.execute("ALTER ROLE \"service:app\" SET role = pmesh_guard");
+      sql.execute("ALTER SYSTEM SET synchronous_standby_names = gone");
+      sql.execute("SELECT pg_reload_conf()");
+    }
+    String control = "--control=" + cluster().controlAddresses().get(0);
+    await().untilAsserted(() -> assertThat(pmesh(1, "status", control)).contains("standby gone"));
+    assertThat(pmesh(1, "doctor")).contains("standby gone", "a client with no guard can read");
   }
 
   private void run(String service, String route, String sql) throws SQLException {
