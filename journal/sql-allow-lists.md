@@ -52,8 +52,8 @@ I ran the queries and writes of 77 files of PostgreSQL 15's regression tests thr
 
 | Of the 9,500 or so that the server accepts | Before | After |
 | --- | --- | --- |
-| The same answer | 7,441 | 8,013 |
-| Refused by name | 1,865 | 1,481 |
+| The same answer | 7,441 | 8,012 |
+| Refused by name | 1,865 | 1,482 |
 | A false syntax error | 154 | 0 |
 | A false "does not exist" | 44 | 3, all `unnest` of a `tsvector` |
 | Another answer | 3 | 2: a sequence's next value, and a `regclass` printed with its schema |

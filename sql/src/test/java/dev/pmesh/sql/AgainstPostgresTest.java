@@ -149,6 +149,16 @@ class AgainstPostgresTest {
   }
 
   @Test
+  void everyBuiltInOperatorIsAccepted() throws SQLException {
+    List<String> symbols = postgres.run("SELECT DISTINCT oprname FROM pg_operator").rows();
+    assertThat(symbols).hasSizeGreaterThan(50);
+    for (String symbol : symbols) {
+      String query = "SELECT name " + symbol.replace("?", "??") + " city FROM members";
+      assertThat(Fixtures.analyze(query).columns()).as(query).hasSize(2);
+    }
+  }
+
+  @Test
   void wholeRowsLeaveOutHiddenColumns() throws SQLException {
     String query = "SELECT o, row_to_json(o), count(o.*) OVER () FROM orders o";
     Result expected = postgres.run(query);

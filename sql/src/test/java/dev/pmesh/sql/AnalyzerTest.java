@@ -103,6 +103,7 @@ class AnalyzerTest {
       SELECT 1 OPERATOR(pg_catalog.+) 2 | operator with a schema
       WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n FROM r) CYCLE n SET c USING p TABLE r | CYCLE
       INSERT INTO members (id, tags[1]) VALUES (1, 'a') | an element of a column
+      SELECT ### id FROM members | operator ###
       SELECT 1_000 | underscores
       SELECT {fn now()} | JDBC escape
       SELECT id FROM members, orders | "id" is ambiguous

@@ -65,7 +65,10 @@ final class Outliner {
   }
 
   private void other(int at) {
-    if (tokens.is(at, "operator", "(") && tokens.is(at + 3, ".")) {
+    Token token = tokens.get(at);
+    if (token.type() == Token.Type.OPERATOR && !Vocabulary.OPERATORS.contains(token.text())) {
+      throw UntraceableException.unsupported("operator " + token.text());
+    } else if (tokens.is(at, "operator", "(") && tokens.is(at + 3, ".")) {
       throw UntraceableException.unsupported("an operator with a schema");
     } else if (sketch.afterOperand && definesColumns(at)) {
       columnDefinitions(at);

@@ -93,6 +93,15 @@ public final class Vocabulary {
           json_to_recordset jsonb_to_recordset string_to_table unnest
           """);
 
+  /** The symbols of the built-in operators, which are the only ones on the search path. */
+  static final Set<String> OPERATORS =
+      words(
+          """
+          !! != !~ !~* !~~ !~~* # ## #- #> #>> % & && &< &<| &> * *< *<= *<> *= *> *>= + - -> ->> -|-
+          / < <-> << <<= <<| <= <> <@ <^ = > >= >> >>= >^ ? ?# ?& ?- ?-| ?| ?|| @ @-@ @> @? @@ @@@
+          ^ ^@ | |&> |/ |>> || ||/ ~ ~* ~<=~ ~<~ ~= ~>=~ ~>~ ~~ ~~*
+          """);
+
   /** It moves a sequence, whose values carry no label. */
   public static final String NEXTVAL = "nextval";
 
