@@ -334,7 +334,7 @@ final class Session {
 
   private SQLException refused(Plans plans, UntraceableException cause) throws SQLException {
     requireFresh(plans);
-    gate.refuse(RefusedException.Reason.UNTRACEABLE);
+    var unusedButCounted = gate.refuse(RefusedException.Reason.UNTRACEABLE);
     return new SQLException(cause.getMessage(), cause.sqlState());
   }
 
