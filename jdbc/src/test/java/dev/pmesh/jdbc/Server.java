@@ -19,13 +19,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** Real PostgreSQL nodes under one authority, in a temporary folder. */
-final class Server implements AutoCloseable {
+public final class Server implements AutoCloseable {
   final Path dir;
   private final Map<Identity, Credentials> issued = new ConcurrentHashMap<>();
   private final List<Child> running = new ArrayList<>();
   private final List<String> addresses = new ArrayList<>();
 
-  Server() {
+  public Server() {
     try {
       dir = Files.createTempDirectory("pmesh-jdbc");
     } catch (IOException e) {
@@ -42,20 +42,20 @@ final class Server implements AutoCloseable {
     return server;
   }
 
-  PostgresNode node(String name) {
+  public PostgresNode node(String name) {
     Credentials store = credentials(Role.STORE, name);
     PostgresNode node = PostgresNode.of(name, dir.resolve(name), "127.0.0.1", Ports.free(), store);
     addresses.add(node.address());
     return node.set("shared_buffers", "32MB");
   }
 
-  Child start(PostgresNode node) {
+  public Child start(PostgresNode node) {
     Child child = node.start();
     running.add(child);
     return child;
   }
 
-  PGSimpleDataSource plain(String database, Role role, String name) {
+  public PGSimpleDataSource plain(String database, Role role, String name) {
     PGSimpleDataSource source = Postgres.dataSource(addresses, credentials(role, name));
     source.setDatabaseName(database);
     return source;
