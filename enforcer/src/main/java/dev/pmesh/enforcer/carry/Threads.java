@@ -122,9 +122,9 @@ public final class Threads implements Weaving {
   static final class PollWork {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.Return @Nullable Object item) {
-      boolean isPlumbing =
-          item instanceof Runnable && Author.of(item.getClass()) == Author.PLUMBING;
-      if (item != null && !isPlumbing) {
+      if (item != null
+          && Custody.isInherited()
+          && !(item instanceof Runnable && Callback.isPlumbing(item))) {
         TakeWork.enter();
       }
     }
