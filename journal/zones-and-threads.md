@@ -34,7 +34,8 @@ the thread that completes the inner future. `CompletableFuture` has no hook arou
 a callback, as `thenApply` does an error. So a derived future remembers the zones upstream of it, and
 whoever takes its outcome gains their labels.
 
-A plain future that two requests share stays out of reach without a Java agent. The manual says so.
+A plain future that two requests share stayed out of reach without a Java agent. [The agent](agent.md) has since replaced
+these subclasses.
 
 ## The lease clock
 
