@@ -50,8 +50,6 @@ public final class CaffeineCaches implements Weaving {
             View.class);
       }
     }
-    // The cache's policy calls this form directly, to give an entry an expiry of its own.
-    weaver.advise(BOUNDED, named("put").and(not(isPublic())), MapAdvice.Put.class);
     weaver.advise(BOUNDED, named("refreshIfNeeded"), Refresh.class);
     weaver.advise(UNBOUNDED + "$UnboundedPolicy", nameStartsWith("get"), View.class);
   }

@@ -24,7 +24,8 @@ final class MapAdvice {
     weaver.advise(map, named("containsKey"), ContainsKey.class);
     weaver.advise(map, named("containsValue"), ReadAll.class);
     weaver.advise(map, namedOneOf("size", "estimatedSize", "longSize", "isEmpty"), Count.class);
-    weaver.advise(map, named("put").and(takesArguments(2)), Put.class);
+    // Also the forms with more arguments, which bulk loads and a cache's policy call directly.
+    weaver.advise(map, named("put"), Put.class);
     weaver.advise(map, namedOneOf("putIfAbsent", "replace").and(takesArguments(2)), Offer.class);
     weaver.advise(map, named("replace").and(returns(boolean.class)), Swap.class);
     weaver.advise(map, named("remove").and(takesArguments(1)), Remove.class);
