@@ -47,6 +47,26 @@ or aborts slow ones. Each transport needed its own abort:
 `FrozenExitTest` stops a writer halfway through a record, tightens on a real control plane, and continues it. The writer has
 died of SIGKILL by then, and the pipe holds nothing of the forbidden end of the record.
 
+## Resting between writes
+
+The timer still killed running processes. A hand-over to an outside server lasted until the response, so a long collection after the
+request had arrived was fatal. And a write to a full standard output ignores interrupts, so a 7 s outage of the control plane killed a
+process whose log reader was slow.
+
+| Option | Outcome |
+| --- | --- |
+| No timer for public data | Removing a sink forbids public data too, and a process with allowed data would still die. |
+| End the hand-over once the library has sent all | The JDK's client asks for more body while TLS still buffers the last. gRPC has no such signal for a unary call. |
+| Set the timer only around the system call | Chosen. The agent wakes a connection's hand-overs before each write that does not block, and fails the write if one has no lease. |
+
+A write to standard output does block, and closing the stream to abort it would end all logging. So it waits in `poll` with no timer,
+and then writes at most 4,096 bytes, which a pipe with room takes at once. Another process that shares the pipe can take that room
+first, and the write then blocks with its timer set.
+
+A resting hand-over is no longer aborted for want of a lease, so a request that has arrived gets its reply after an outage.
+`WaitingExitsTest` stops a process through a whole tightening while it waits for an HTTP reply, a gRPC reply and room on its output. It
+lives, gets both replies, and does not print what was forbidden meanwhile.
+
 ## What is a constant log message
 
 "No arguments" is not enough, since `log.info("faith " + value)` has none. The JVM interns string constants and not strings built
