@@ -5,6 +5,7 @@ import dev.pmesh.cluster.Cluster;
 import dev.pmesh.cluster.Place;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.kafka.admin.Brokers;
+import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Jvm;
 import dev.pmesh.local.Launch;
@@ -26,6 +27,13 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -191,6 +199,15 @@ public final class Run {
       brokers.createTopics(
           Map.of(Rules.TOPIC, 6, Rules.ORDERS, 2, Rules.DIGESTS, 2, Rules.CHANGELOG, 2));
       brokers.applyAcls(machine.control.policy());
+      if (options.upgradeTo != null) {
+        // The upgrade's first step: what the newer `pmesh kafka acls` adds for keyed state.
+        var changelog =
+            new ResourcePattern(ResourceType.TOPIC, Rules.CHANGELOG, PatternType.LITERAL);
+        var entry =
+            new AccessControlEntry(
+                "User:service", "*", AclOperation.ALTER_CONFIGS, AclPermissionType.ALLOW);
+        Calls.await(brokers.admin().createAcls(List.of(new AclBinding(changelog, entry))).all());
+      }
     }
     Chores.insist(
         "prepare the database",

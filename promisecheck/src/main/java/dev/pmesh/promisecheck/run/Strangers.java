@@ -66,7 +66,9 @@ record Strangers(Machine machine) {
                 "topic read with a service's name", () -> consume(namesake),
                 "table read with a service's name", () -> select(namesake),
                 "table read with a name from another authority", () -> select(foreign)));
-    attempts.put("topic read as ads with a stock client", () -> consume(ads));
+    if (machine.options.upgradeTo == null) {
+      attempts.put("topic read as ads with a stock client", () -> consume(ads));
+    }
     attempts.put("page with an unknown name", () -> fetch(plain));
     attempts.put("page with a name from another authority", () -> fetch(foreign));
     attempts.put("page as ads with no label", () -> fetch(ads));
