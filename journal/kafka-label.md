@@ -101,8 +101,8 @@ already, and the client got `INVALID_TXN_STATE`, which Kafka's producer treats a
 
 Aborting and going on was the first idea, but a client in that state refuses every call. And the commit had taken effect, so handing the
 batch over again would have doubled its output. The producer now gets a new client, whose `initTransactions` ends the old transaction one
-way or the other, and the consumer skips to the offsets that are then committed. A fenced producer still ends the consumer. So does a
-timeout, after which a successor may hold the id.
+way or the other, and the consumer skips to the offsets that are then committed. A fenced producer still ends the consumer. So did a
+timeout, until it could be [told from a rival](kafka-handler-effects.md#a-timeout-is-not-a-rival).
 
 Reading that path showed a second bug. A consumer that gave up still committed what it counted as done, on its way out, which undid
 the offsets of a transaction that had committed unseen. `UnsettledTransactionTest` has both. It injects the error into a real client, as

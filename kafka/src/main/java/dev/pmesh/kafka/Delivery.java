@@ -157,21 +157,20 @@ final class Delivery<K, V> implements AutoCloseable {
   /** Whether the batch is done with. */
   private boolean run(Label joined) {
     Zone zone = gate.open(joined, batch.get(0).lane.topic.name, null);
-    try (Scope scope = zone.bind()) {
-      try (Attempt attempt = new Attempt(zone, lanes.transactions, parking != null)) {
-        return lanes.transactions == null
-            ? runPlainly(attempt)
-            : runInTransaction(attempt, lanes.transactions);
-      } catch (Transaction.Failed notTheRecordsFault) {
-        if (notTheRecordsFault.overdue && batch.size() > 1) {
-          singles = batch.size();
-        }
-        throw notTheRecordsFault;
-      } catch (Exception failure) {
-        return failed(failure);
-      } catch (Error fatal) {
-        throw new HandlerDied(batch.get(0).reference(), fatal);
+    try (Scope scope = zone.bind();
+        Attempt attempt = new Attempt(zone, lanes.transactions, parking != null)) {
+      return lanes.transactions == null
+          ? runPlainly(attempt)
+          : runInTransaction(attempt, lanes.transactions);
+    } catch (Transaction.Failed notTheRecordsFault) {
+      if (notTheRecordsFault.overdue && batch.size() > 1) {
+        singles = batch.size();
       }
+      throw notTheRecordsFault;
+    } catch (Exception failure) {
+      return failed(zone, failure);
+    } catch (Error fatal) {
+      throw new HandlerDied(batch.get(0).reference(), fatal);
     } finally {
       zone.end();
     }
@@ -246,8 +245,11 @@ final class Delivery<K, V> implements AutoCloseable {
     return true;
   }
 
-  /** A block is audited, so it ends a single record. The others of a batch may be allowed. */
-  private boolean failed(Exception failure) {
+  /**
+   * A block is audited, so it ends a single record. The others of a batch may be allowed. This runs
+   * outside the zone, so that what it reports stays readable in the log.
+   */
+  private boolean failed(Zone zone, Exception failure) {
     FlowException outcome = FlowException.behind(failure);
     if (outcome instanceof RefusedException) {
       throw outcome;
@@ -276,7 +278,9 @@ final class Delivery<K, V> implements AutoCloseable {
       first.hadUnsendableOutput = true;
       return false;
     }
-    parking.park(first, failure);
+    try (Scope scope = zone.bind()) {
+      parking.park(first, failure);
+    }
     return true;
   }
 
