@@ -9,6 +9,7 @@ import java.util.List;
 
 /** Makes the schema {@code pmesh}, or brings it up to date, in one transaction. */
 final class Scripts {
+  /** A migration runs them too, so they replace functions and keep the tables that are there. */
   private static final List<String> FORMAT =
       List.of(
           "labels.sql",
@@ -60,11 +61,7 @@ final class Scripts {
 
   private static void run(Connection operator, List<String> scripts) throws SQLException {
     for (String script : scripts) {
-      Queries.run(
-          operator,
-          Queries.resource(Scripts.class, script)
-              .replace("CREATE FUNCTION", "CREATE OR REPLACE FUNCTION")
-              .replaceAll("(?m)^(CREATE (UNLOGGED )?TABLE) pmesh", "$1 IF NOT EXISTS pmesh"));
+      Queries.run(operator, Queries.resource(Scripts.class, script));
     }
   }
 }

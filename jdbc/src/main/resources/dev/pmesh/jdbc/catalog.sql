@@ -3,7 +3,8 @@
 -- A stamp names one schema on one run of one server. Every guarded statement calls pmesh.at with the
 -- stamp that it was analysed under. The functions claim to be immutable, so the planner evaluates
 -- them once and a prepared statement pays nothing. Replacing pmesh.at discards all such plans.
-CREATE FUNCTION pmesh.expect(stamp text, epoch text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
+CREATE OR REPLACE FUNCTION pmesh.expect(stamp text, epoch text) RETURNS text
+LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
   present text := epoch || '/' || 'pmesh.state'::regclass::oid || '/' || CASE
     WHEN pg_is_in_recovery() THEN 'standby'
@@ -17,15 +18,17 @@ END $$;
 
 SELECT pmesh.new_epoch();
 
-CREATE FUNCTION pmesh.name_of(rel regclass) RETURNS text LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION pmesh.name_of(rel regclass) RETURNS text LANGUAGE sql STABLE AS $$
   SELECT CASE nspname WHEN 'public' THEN relname::text ELSE nspname || '.' || relname END
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = rel $$;
 
-CREATE FUNCTION pmesh.columns_of(rel regclass) RETURNS SETOF text LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION pmesh.columns_of(rel regclass) RETURNS SETOF text
+LANGUAGE sql STABLE AS $$
   SELECT attname::text FROM pg_attribute
   WHERE attrelid = rel AND attnum > 0 AND NOT attisdropped AND attname <> 'pmesh_label' $$;
 
-CREATE FUNCTION pmesh.admit(target regclass, label text) RETURNS text LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION pmesh.admit(target regclass, label text) RETURNS text
+LANGUAGE plpgsql AS $$
 DECLARE
   name text := pmesh.name_of(target);
   free text := name;
@@ -53,7 +56,7 @@ BEGIN
 END $$;
 
 -- Rows that are there already will be read under the table's source.
-CREATE FUNCTION pmesh.enrol(target regclass) RETURNS boolean
+CREATE OR REPLACE FUNCTION pmesh.enrol(target regclass) RETURNS boolean
 LANGUAGE plpgsql SET pmesh.busy = on AS $$
 DECLARE
   has_rows boolean;
@@ -77,7 +80,7 @@ BEGIN
 END $$;
 
 -- Takes over a table that the calling service has just made with CREATE TABLE AS.
-CREATE FUNCTION pmesh.adopt(target regclass, label text) RETURNS text
+CREATE OR REPLACE FUNCTION pmesh.adopt(target regclass, label text) RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET pmesh.busy = on AS $$
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = target AND
@@ -89,7 +92,8 @@ BEGIN
 END $$;
 
 -- One command renames one column at most, so a name that went and a name that came are the same.
-CREATE FUNCTION pmesh.follow(target regclass, renamed boolean) RETURNS void LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION pmesh.follow(target regclass, renamed boolean) RETURNS void
+LANGUAGE sql AS $$
   UPDATE pmesh.tables t SET
     names = CASE WHEN pmesh.name_of(rel) = ANY (names) THEN names
       ELSE names || pmesh.name_of(rel) END,
@@ -102,7 +106,7 @@ CREATE FUNCTION pmesh.follow(target regclass, renamed boolean) RETURNS void LANG
       FROM pmesh.columns_of(rel) c)
   WHERE rel = target $$;
 
-CREATE FUNCTION pmesh.on_ddl() RETURNS event_trigger
+CREATE OR REPLACE FUNCTION pmesh.on_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   dropped int[];

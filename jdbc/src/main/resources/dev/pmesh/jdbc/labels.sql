@@ -4,13 +4,13 @@
 CREATE SCHEMA IF NOT EXISTS pmesh;
 
 -- One row for each format whose guards may use the database.
-CREATE TABLE pmesh.state (
+CREATE TABLE IF NOT EXISTS pmesh.state (
   version int NOT NULL,
   name text NOT NULL,
   -- Whether it has ever had guards of format 1.
   migrated boolean NOT NULL DEFAULT false);
 
-CREATE TABLE pmesh.tables (
+CREATE TABLE IF NOT EXISTS pmesh.tables (
   id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
   -- Names it in the control plane, and stays when the table is renamed.
   key text NOT NULL UNIQUE,
@@ -27,35 +27,36 @@ CREATE TABLE pmesh.tables (
   doubt text NOT NULL DEFAULT '-');
 
 -- A fingerprint of the names behind each part, as a control plane that starts over reuses ids.
-CREATE TABLE pmesh.meanings (part text, meaning int, PRIMARY KEY (part, meaning));
+CREATE TABLE IF NOT EXISTS pmesh.meanings (part text, meaning int, PRIMARY KEY (part, meaning));
 
-CREATE FUNCTION pmesh.fail(code text) RETURNS text LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION pmesh.fail(code text) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
   RAISE 'stopped by the guard' USING ERRCODE = code;
 END $$;
 
-CREATE FUNCTION pmesh.covers(a text, b text) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
+CREATE OR REPLACE FUNCTION pmesh.covers(a text, b text) RETURNS boolean LANGUAGE sql IMMUTABLE AS $$
   SELECT a = b OR string_to_array(a, ',') @> string_to_array(b, ',') $$;
 
-CREATE FUNCTION pmesh.merge(a text, b text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
+CREATE OR REPLACE FUNCTION pmesh.merge(a text, b text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
   RETURN (SELECT string_agg(DISTINCT part COLLATE "C", ',')
           FROM unnest(string_to_array(a || ',' || b, ',')) part);
 END $$;
 
 -- The planner inlines this, so a write that raises nothing calls no function.
-CREATE FUNCTION pmesh.joined(a text, b text) RETURNS text LANGUAGE sql IMMUTABLE AS $$
+CREATE OR REPLACE FUNCTION pmesh.joined(a text, b text) RETURNS text LANGUAGE sql IMMUTABLE AS $$
   SELECT CASE WHEN pmesh.covers(a, b) THEN a ELSE pmesh.merge(a, b) END $$;
 
 -- The next two give null, or stop the statement.
-CREATE FUNCTION pmesh.before(deadline float8) RETURNS text LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION pmesh.before(deadline float8) RETURNS text LANGUAGE sql AS $$
   SELECT CASE WHEN clock_timestamp() >= to_timestamp(deadline) THEN pmesh.fail('PM002') END $$;
 
-CREATE FUNCTION pmesh.within(label text, ceiling text) RETURNS text LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION pmesh.within(label text, ceiling text) RETURNS text LANGUAGE sql AS $$
   SELECT CASE WHEN ceiling IS NOT NULL AND NOT pmesh.covers(ceiling, label)
     THEN pmesh.fail('PM003') END $$;
 
-CREATE FUNCTION pmesh.raise(keys text[], labels text[], parts text[], meanings int[]) RETURNS bigint
+CREATE OR REPLACE FUNCTION pmesh.raise(keys text[], labels text[], parts text[], meanings int[])
+RETURNS bigint
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   INSERT INTO pmesh.meanings SELECT * FROM unnest(parts, meanings) ORDER BY 1 ON CONFLICT DO NOTHING;
   WITH raised AS (
@@ -64,7 +65,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT count(*) FROM raised $$;
 
 -- Has every read of a table carry a label. Guards cache the floor, so a rise changes the stamp.
-CREATE FUNCTION pmesh.raise_floor(table_id int, label text) RETURNS void
+CREATE OR REPLACE FUNCTION pmesh.raise_floor(table_id int, label text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch'));

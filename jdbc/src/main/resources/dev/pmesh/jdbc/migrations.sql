@@ -1,6 +1,6 @@
 -- Changes to the schema that would part data from its labels.
 
-CREATE FUNCTION pmesh.view_names() RETURNS text LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION pmesh.view_names() RETURNS text LANGUAGE sql STABLE AS $$
   SELECT md5(coalesce(string_agg(format('%I.%I.%I', nspname, relname, attname), ','
     ORDER BY c.oid, attnum), ''))
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -8,20 +8,21 @@ CREATE FUNCTION pmesh.view_names() RETURNS text LANGUAGE sql STABLE AS $$
   WHERE relkind = 'v' AND relpersistence <> 't'
     AND nspname NOT IN ('pg_catalog', 'information_schema') $$;
 
-CREATE FUNCTION pmesh.generated_columns() RETURNS TABLE (rel oid, num smallint)
+CREATE OR REPLACE FUNCTION pmesh.generated_columns() RETURNS TABLE (rel oid, num smallint)
 LANGUAGE sql STABLE AS $$
   SELECT adrelid, adnum FROM pg_attrdef JOIN pmesh.tables t ON t.rel = adrelid
   JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE attgenerated <> '' $$;
 
 -- The keys whose every change leaves a tombstone.
-CREATE FUNCTION pmesh.keys() RETURNS TABLE (rel oid, nums jsonb) LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION pmesh.keys() RETURNS TABLE (rel oid, nums jsonb)
+LANGUAGE sql STABLE AS $$
   SELECT indrelid, to_jsonb((indkey::smallint[])[0:indnkeyatts - 1])
   FROM pg_index JOIN pmesh.tables t ON t.rel = indrelid
   WHERE indisprimary AND indimmediate AND NOT EXISTS (SELECT FROM pg_attribute
     WHERE attrelid = indrelid AND attnum = ANY (indkey) AND attgenerated <> '') $$;
 
 -- A trigger is not told what a command changed, so this compares the catalog before and after.
-CREATE FUNCTION pmesh.on_alter() RETURNS event_trigger
+CREATE OR REPLACE FUNCTION pmesh.on_alter() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   was jsonb;
@@ -61,7 +62,7 @@ END $$;
 -- Only the command's text shows what USING reads. So each USING in it must have a form that reads
 -- just the column being changed: that column, or a function of it alone, and then perhaps a cast,
 -- and perhaps arithmetic with one number.
-CREATE FUNCTION pmesh.on_rewrite() RETURNS event_trigger
+CREATE OR REPLACE FUNCTION pmesh.on_rewrite() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   column_rewrite CONSTANT int := 4;

@@ -1,15 +1,15 @@
 -- Telling a database that has all its commits from one that was restored.
 
-CREATE TABLE pmesh.tokens (
+CREATE TABLE IF NOT EXISTS pmesh.tokens (
   id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
   token uuid NOT NULL DEFAULT gen_random_uuid(),
   made timestamptz NOT NULL DEFAULT clock_timestamp());
 
 -- The first token since the server last had to recover, which empties an unlogged table.
-CREATE UNLOGGED TABLE pmesh.unbroken (since bigint NOT NULL);
+CREATE UNLOGGED TABLE IF NOT EXISTS pmesh.unbroken (since bigint NOT NULL);
 
 -- Makes a token, unless the newest is younger than the interval.
-CREATE FUNCTION pmesh.new_token(unless_within interval) RETURNS SETOF pmesh.tokens
+CREATE OR REPLACE FUNCTION pmesh.new_token(unless_within interval) RETURNS SETOF pmesh.tokens
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   DELETE FROM pmesh.tokens WHERE id IN (SELECT id FROM pmesh.tokens
     WHERE id < (SELECT max(id) - 20000 FROM pmesh.tokens) FOR UPDATE SKIP LOCKED);
@@ -22,12 +22,12 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     INSERT INTO pmesh.unbroken SELECT id FROM fresh WHERE NOT EXISTS (SELECT FROM pmesh.unbroken))
   TABLE fresh $$;
 
-CREATE FUNCTION pmesh.millis(moment timestamptz) RETURNS bigint LANGUAGE sql STABLE AS $$
+CREATE OR REPLACE FUNCTION pmesh.millis(moment timestamptz) RETURNS bigint LANGUAGE sql STABLE AS $$
   SELECT floor(extract(epoch FROM moment) * 1000)::bigint $$;
 
 -- No program can set a file's change time, so a copy of the data folder has another. Without fsync,
 -- the same folder proves nothing after a restart.
-CREATE FUNCTION pmesh.place(token_id bigint, token_value uuid)
+CREATE OR REPLACE FUNCTION pmesh.place(token_id bigint, token_value uuid)
 RETURNS TABLE (objects text, server text, standby text, standby_clock bigint, name text,
   started bigint, copied bigint, has_token boolean, unbroken boolean, raised boolean)
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -52,7 +52,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 
 -- The last checkpoint, if it is one that ended a recovery or a run. A standby first has to make the
 -- last one that it replayed its own.
-CREATE FUNCTION pmesh.recovery_checkpoint() RETURNS SETOF text
+CREATE OR REPLACE FUNCTION pmesh.recovery_checkpoint() RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF pg_is_in_recovery() THEN
@@ -63,7 +63,7 @@ BEGIN
 END $$;
 
 -- Has every table read under its high-water label: for good, or until the doubt is lifted.
-CREATE FUNCTION pmesh.distrust(for_good boolean) RETURNS void
+CREATE OR REPLACE FUNCTION pmesh.distrust(for_good boolean) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   UPDATE pmesh.tables SET
@@ -76,7 +76,7 @@ BEGIN
 END $$;
 
 -- Runs with the caller's rights, which only an operator has.
-CREATE FUNCTION pmesh.lift_doubt() RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION pmesh.lift_doubt() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch'));
   UPDATE pmesh.tables SET doubt = '-' WHERE doubt <> '-';
@@ -86,17 +86,7 @@ BEGIN
 END $$;
 
 -- How far a standby must have replayed, or null if it does not follow this server.
-CREATE FUNCTION pmesh.position_for(standby text) RETURNS pg_lsn
+CREATE OR REPLACE FUNCTION pmesh.position_for(standby text) RETURNS pg_lsn
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT pg_current_wal_flush_lsn() FROM pg_stat_replication
   WHERE application_name = standby AND state = 'streaming' LIMIT 1 $$;
-
-REVOKE ALL ON ALL FUNCTIONS IN SCHEMA pmesh FROM PUBLIC;
-GRANT USAGE ON SCHEMA pmesh TO pmesh_guard;
-GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA pmesh TO pmesh_guard;
-GRANT SELECT ON ALL TABLES IN SCHEMA pmesh TO pmesh_guard;
-GRANT INSERT, UPDATE, DELETE ON pmesh.tombstones TO pmesh_guard;
-
--- Last, as in a dump: guards take these as the sign that the rest is there.
-CREATE EVENT TRIGGER pmesh_drop ON sql_drop EXECUTE FUNCTION pmesh.on_ddl();
-CREATE EVENT TRIGGER pmesh_ddl ON ddl_command_end EXECUTE FUNCTION pmesh.on_ddl();

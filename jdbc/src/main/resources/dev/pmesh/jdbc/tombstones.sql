@@ -1,7 +1,7 @@
 -- What deleted rows leave behind. Each key has a tombstone of its own, so only statements about the
 -- same row wait for each other.
 
-CREATE TABLE pmesh.tombstones (
+CREATE TABLE IF NOT EXISTS pmesh.tombstones (
   tbl int,
   -- The first key column: an integer itself, text and UUIDs hashed, and 0 for other types.
   slot bigint,
@@ -12,7 +12,7 @@ CREATE TABLE pmesh.tombstones (
   had text NOT NULL DEFAULT '-',
   PRIMARY KEY (tbl, slot, key));
 
-CREATE FUNCTION pmesh.slot(key text) RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
+CREATE OR REPLACE FUNCTION pmesh.slot(key text) RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
   SELECT ('x' || left(md5(rtrim(key)), 16))::bit(64)::bigint $$;
 
 -- One bit for each table says whether it has ever had a delete. The bits are in sequences, which
@@ -26,17 +26,19 @@ BEGIN
   END LOOP;
 END $$;
 
-CREATE FUNCTION pmesh.delete_bits(table_id int) RETURNS regclass LANGUAGE sql IMMUTABLE AS $$
+CREATE OR REPLACE FUNCTION pmesh.delete_bits(table_id int) RETURNS regclass
+LANGUAGE sql IMMUTABLE AS $$
   SELECT ('pmesh.deletes_' || table_id % 32)::regclass $$;
 
-CREATE FUNCTION pmesh.delete_bit(table_id int) RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
+CREATE OR REPLACE FUNCTION pmesh.delete_bit(table_id int) RETURNS bigint
+LANGUAGE sql IMMUTABLE AS $$
   SELECT 1::bigint << table_id / 32 % 63 $$;
 
 -- The planner inlines this, and is left with one built-in call on constants.
-CREATE FUNCTION pmesh.never_deleted(table_id int) RETURNS boolean LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION pmesh.never_deleted(table_id int) RETURNS boolean LANGUAGE sql AS $$
   SELECT pg_sequence_last_value(pmesh.delete_bits(table_id)) & pmesh.delete_bit(table_id) = 0 $$;
 
-CREATE FUNCTION pmesh.note_delete(table_id int) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION pmesh.note_delete(table_id int) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   bits regclass := pmesh.delete_bits(table_id);
 BEGIN
@@ -49,7 +51,7 @@ END $$;
 
 -- Guards of format 1 know one tombstone for each slot, so all keys share that until those guards are
 -- shut out. The lock has that moment wait for this transaction.
-CREATE FUNCTION pmesh.filed_under(whole_key bigint) RETURNS bigint
+CREATE OR REPLACE FUNCTION pmesh.filed_under(whole_key bigint) RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   PERFORM FROM pmesh.state WHERE version = 1 FOR KEY SHARE;
@@ -59,7 +61,8 @@ END $$;
 -- Leaves a tombstone for a row that had one label and is deleted under another. Gives their join.
 -- The first is null if the row is already gone.
 -- A table without a key needs only one for each pair of labels, under any number that is free.
-CREATE FUNCTION pmesh.bury(table_id int, in_slot bigint, whole_key bigint, own text, given text)
+CREATE OR REPLACE FUNCTION pmesh.bury(
+  table_id int, in_slot bigint, whole_key bigint, own text, given text)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   last text := pmesh.joined(coalesce(own, given), given);
@@ -90,7 +93,8 @@ END $$;
 
 -- A key's tombstone for a transaction whose snapshot is old. It fails to serialize if that has
 -- changed since. A query would also tie a serializable transaction to the tombstones next to it.
-CREATE FUNCTION pmesh.latest_tombstone(table_id int, in_slot bigint, filed bigint) RETURNS text
+CREATE OR REPLACE FUNCTION pmesh.latest_tombstone(table_id int, in_slot bigint, filed bigint)
+RETURNS text
 LANGUAGE plpgsql AS $$
 DECLARE
   buried text;
@@ -104,7 +108,7 @@ END $$;
 
 -- Joins a key's tombstone into the row that now has the key, and gives the row's label. It must run
 -- after the row is in the index and on a new snapshot: the insert may have waited for the delete.
-CREATE FUNCTION pmesh.revive(
+CREATE OR REPLACE FUNCTION pmesh.revive(
   table_id int, in_slot bigint, whole_key bigint, place tid, own text, ceiling text)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE

@@ -4,7 +4,7 @@
 
 -- Claims to be immutable, so that it fails a statement that meets no row. Plans with a policy are
 -- made anew for each role. Other roles keep the rows that their grants and policies give them.
-CREATE FUNCTION pmesh.unguarded(rel regclass) RETURNS boolean
+CREATE OR REPLACE FUNCTION pmesh.unguarded(rel regclass) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF current_user <> 'pmesh_guard' AND pg_has_role('pmesh_guard', 'MEMBER') THEN
@@ -15,7 +15,7 @@ BEGIN
   RETURN NOT EXISTS (SELECT FROM pg_policy WHERE polrelid = rel AND polname <> 'pmesh_guard_only');
 END $$;
 
-CREATE FUNCTION pmesh.close_table(target regclass) RETURNS void
+CREATE OR REPLACE FUNCTION pmesh.close_table(target regclass) RETURNS void
 LANGUAGE plpgsql SET pmesh.busy = on AS $$
 BEGIN
   IF NOT (SELECT relrowsecurity FROM pg_class WHERE oid = target) THEN

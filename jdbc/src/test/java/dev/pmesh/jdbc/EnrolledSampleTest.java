@@ -16,12 +16,11 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * The sample is a dump, in format 1, of a {@link Site} whose notes have clicks, religion and a
- * tombstone.
+ * The samples are dumps of a {@link Site}. In format 1 its notes have clicks, religion and a
+ * tombstone. In format 2 one of a member's likes has a tombstone with religion.
  */
 class EnrolledSampleTest extends OnDatabase {
   /** What a guard of format 1 sends, without its stamp. */
@@ -55,18 +54,16 @@ class EnrolledSampleTest extends OnDatabase {
   private String name;
   private Connection operator;
 
-  @BeforeEach
-  void restore() throws IOException, SQLException {
+  private void restore(int format) throws IOException, SQLException {
     database = Site.newDatabase(server);
     try (InputStream dump =
-            new GZIPInputStream(getClass().getResourceAsStream("/format-1.sql.gz"));
+            new GZIPInputStream(getClass().getResourceAsStream("/format-" + format + ".sql.gz"));
         Connection restoring = server.plain(database, Role.OPERATOR, "ops").getConnection();
         Statement restore = restoring.createStatement()) {
       restore.execute(new String(dump.readAllBytes(), UTF_8));
     }
     operator = server.plain(database, Role.OPERATOR, "ops").getConnection();
-    name = Site.run(operator, OLD_HELLO).get(0);
-    Site.run(operator, "GRANT pmesh_guard TO \"service:app\"");
+    name = Site.run(operator, "SELECT name FROM pmesh.state").get(0);
   }
 
   @AfterEach
@@ -75,7 +72,8 @@ class EnrolledSampleTest extends OnDatabase {
   }
 
   @Test
-  void aMigratedDatabaseKeepsItsLabelsAndEndsLikeANewOne() throws SQLException {
+  void aMigratedDatabaseKeepsItsLabelsAndEndsLikeANewOne() throws IOException, SQLException {
+    restore(1);
     assertThatThrownBy(() -> ask("ads", "SELECT name FROM members"))
         .hasMessageContaining("pmesh sql enrol");
     migrate();
@@ -100,7 +98,9 @@ class EnrolledSampleTest extends OnDatabase {
   }
 
   @Test
-  void guardsOfBothFormatsShareItUntilItIsClosed() throws SQLException {
+  void guardsOfBothFormatsShareItUntilItIsClosed() throws IOException, SQLException {
+    restore(1);
+    Site.run(operator, "GRANT pmesh_guard TO \"service:app\"");
     Site.run(
         operator,
         "CREATE TABLE t_likes (member int, other int, PRIMARY KEY (member, other));"
@@ -146,6 +146,21 @@ class EnrolledSampleTest extends OnDatabase {
     ask("app", "DELETE FROM t_likes WHERE member = 4", "religion");
     assertThat(labelOfLike(4, 1)).containsExactly("religion");
     assertThat(labelOfLike(4, 2)).isEmpty();
+  }
+
+  @Test
+  void aDatabaseInFormatTwoKeepsTheTombstoneOfEachKeyAndStaysClosed()
+      throws IOException, SQLException {
+    restore(2);
+    migrate();
+    String like = "SELECT 1 FROM t_likes WHERE member = 1 AND other = ";
+    assertBlocked(() -> ask("ads", like + "'a'"));
+    ask("app", "INSERT INTO t_likes VALUES (1, 'a'), (1, 'c')");
+    assertBlocked(() -> ask("ads", like + "'a'"));
+    assertThat(ask("ads", like + "'c'").rows()).containsExactly("1");
+    try (Connection bare = server.plain(database, Role.SERVICE, "ads").getConnection()) {
+      assertFails("42501", () -> Site.run(bare, like + "'c'"));
+    }
   }
 
   private void closeBesideAGuard() throws SQLException {
