@@ -405,7 +405,9 @@ class RecoveryTest {
     site.reconnect();
     assertInDoubt(() -> site.labelOf("notes", 1));
     try (Connection operator = site.operator()) {
+      assertThat(Vouching.isDue(operator)).isTrue();
       Vouching.admitLoss(operator, site.mesh.registry(), site.mesh.policy(), "ops", record -> {});
+      assertThat(Vouching.isDue(operator)).isFalse();
     }
     site.vouch();
     assertLostRowsKeepTheirLabels();

@@ -18,6 +18,7 @@ import dev.pmesh.tidewell.plan.PolicyText;
 import dev.pmesh.tidewell.plan.RunClock;
 import dev.pmesh.tidewell.report.Summary;
 import dev.pmesh.tidewell.workload.Event.Change;
+import dev.pmesh.tidewell.workload.Event.Fault;
 import dev.pmesh.tidewell.workload.Rules;
 import dev.pmesh.tidewell.workload.Workload;
 import io.grpc.Status;
@@ -76,6 +77,10 @@ final class Guarded implements Mode {
         return List.of(Json.MAPPER.readValue(stored, Answer[].class));
       }
     }
+    if (workload.timeline(Fault.class).stream().anyMatch(Guarded::mayHitADatabase)) {
+      new OnCall(plan, folder.credentials(Role.OPERATOR), admin, progress)
+          .watchUntil(start + RunClock.micros(workload.duration()));
+    }
     List<Answer> answers = new ArrayList<>();
     Rules rules = workload.rules();
     for (Change change : workload.timeline(Change.class)) {
@@ -93,6 +98,10 @@ final class Guarded implements Mode {
       }
     }
     return answers;
+  }
+
+  private static boolean mayHitADatabase(Fault fault) {
+    return fault.role() == Fault.Role.STORE || fault.role() == Fault.Role.MACHINE;
   }
 
   private Answer send(Change change, Rules before) {
