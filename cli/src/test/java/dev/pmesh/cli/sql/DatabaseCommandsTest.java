@@ -91,6 +91,8 @@ class DatabaseCommandsTest {
 
     assertThat(pmesh(0, "sql", "vouch")).contains("Vouched for the database");
     assertThat(pmesh(0, "audit", "--json")).contains("was not rolled back");
+    assertThat(pmesh(0, "sql", "vouch", "--rolled-back")).contains("Recorded a possible rollback");
+    assertThat(pmesh(0, "audit", "--json")).contains("may have been rolled back");
 
     pmesh(0, "doctor");
     pmesh(0, "status");
