@@ -93,7 +93,7 @@ public final class CaffeineCaches implements Weaving {
   }
 
   /** A listener gets the entry's label, and that of a request that chose to remove the entry. */
-  static final class Notify {
+  static final class Notify extends OpensScope {
     @Advice.OnMethodEnter(inline = false)
     static @Nullable Object enter(
         @Advice.This Object cache,
@@ -110,15 +110,10 @@ public final class CaffeineCaches implements Weaving {
           .apart(chosen ? label.join(Custody.current().label()) : label)
           .resume(Tenure.CALLBACK);
     }
-
-    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
-    static void exit(@Advice.Enter @Nullable Object scope) {
-      Pools.Run.exit(scope);
-    }
   }
 
   /** A refresh works on the entry alone, so it takes no label from the read that sets it off. */
-  static final class Refresh {
+  static final class Refresh extends OpensScope {
     private static final Members REFRESHES = new Members("refreshAfterWrite");
     private static final Members KEY = new Members("getKey");
     private static final Members VALUE = new Members("getValue");
@@ -130,11 +125,6 @@ public final class CaffeineCaches implements Weaving {
         return null;
       }
       return ledger.apart(ledger.labelOf(KEY.of(node), VALUE.of(node))).resume(Tenure.CALLBACK);
-    }
-
-    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
-    static void exit(@Advice.Enter @Nullable Object scope) {
-      Pools.Run.exit(scope);
     }
   }
 }

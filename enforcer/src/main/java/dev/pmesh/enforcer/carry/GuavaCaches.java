@@ -46,15 +46,10 @@ public final class GuavaCaches implements Weaving {
     }
   }
 
-  static final class Load {
+  static final class Load extends OpensScope {
     @Advice.OnMethodEnter(inline = false)
     static @Nullable Object enter(@Advice.FieldValue("map") Map<?, ?> cache) {
       return Ledger.open(cache) == null ? null : CacheAccess.scopeForLoader();
-    }
-
-    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
-    static void exit(@Advice.Enter @Nullable Object scope) {
-      Pools.Run.exit(scope);
     }
   }
 
@@ -88,7 +83,7 @@ public final class GuavaCaches implements Weaving {
   }
 
   /** A refresh that is only due works on the entry alone. Any other is the caller's as well. */
-  static final class Refresh {
+  static final class Refresh extends OpensScope {
     private static final Members OWN_LOADER = new Members("defaultLoader");
 
     @Advice.OnMethodEnter(inline = false)
@@ -107,15 +102,10 @@ public final class GuavaCaches implements Weaving {
           .apart(alone ? label : label.join(Custody.current().label()))
           .resume(Tenure.CALLBACK);
     }
-
-    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
-    static void exit(@Advice.Enter @Nullable Object scope) {
-      Pools.Run.exit(scope);
-    }
   }
 
   /** Guava tells the listener on whichever thread comes by, whose request must not be raised. */
-  static final class Notify {
+  static final class Notify extends OpensScope {
     @Advice.OnMethodEnter(inline = false)
     static @Nullable Object enter(
         @Advice.This Object cache, @Advice.FieldValue("removalNotificationQueue") Queue<?> queue) {
@@ -123,11 +113,6 @@ public final class GuavaCaches implements Weaving {
       return ledger == null
           ? null
           : ledger.apart(Custody.current().label()).resume(Tenure.CALLBACK);
-    }
-
-    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
-    static void exit(@Advice.Enter @Nullable Object scope) {
-      Pools.Run.exit(scope);
     }
   }
 

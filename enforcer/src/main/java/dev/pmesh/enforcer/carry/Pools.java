@@ -5,7 +5,6 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 
 import com.google.auto.service.AutoService;
-import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.weave.Weaver;
 import dev.pmesh.enforcer.weave.Weaving;
 import java.util.Arrays;
@@ -187,17 +186,10 @@ public final class Pools implements Weaving {
     }
   }
 
-  static final class Run {
+  static final class Run extends OpensScope {
     @Advice.OnMethodEnter(inline = false)
     static @Nullable Object enter(@Advice.This Object task) {
       return Ticket.redeem(task);
-    }
-
-    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
-    static void exit(@Advice.Enter @Nullable Object scope) {
-      if (scope != null) {
-        ((Scope) scope).close();
-      }
     }
   }
 

@@ -82,52 +82,41 @@ public final class Stages implements Weaving {
     return callback;
   }
 
-  private static void giveOutcome(@Nullable Object callback, Object dependent) {
-    if (callback instanceof Callback wrapped) {
-      Mark.assign(dependent, wrapped.outcome());
+  /** The stage that a method returns gets the mark of the callback that was wrapped on entry. */
+  abstract static class MakesStage {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Enter @Nullable Object callback, @Advice.Return Object dependent) {
+      if (callback instanceof Callback wrapped) {
+        Mark.assign(dependent, wrapped.outcome());
+      }
     }
   }
 
-  static final class OnOne {
+  static final class OnOne extends MakesStage {
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(value = 1, typing = DYNAMIC))
     static Object enter(@Advice.This Object input, @Advice.Argument(1) Object action) {
       return Callback.isPlumbing(action) ? action : new Callback.Plain(action, input);
     }
-
-    @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.Enter Object callback, @Advice.Return Object dependent) {
-      giveOutcome(callback, dependent);
-    }
   }
 
-  static final class Handle {
+  static final class Handle extends MakesStage {
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(value = 1, typing = DYNAMIC))
     static Object enter(@Advice.This Object input, @Advice.Argument(1) Object action) {
       return Callback.isPlumbing(action) ? action : new Callback.Binary(action, input);
     }
-
-    @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.Enter Object callback, @Advice.Return Object dependent) {
-      giveOutcome(callback, dependent);
-    }
   }
 
-  static final class Compose {
+  static final class Compose extends MakesStage {
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(value = 1, typing = DYNAMIC))
     static Object enter(@Advice.This Object input, @Advice.Argument(1) Object action) {
       return Callback.isPlumbing(action) ? action : new Callback.Composing(action, input);
     }
-
-    @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.Enter Object callback, @Advice.Return Object dependent) {
-      giveOutcome(callback, dependent);
-    }
   }
 
-  static final class OnTwo {
+  static final class OnTwo extends MakesStage {
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(value = 2, typing = DYNAMIC))
     static Object enter(
@@ -138,14 +127,9 @@ public final class Stages implements Weaving {
           ? action
           : alsoAfter(new Callback.Plain(action, input), other);
     }
-
-    @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.Enter Object callback, @Advice.Return Object dependent) {
-      giveOutcome(callback, dependent);
-    }
   }
 
-  static final class Combine {
+  static final class Combine extends MakesStage {
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(value = 2, typing = DYNAMIC))
     static Object enter(
@@ -156,38 +140,23 @@ public final class Stages implements Weaving {
           ? action
           : alsoAfter(new Callback.Binary(action, input), other);
     }
-
-    @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.Enter Object callback, @Advice.Return Object dependent) {
-      giveOutcome(callback, dependent);
-    }
   }
 
-  static final class Supply {
+  static final class Supply extends MakesStage {
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(value = 1, typing = DYNAMIC))
     static Object enter(@Advice.Argument(1) Object action) {
       return Callback.isPlumbing(action) ? action : new Callback.Plain(Custody.current(), action);
     }
-
-    @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.Enter Object callback, @Advice.Return Object dependent) {
-      giveOutcome(callback, dependent);
-    }
   }
 
   /** Without a result to give, the action may be a library's loop, like any task of a pool. */
-  static final class RunAsync {
+  static final class RunAsync extends MakesStage {
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(value = 1, typing = DYNAMIC))
     static Object enter(@Advice.Argument(1) Object action) {
       Ticket ticket = Callback.isPlumbing(action) ? null : Ticket.issue(action, false);
       return ticket == null ? action : new Callback.Plain(ticket.custody(), action);
-    }
-
-    @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.Enter Object callback, @Advice.Return Object dependent) {
-      giveOutcome(callback, dependent);
     }
   }
 

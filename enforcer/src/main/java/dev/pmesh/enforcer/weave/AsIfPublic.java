@@ -2,13 +2,15 @@ package dev.pmesh.enforcer.weave;
 
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import net.bytebuddy.description.method.MethodDescription;
 import net.bytebuddy.description.method.MethodList;
 import net.bytebuddy.description.type.TypeDescription;
 
 /**
- * An advice class, described as visible to all. The bridge calls it through a handle, but the Byte
- * Buddy that Spring Boot 3 picks still insists that the instrumented class can see it.
+ * An advice class with the methods that it inherits, described as visible to all. The bridge calls
+ * it through a handle, but the Byte Buddy that Spring Boot 3 picks still insists that the
+ * instrumented class can see it.
  */
 final class AsIfPublic extends TypeDescription.ForLoadedType {
   private final Class<?> advice;
@@ -21,7 +23,10 @@ final class AsIfPublic extends TypeDescription.ForLoadedType {
   @Override
   public MethodList<MethodDescription.InDefinedShape> getDeclaredMethods() {
     return new MethodList.Explicit<>(
-        Arrays.stream(advice.getDeclaredMethods()).map(AsIfPublic::visible).toList());
+        Stream.<Class<?>>iterate(advice, type -> type != Object.class, Class::getSuperclass)
+            .flatMap(type -> Arrays.stream(type.getDeclaredMethods()))
+            .map(AsIfPublic::visible)
+            .toList());
   }
 
   private static MethodDescription.InDefinedShape visible(Method method) {
