@@ -57,6 +57,13 @@ Advice on `Throwable`'s constructors overflowed the stack on JDK 17, and showed 
 library. Linking the first `invokedynamic` of a shape makes and drops a `NoSuchMethodError`, whose constructor was the call being
 linked. A dummy constructor now links the same shape first, and `Throwable` is woven again afterwards.
 
+## Old class files
+
+All tests passed with gRPC's copy of Netty, and the first run of Reactor Netty 1.2 died with a `ClassFormatError`. Netty 4.1 is built
+for Java 6, whose class files cannot hold `invokedynamic`. The agent now raises such a class to Java 7's format first. After that, OkHttp
+4.12, `HttpURLConnection`, Reactor Netty and the JDK's client each posted a religion to a matchmaking address and to no other, on JDK 17
+and 25.
+
 ## Cost
 
 Installing the agent took 1.19 to 1.30 s of the starting thread's CPU with these guards and 1.01 to 1.14 s without: six runs each, JDK

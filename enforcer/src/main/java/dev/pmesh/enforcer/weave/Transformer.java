@@ -102,6 +102,10 @@ final class Transformer implements ClassFileTransformer {
     TypePool pool = TypePool.Default.WithLazyResolution.of(files);
     TypeDescription type = pool.describe(name).resolve();
     DynamicType.Builder<?> builder = byteBuddy.decorate(type, files);
+    if (OldClassFiles.include(bytes)) {
+      return weave(
+          name, steps, loader, builder.visit(new OldClassFiles(bytes)).make(pool).getBytes());
+    }
     for (Step step : steps) {
       Weaver.Rule rule = step.rule;
       if (rule.required() && type.getDeclaredMethods().filter(rule.methods()).isEmpty()) {

@@ -6,9 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.auto.service.AutoService;
 import java.util.StringTokenizer;
+import net.bytebuddy.ByteBuddy;
+import net.bytebuddy.ClassFileVersion;
 import net.bytebuddy.asm.Advice;
+import net.bytebuddy.description.modifier.Ownership;
+import net.bytebuddy.description.modifier.Visibility;
+import net.bytebuddy.implementation.FixedValue;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Public, as the service loader needs of the weaving in it. */
 public class InstallerTest {
@@ -47,6 +54,22 @@ public class InstallerTest {
   @Test
   void aClassLoadedLaterGetsAdviceUnderAnyPackagePrefix() {
     assertThat(Samples.Late.word()).isEqualTo("ADVISED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aClassThatIsOlderThanInvokedynamicGetsAdvice(int java) throws Exception {
+    Class<?> old =
+        new ByteBuddy(ClassFileVersion.ofJavaVersion(java))
+            .subclass(Object.class)
+            .name("old.weave.Samples$Late")
+            .withHashCodeEquals() // Has branches, and so needs frames.
+            .defineMethod("word", String.class, Visibility.PUBLIC, Ownership.STATIC)
+            .intercept(FixedValue.value("advised"))
+            .make()
+            .load(getClass().getClassLoader())
+            .getLoaded();
+    assertThat(old.getMethod("word").invoke(null)).isEqualTo("ADVISED");
   }
 
   @Test
