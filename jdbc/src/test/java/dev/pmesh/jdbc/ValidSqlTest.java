@@ -32,6 +32,7 @@ class ValidSqlTest extends OnDatabase {
               "SELECT 1 WHERE EXISTS (SELECT FROM members WHERE id = 1)",
               "SELECT 1 LIMIT 0",
               "SELECT 1 FROM notes n JOIN t_moods m ON m.id = n.id WHERE n.id = '9007199254740993'",
+              "SELECT 1 FROM t_moods LEFT JOIN notes USING (id) WHERE id = '9007199254740993'",
               "SELECT count(*) HAVING true",
               "SELECT city, one FROM everyone ORDER BY id",
               "SELECT count(*) FROM twice",

@@ -137,6 +137,9 @@ final class From {
           kept.name(), either, null, type == JoinType.FULL ? null : kept.origin(), true);
     }
     boolean same = own.column().type().equals(theirs.column().type());
+    if (!same) {
+      trace.ranges.mergedWithOtherSize(own);
+    }
     return new Field(kept.name(), same ? kept.sql() : either, null, own, false);
   }
 

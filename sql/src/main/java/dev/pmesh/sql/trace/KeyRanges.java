@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,9 @@ final class KeyRanges {
   private final Multimap<Origin, Origin> follows = LinkedHashMultimap.create();
   private final Map<Column, Optional<KeyType>> types = new HashMap<>();
 
+  /** Integers that USING has merged with one of another size, in whose type values may be read. */
+  private final Set<Origin> merged = new HashSet<>();
+
   private boolean targetRewritten;
 
   /** From here on the written table's columns hold new values, of which its limits say nothing. */
@@ -62,7 +66,8 @@ final class KeyRanges {
   }
 
   void limit(Origin column, Values values, List<Parameter> parameters) {
-    narrow(column, new Limit(values, parameters));
+    Limit limit = new Limit(values, parameters);
+    narrow(column, merged.contains(column) ? widened(limit) : limit);
   }
 
   /** Keeps the narrower of the column's limits, and says whether that is the new one. */
@@ -95,6 +100,10 @@ final class KeyRanges {
     Optional<KeyType> integer = Optional.of(KeyType.INTEGER);
     return (one.exact() && other.exact() && one.type().equals(other.type()))
         || (type(one).equals(integer) && type(other).equals(integer));
+  }
+
+  void mergedWithOtherSize(Origin column) {
+    merged.add(column);
   }
 
   /** Carries the limits across equalities. Call once, when all conditions are in. */
@@ -131,6 +140,10 @@ final class KeyRanges {
         || TypeName.of(follower.type()).name().compareTo(TypeName.of(leader.type()).name()) >= 0) {
       return limit;
     }
+    return widened(limit);
+  }
+
+  private static Limit widened(Limit limit) {
     Values wide;
     if (limit.values instanceof Between ends) {
       wide =
