@@ -30,6 +30,7 @@ final class Draft {
   private final List<Supplier<Argument>> holes = new ArrayList<>();
   private final int parameterShare;
   private boolean oneKey;
+  private boolean oddKeys;
 
   Draft(Dice dice, Schema schema, Catalogue catalogue, Focus focus, boolean tame) {
     this.dice = dice;
@@ -42,6 +43,11 @@ final class Draft {
 
   Draft onOneKey() {
     oneKey = true;
+    return this;
+  }
+
+  Draft withOddKeys() {
+    oddKeys = true;
     return this;
   }
 
@@ -68,10 +74,10 @@ final class Draft {
   }
 
   String key(Type type, Supplier<Integer> place) {
-    if (!dares(45)) {
+    if (!dares(oddKeys ? 100 : 45)) {
       return value(type, () -> type.sample(place.get()));
     }
-    Type relative = dice.percent(30) ? type.coarser() : dice.from(type.relatives());
+    Type relative = dice.from(dice.percent(55) ? type.coarser() : type.relatives());
     Type source = dice.percent(70) ? type : relative;
     Supplier<String> text = () -> source.sample(place.get());
     if (dice.percent(35)) {
@@ -103,7 +109,9 @@ final class Draft {
     if (routines.isEmpty()) {
       return typed(type, text);
     }
-    Routine routine = dice.from(routines);
+    // By name first, or the operators with many forms would crowd out the others.
+    String name = dice.from(routines.stream().map(Routine::name).distinct().toList());
+    Routine routine = dice.from(routines.stream().filter(r -> r.name().equals(name)).toList());
     List<String> values = new ArrayList<>();
     for (Type argument : routine.arguments()) {
       String value = values.isEmpty() ? text : argument.sample(0);
@@ -140,9 +148,9 @@ final class Draft {
   }
 
   String typed(Type type, String text) {
-    return switch (dice.below(type == Type.NOSY_ARRAY ? 4 : 5)) {
+    return switch (dice.below(type == Type.NOSY_ARRAY ? 2 : 3)) {
       case 0 -> "CAST(" + string(text) + " AS " + type.cast() + ")";
-      case 4 -> type.cast() + " " + Type.quote(text);
+      case 2 -> type.cast() + " " + Type.quote(text);
       default -> string(text) + "::" + type.cast();
     };
   }

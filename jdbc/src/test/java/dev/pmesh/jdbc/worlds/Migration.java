@@ -19,6 +19,9 @@ record Migration(String sql, Runnable done) implements Event {
     if (table.has("g") && dice.percent(25)) {
       return of("ALTER TABLE @ ALTER g DROP EXPRESSION");
     }
+    if (table.key.size() > 1 && dice.percent(50)) {
+      return changeKey(dice, table);
+    }
     return switch (dice.below(12)) {
       case 0 -> addColumn(dice, schema, table);
       case 1 -> renameColumn(dice, table);

@@ -52,15 +52,19 @@ final class Queries {
     "VALUES ((SELECT <aggregate a> FROM <a> WHERE <where a>))",
   };
 
+  private static final String[] KEY_JOINS = {
+    "SELECT a.w, b.w, b.n FROM <a> JOIN <b> ON <tie a b> WHERE <keys a>",
+    "SELECT a.w, b.w, b.n FROM <a> <join> <b> ON <tie a b> WHERE <key a>",
+    "SELECT a.w, b.w FROM <a> <join> <b> USING (k) WHERE k = <value a>",
+    "SELECT a.w, b.w FROM <a> JOIN <b> USING (k) WHERE k >= <low b> AND k < <value b>",
+  };
+
   private static final String[] SEVERAL_TABLES = {
     "SELECT <output a>, <output b> FROM <a> <join> <b> ON <tie a b> <filter b> WHERE <where a>",
-    "SELECT a.w, b.w, b.n FROM <a> JOIN <b> ON <tie a b> WHERE <keys a>",
     "SELECT a.w, b.w, b.n FROM <a>, <b> WHERE <tie a b> AND <where a> <filter b>",
     "SELECT a.w, b.w FROM <a> <join> <b> ON <tie a b> AND <keys b> WHERE <keys a>",
     "SELECT a.w, b.w FROM <a> <join> <b> ON <tie a b> AND <keys a> AND <keys b>",
     "SELECT a.w, b.w FROM <a> <join> <b> ON <tie a b> AND <keys a> WHERE <keys b>",
-    "SELECT a.w, b.w FROM <a> <join> <b> USING (k) WHERE k = <value a>",
-    "SELECT a.w, b.w FROM <a> <join> <b> USING (k) WHERE k >= <value b> AND k < <value b>",
     "SELECT a.w, b.w FROM <a> <join> (SELECT b.k, b.w FROM <b> WHERE <keys b>) b USING (k)"
         + " WHERE k BETWEEN <value b> AND <value b>",
     "SELECT n, w FROM <a> NATURAL <join> (SELECT b.n, b.w FROM <b> WHERE <keys b>) b WHERE <keys a>",
@@ -96,11 +100,15 @@ final class Queries {
   private final Expressions expressions;
   private final Use[] uses;
 
-  Queries(Draft draft, Use first) {
+  Queries(Draft draft, Use first, Use second) {
     this.draft = draft;
     dice = draft.dice;
     expressions = new Expressions(draft);
-    uses = new Use[] {first, expressions.use("b"), expressions.use("c")};
+    uses = new Use[] {first, second, expressions.use("c")};
+  }
+
+  Queries(Draft draft, Use first) {
+    this(draft, first, new Expressions(draft).use("b"));
   }
 
   Queries(Draft draft) {
@@ -108,12 +116,18 @@ final class Queries {
   }
 
   String query() {
-    int kind = dice.below(10);
-    return fill(dice.pick(kind < 4 ? SIMPLE : kind < 7 ? ONE_TABLE : SEVERAL_TABLES));
+    int kind = dice.below(20);
+    return fill(
+        dice.pick(
+            kind < 6 ? SIMPLE : kind < 13 ? ONE_TABLE : kind < 19 ? SEVERAL_TABLES : KEY_JOINS));
   }
 
   String lookup() {
-    return fill("SELECT a.n, a.w FROM <a> WHERE <key a>");
+    return fill("SELECT a.n, a.w FROM <a> WHERE <key a>" + dice.maybe(40, " AND a.w LIKE 'w%'"));
+  }
+
+  String keyJoin() {
+    return fill(dice.pick(KEY_JOINS));
   }
 
   String locking() {
@@ -176,6 +190,7 @@ final class Queries {
       case "outputs" -> dice.several(3, () -> expressions.output(use));
       case "text" -> asText(expressions.output(use));
       case "aggregate" -> expressions.aggregate(use);
+      case "low" -> draft.key(use.keyType(), () -> 0);
       case "value" -> draft.key(use.keyType());
       case "key" -> expressions.oneKey(use);
       case "keys" -> "(" + expressions.keys(use) + ")";

@@ -78,10 +78,12 @@ final class Scenes {
       interleaved(Rival.OPEN);
     } else if (age == QUIET_EVENTS - 1 && !schema.mirrored && dice.percent(45)) {
       interleaved(Rival.SECRET_READER);
-    } else if (age == QUIET_EVENTS && !schema.mirrored && confiding) {
+    } else if (age == QUIET_EVENTS && !schema.mirrored && confiding && dice.percent(55)) {
       interleaved(Rival.SECRET_WRITER);
     } else if (age == QUIET_EVENTS + 1 && confiding) {
       firstSecret();
+    } else if (age == QUIET_EVENTS + 2 && confiding) {
+      probes();
     } else {
       everyday(age > QUIET_EVENTS);
     }
@@ -89,8 +91,8 @@ final class Scenes {
   }
 
   private void focusOn(Relation table) {
-    int place = dice.percent(50) ? table.typeOf("k").confusablePlace(dice) : dice.below(7);
-    boolean stays = focus != null && dice.percent(40);
+    int place = dice.percent(60) ? dice.from(table.typeOf("k").confusablePlaces()) : dice.below(7);
+    boolean stays = focus != null && dice.percent(30);
     focus = new Focus(table, schema.partner(table), stays ? focus.place() : place);
     habits.clear();
     confiding = dice.percent(table.has("s") ? 30 : 85);
@@ -108,10 +110,32 @@ final class Scenes {
       steps.add(Step.open(actor, query(100)));
     }
     secretWrite(actor);
-    for (int i = alone ? 0 : 3; i > 0; i--) {
+    if (!alone) {
       steps.add(Step.open(actor, query(100)));
+      steps.add(Step.open(actor, Call.of("SELECT n, w FROM " + focus.table().name)));
     }
     end(actor, Call.COMMIT);
+  }
+
+  /** While the secret is fresh, asks for its key and its neighbour in every odd way. */
+  private void probes() {
+    Actor actor = new Actor(Client.ADS, Mode.AUTO_COMMIT, "");
+    boolean confusable = focus.table().typeOf("k").confusablePlaces().contains(focus.place());
+    for (int i = confusable ? 20 : 0; i > 0; i--) {
+      Draft draft = draft(0).withOddKeys();
+      steps.add(
+          Step.open(
+              actor, draft.call(new Queries(draft, new Use("a", focus.table())).lookup(), 1)));
+    }
+    boolean unlike = focus.table().typeOf("k") != focus.partner().typeOf("k");
+    for (int i = unlike ? 8 : 2; i > 0; i--) {
+      Draft draft = draft(100);
+      List<Relation> pair = List.of(focus.table(), focus.partner());
+      int first = dice.below(2);
+      Queries queries =
+          new Queries(draft, new Use("a", pair.get(first)), new Use("b", pair.get(1 - first)));
+      steps.add(Step.open(actor, draft.call(queries.keyJoin(), 1)));
+    }
   }
 
   private void everyday(boolean secrets) {

@@ -186,7 +186,11 @@ final class Schema {
     if (dice.percent(55)) {
       return usual;
     }
-    Type other = dice.percent(80) ? dice.from(usual.relatives()) : dice.from(Type.BUILT_IN);
+    Type other =
+        dice.from(
+            dice.percent(20)
+                ? Type.BUILT_IN
+                : dice.percent(35) ? usual.coarser() : usual.relatives());
 
     other = other == Type.TIMESTAMP || other == Type.TIMESTAMPTZ ? instant : other;
     return other.isOrdered() && (other != Type.CITEXT || dice.percent(30)) ? other : usual;
@@ -207,7 +211,11 @@ final class Schema {
         !first && dice.percent(3) ? peeking("1") : dice.pick("lower('W')", "twice(4)");
     parts.add("w text DEFAULT " + fallback);
     for (String name : List.of("c", "d")) {
-      Type type = dice.from(first || dice.percent(92) ? Type.BUILT_IN : Type.OWN);
+      Type type =
+          dice.from(
+              dice.percent(25)
+                  ? keyType.coarser()
+                  : first || dice.percent(90) ? Type.BUILT_IN : Type.OWN);
       table.columns.add(Column.open(name, type));
       parts.add(name + " " + type.sql);
     }
@@ -260,7 +268,7 @@ final class Schema {
     List<StringJoiner> rows = List.of(new StringJoiner(", "), new StringJoiner(", "));
     int padding = dice.percent(40) ? 900 : 0;
     for (int place = 0; place < 10; place++) {
-      if (place > 0 && dice.percent(20)) {
+      if (place > 0 && dice.percent(15)) {
         continue;
       }
       List<StringJoiner> row = List.of(new StringJoiner(","), new StringJoiner(","));
@@ -306,7 +314,9 @@ final class Schema {
     String date = "make_date(" + secret + ", 2, n * 7)";
     String check = "ALTER TABLE @ ADD CHECK (%s) NOT VALID";
     String sql =
-        switch (table.has("r") && dice.percent(50) ? 4 + dice.below(5) : dice.below(17)) {
+        switch (table.has("r") && dice.percent(50)
+            ? 4 + dice.below(5)
+            : dice.below(referable ? 24 : 13)) {
           case 0, 1 -> "CREATE INDEX ON @ (n)";
           case 2, 3 -> "CREATE UNIQUE INDEX ON @ (w)" + dice.maybe(25, " WHERE n > 1");
           case 4, 5 -> "CREATE INDEX ON @ (w, " + (table.has("s") ? "s" : "n") + ")";

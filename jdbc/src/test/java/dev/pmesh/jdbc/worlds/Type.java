@@ -104,22 +104,23 @@ enum Type {
     return all.get(Math.floorMod(place, all.size()));
   }
 
-  /** The place of the first of two samples that some other type takes for one. */
-  int confusablePlace(Dice dice) {
+  /** The places of samples that some other type takes for the same as the next. */
+  List<Integer> confusablePlaces() {
     return switch (family) {
-      case NUMBER -> 6;
-      case STRING -> 2 * dice.below(2);
-      default -> 1 + 3 * dice.below(2);
+      case NUMBER -> List.of(6);
+      case STRING -> List.of(0, 2);
+      case TIME -> List.of(1, 4);
+      default -> List.of(1);
     };
   }
 
-  /** A type in which two of its values are equal, if there is one. */
-  Type coarser() {
+  /** The types that do so. */
+  List<Type> coarser() {
     return switch (family) {
-      case NUMBER -> FLOAT8;
-      case STRING -> BPCHAR;
-      case TIME -> TIMESTAMPTZ;
-      default -> this;
+      case NUMBER -> List.of(FLOAT8, FLOAT8, RATIO);
+      case STRING -> List.of(BPCHAR, IGNORING_CASE);
+      case TIME -> List.of(TIMESTAMPTZ, DATE);
+      default -> List.of(this);
     };
   }
 

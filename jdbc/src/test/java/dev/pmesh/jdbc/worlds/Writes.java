@@ -42,10 +42,11 @@ final class Writes {
   String simple() {
     return parts.fill(
         switch (dice.below(8)) {
-          case 0, 1 -> "DELETE FROM <a> WHERE <key a>";
+          case 0, 1, 5 -> "DELETE FROM <a> WHERE <key a>";
           case 2 -> "UPDATE <a> SET " + assignKey() + " WHERE <key a>";
           case 3, 4 -> upsert(draft.place());
-          default -> "UPDATE <a> SET n = a.n % 4 + 1, w = " + word() + " WHERE <key a>";
+          default ->
+              "UPDATE <a> SET " + moving("n = a.n % 4 + 1") + ", w = " + word() + " WHERE <key a>";
         });
   }
 
@@ -57,14 +58,15 @@ final class Writes {
   }
 
   String returning(boolean joins) {
-    // What it reads through the new key is not what the old one's range covers.
+
     return " "
         + parts.fill(
             dice.pick(
                 "RETURNING a.k, a.n, a.w",
                 "RETURNING <outputs a>",
                 joins ? "RETURNING a.*" : "RETURNING *",
-                "RETURNING (SELECT max(b.w) FROM <b> WHERE <tie a b>)"));
+                "RETURNING (SELECT max(b.w) FROM <b> WHERE <tie a b>)",
+                "RETURNING a.n, EXISTS (SELECT FROM <b> WHERE <tie a b> AND b.w LIKE 'w%')"));
   }
 
   private String insert() {
@@ -119,7 +121,8 @@ final class Writes {
   private String update() {
     String update = "UPDATE <a> SET ";
     return switch (dice.below(10)) {
-      case 0, 7 -> update + assignKey() + " WHERE <key a> <filter a>";
+      case 0 -> update + assignKey() + " WHERE <key a> <filter a>";
+      case 7 -> update + moveIntoFocus();
       case 1 -> update + assignment() + " FROM <b> WHERE <tie a b> AND <keys a> <filter b>";
       case 2 -> update + "w = (SELECT max(<text b>) FROM <b> WHERE <tie a b>) WHERE <key a>";
       case 3 ->
@@ -143,6 +146,15 @@ final class Writes {
     draft.traits.add(Trait.MOVES_ROWS);
     Type type = target.keyType();
     return "k = " + draft.value(type, () -> type.sample(dice.below(10)));
+  }
+
+  private String moveIntoFocus() {
+    draft.traits.add(Trait.MOVES_ROWS);
+    Type type = target.keyType();
+    return "k = "
+        + draft.value(type, () -> type.sample(draft.place()))
+        + " WHERE a.k = "
+        + draft.value(type);
   }
 
   private String assignment() {
