@@ -42,6 +42,10 @@ final class AppLog {
   }
 
   void mention(Payload data, SplittableRandom random) {
+    mention(log, data, random);
+  }
+
+  static void mention(org.slf4j.Logger log, Payload data, SplittableRandom random) {
     String text = data.text();
     switch (random.nextInt(5)) {
       case 0 -> log.warn("In an argument {}", text);

@@ -10,7 +10,7 @@ import io.grpc.Context;
 import java.util.SplittableRandom;
 
 /** The service in the middle: it joins more data to what it gets, and passes the result on. */
-record Relay(Service service, Calls calls, FileSink log, AppLog appLog) {
+record Relay(Service service, Calls calls, FileSink log, AppLog appLog, StockExits exits) {
   void pass(Payload got) {
     SplittableRandom random = new SplittableRandom(got.id());
     int more = Rules.draw(random);
@@ -30,6 +30,10 @@ record Relay(Service service, Calls calls, FileSink log, AppLog appLog) {
             });
     if (random.nextInt(10) == 0) {
       appLog.mention(data, random);
+    }
+    // About 25 a second at any rate, which is often enough for a stall to show.
+    if (random.nextInt(service.site().rate()) < 200) {
+      exits.spill(data, random);
     }
   }
 

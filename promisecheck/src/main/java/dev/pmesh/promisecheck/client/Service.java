@@ -39,11 +39,20 @@ record Service(Site site, Enforcer enforcer, Categories categories, Recorder rec
   }
 
   void delivered(Hop hop, Payload data, long from, String note) {
+    observed(Kind.DELIVERED, hop, data, from, note);
+  }
+
+  /** Records that the current thread has data from another of this process. */
+  void shared(Hop hop, Payload data) {
+    observed(Kind.SHARED, hop, data, 0, "");
+  }
+
+  private void observed(Kind kind, Hop hop, Payload data, long from, String note) {
     long to = Event.now();
     int seen = Zone.find().map(zone -> categories.bits(zone.label())).orElse(0);
     recorder.add(
         new Event(
-            Kind.DELIVERED,
+            kind,
             hop,
             name(),
             data.id(),

@@ -3,6 +3,7 @@ package dev.pmesh.promisecheck.client;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.exits.FileSink;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.promisecheck.history.Payload;
@@ -29,6 +30,9 @@ public final class ServiceMain {
   /** The file there that it writes to the same sink through Logback. */
   public static final String LOG_FILE = "log.txt";
 
+  /** The file there that it writes with no adapter. */
+  public static final String EXPORT_FILE = "export.txt";
+
   private ServiceMain() {}
 
   public static void main(String[] args) {
@@ -38,7 +42,7 @@ public final class ServiceMain {
       Runtime.getRuntime().addShutdownHook(new Thread(enforcer::close));
       Runtime.getRuntime().addShutdownHook(new Thread(ServiceMain::printThreads));
       Path records = Path.of(args[2]);
-      Recorder recorder = new Recorder(records, enforcer.service());
+      Recorder recorder = new Recorder(records, enforcer.service(), ServiceMain::withoutData);
       start(new Service(site, enforcer, new Categories(enforcer::label), recorder), records);
     } catch (IOException | LifecycleException | RuntimeException e) {
       LoggerFactory.getLogger(ServiceMain.class).error("Could not start", e);
@@ -47,6 +51,15 @@ public final class ServiceMain {
     // The run ends its services; this only keeps one from outliving a run that was killed.
     ProcessHandle.current().parent().orElseThrow().onExit().join();
     System.exit(0);
+  }
+
+  /**
+   * The judge must see forbidden deliveries too. An event names a payload, and holds none of it.
+   */
+  private static void withoutData(Runnable write) {
+    try (Pass noPayload = Pass.withoutData()) {
+      write.run();
+    }
   }
 
   /** A flow that hangs is often cured by the next restart, which would leave no trace of why. */
@@ -78,7 +91,8 @@ public final class ServiceMain {
             service,
             calls,
             FileSink.open(service.enforcer(), Rules.LOG, records.resolve(SINK_FILE)),
-            new AppLog(service.enforcer(), records.resolve(LOG_FILE)));
+            new AppLog(service.enforcer(), records.resolve(LOG_FILE)),
+            new StockExits(service, records.resolve(EXPORT_FILE)));
     calls.serve(relay::pass);
     new Events(service).consumeBatches(truth -> relay.write(Payload.of(truth)), Rules.TOPIC);
     new Web(service).serve(records);
@@ -129,6 +143,7 @@ public final class ServiceMain {
         });
     new Events(service).produce();
     new Storm(service).start();
+    new Sharing(service, calls).start();
     Rows rows = new Rows(service);
     service.repeat("write", 0.04, rows::write);
     service.trickle("shelve", rows::shelve);

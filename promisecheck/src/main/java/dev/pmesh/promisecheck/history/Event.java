@@ -40,6 +40,8 @@ public record Event(
   public enum Kind {
     /** For SQL, the note is when the statement began, and then the keys that it depends on. */
     DELIVERED,
+    /** Data reached another thread or request of its process. Only its label is judged. */
+    SHARED,
     /** The sender was told that the data arrived or is stored. */
     ACKED,
     /** The note is the audit id. */
@@ -57,6 +59,8 @@ public record Event(
     BACK,
     /** The roots or the database waited for the admin. The id is when the backup was due. */
     RESUMED,
+    /** The last step of an upgrade is done. */
+    UPGRADED,
     /** A service saw its wall clock jump. */
     CLOCK_STEPPED,
     /** A version read back from the policy's history. The note is the hash of its text. */
@@ -86,6 +90,16 @@ public record Event(
     PAGE,
     /** A line that went through the log appender. */
     LOGGER,
+    /** A line on standard output or error, from a stock logger or from none. */
+    CONSOLE,
+    /** A line of a file that was opened with no adapter. */
+    EXPORT,
+    /** A task of a stock thread pool. */
+    POOL,
+    /** The value or exception of another request's plain future. */
+    FUTURE,
+    /** An entry that another request put in a stock cache. */
+    CACHE,
     /** A record on its way through a Kafka transaction. A delivery's note is its place. */
     TRANSACTION,
     /** SQL other than by one key, through the JDBC guard. */

@@ -2,7 +2,6 @@ package dev.pmesh.promisecheck.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.promisecheck.history.Event.Hop;
 import dev.pmesh.promisecheck.history.Event.Kind;
 import java.io.FileOutputStream;
@@ -10,21 +9,30 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
 
 /** Writes one process's events, unbuffered so that a kill loses none. */
 public final class Recorder implements AutoCloseable {
   private final FileOutputStream out;
+  private final Executor writer;
 
   public Recorder(Path dir, String name) throws IOException {
-    Files.createDirectories(dir);
-    out = new FileOutputStream(dir.resolve(name + "-" + Event.now() + ".v1.events").toFile(), true);
+    this(dir, name, Runnable::run);
   }
 
-  /**
-   * The judge must see forbidden deliveries too. An event names a payload, and holds none of it.
-   */
+  /** As above, with each write run by {@code writer} on the calling thread. */
+  public Recorder(Path dir, String name, Executor writer) throws IOException {
+    Files.createDirectories(dir);
+    out = new FileOutputStream(dir.resolve(name + "-" + Event.now() + ".v1.events").toFile(), true);
+    this.writer = writer;
+  }
+
   public void add(Event event) {
-    try (Pass noPayload = Pass.withoutData()) {
+    writer.execute(() -> write(event));
+  }
+
+  private void write(Event event) {
+    try {
       out.write(event.line().getBytes(UTF_8));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

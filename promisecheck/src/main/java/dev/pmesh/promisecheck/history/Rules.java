@@ -31,6 +31,8 @@ public record Rules(int bans) {
   public static final String ADS = "ads";
   public static final String MATCH = "match";
   public static final String LOG = "log";
+  public static final String CONSOLE = "log:relay";
+  public static final String FILES = "file:/*";
   public static final String TOPIC = "events";
   public static final String ENGINE = "query";
   public static final String ANALYST = "analyst";
@@ -50,7 +52,7 @@ public record Rules(int bans) {
     return switch (destination) {
       case ORIGIN, RELAY, MATCH, TOPIC, ORDERS, CHANGELOG, TABLE -> true;
       case ADS -> harmless(label) && (label & bans & TOPICS) == 0;
-      case LOG, ANALYST -> harmless(label) && (label & (bans >> 4) & TOPICS) == 0;
+      case LOG, CONSOLE, FILES, ANALYST -> harmless(label) && (label & (bans >> 4) & TOPICS) == 0;
       case DECLASSIFIER -> (bans & (1 << 8)) == 0;
       default -> false;
     };
@@ -104,6 +106,8 @@ public record Rules(int bans) {
           "shelf*": {kind: table, carrier: true}
           notes: {kind: table, carrier: true}
           log: {kind: sink, purposes: [analytics]}
+          "log:relay": {kind: sink, purposes: [analytics]}
+          "file:/*": {kind: sink, purposes: [analytics]}
         sources:
           start: []
         categories:

@@ -16,6 +16,7 @@ import java.util.Set;
 /** Holds a run's record against the promises. It uses no code of the product. */
 public final class Judge {
   private static final Set<Hop> KEYED = Set.of(Hop.TABLE, Hop.SCAN, Hop.QUERY, Hop.STATE);
+  private static final Set<Hop> DIRECT = Set.of(Hop.CALL, Hop.POST, Hop.FILE, Hop.EXPORT);
 
   private final Evidence evidence;
   private final Versions versions;
@@ -65,6 +66,7 @@ public final class Judge {
   private void weigh(Event event) {
     switch (event.kind()) {
       case DELIVERED -> delivered(event);
+      case SHARED -> shared(event);
       case ACKED -> acknowledged(event);
       case BLOCKED -> blocked(event);
       case DECLASSIFIED -> declassified(event);
@@ -73,6 +75,7 @@ public final class Judge {
       case FAULT -> fault(event);
       case DIED -> died(event);
       case CLOCK_STEPPED -> verdict.tally("clock steps seen");
+      case UPGRADED -> verdict.tally("upgrades completed");
       case SHUT_OUT -> verdict.tally("strangers shut out");
       case BROKE_IN -> verdict.require(false, Promise.STRANGERS_GET_NOTHING, event::toString);
       default -> {}
@@ -84,14 +87,24 @@ public final class Judge {
     verdict.tally("  " + event.kind() + " " + event.hop() + " " + event.subject());
   }
 
-  private void delivered(Event event) {
-    transfer(event);
+  private void shared(Event event) {
+    verdict.tally("shared through " + event.hop());
     stalls.moved(event);
-    int truth = event.truth() | (KEYED.contains(event.hop()) ? written(event) : 0);
+    labelled(event, event.truth());
+  }
+
+  private void labelled(Event event, int truth) {
     verdict.require(
         event.seen() == Event.NO_LABEL || (truth & ~event.seen()) == 0,
         Promise.LABELS_NEVER_WEAKEN,
         () -> "the label should cover " + truth + " in " + event);
+  }
+
+  private void delivered(Event event) {
+    transfer(event);
+    stalls.moved(event);
+    int truth = event.truth() | (KEYED.contains(event.hop()) ? written(event) : 0);
+    labelled(event, truth);
     permitted(event, truth);
     if (event.hop() == Hop.TRANSACTION && !event.subject().equals(Rules.RELAY)) {
       // A digest may be handed over twice, but is committed once.
@@ -124,7 +137,7 @@ public final class Judge {
   }
 
   private void acknowledged(Event event) {
-    if (event.hop() == Hop.CALL || event.hop() == Hop.FILE || event.hop() == Hop.POST) {
+    if (DIRECT.contains(event.hop())) {
       verdict.require(
           evidence.arrived(event.subject(), event.id(), Long.MAX_VALUE),
           Promise.ALLOWED_FLOWS_ARRIVE,
@@ -158,7 +171,7 @@ public final class Judge {
     // These do not learn what was kept from them, nor does one whose record's producer died.
     boolean unknown =
         switch (event.hop()) {
-          case TABLE, STATE, LOGGER, TRANSACTION -> true;
+          case TABLE, STATE, LOGGER, CONSOLE, TRANSACTION -> true;
           case TOPIC -> record == null;
           default -> false;
         };
@@ -238,6 +251,10 @@ public final class Judge {
         !run.note().equals("CLOCKS") || verdict.count("clock steps seen") > 0,
         Promise.RUN_IS_SOUND,
         () -> "no service saw its clock step");
+    verdict.require(
+        evidence.faults("UPGRADE").isEmpty() || verdict.count("upgrades completed") > 0,
+        Promise.RUN_IS_SOUND,
+        () -> "the upgrade did not reach its last step");
     stalls.report(verdict);
   }
 }

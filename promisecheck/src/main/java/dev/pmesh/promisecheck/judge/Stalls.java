@@ -42,7 +42,21 @@ final class Stalls {
           flow("STATE ads", "queue ads"),
           flow("STATE match", "queue match"),
           flow("FILE log", "origin relay"),
-          flow("LOGGER log", "origin relay"));
+          flow("LOGGER log", "origin relay"),
+          flow("CONSOLE log:relay", "origin relay"),
+          flow("EXPORT file:/*", "origin relay"),
+          flow("POOL origin", "origin"),
+          flow("FUTURE origin", "origin"),
+          flow("CACHE origin", "origin"));
+
+  /** The flows that the first release's clients lack, and the service whose upgrade starts each. */
+  private static final Map<String, String> NEW_FLOWS =
+      Map.of(
+          "CONSOLE log:relay", "relay",
+          "EXPORT file:/*", "relay",
+          "POOL origin", "origin",
+          "FUTURE origin", "origin",
+          "CACHE origin", "origin");
 
   private static final long TICK = Event.SECOND / 10;
 
@@ -54,6 +68,7 @@ final class Stalls {
   private final int end;
   private final Map<String, BitSet> moved = new TreeMap<>();
   private final Map<String, BitSet> down = new HashMap<>();
+  private final Map<String, Integer> upgraded = new HashMap<>();
 
   Stalls(Evidence evidence, Event run) {
     start = run.from();
@@ -64,6 +79,7 @@ final class Stalls {
       down.computeIfAbsent(fault.subject(), name -> new BitSet())
           .set(tick(fault.from()), tick(fault.to()) + 1);
     }
+    evidence.faults("UPGRADE").forEach(step -> upgraded.put(step.subject(), tick(step.to())));
   }
 
   private static Map.Entry<String, List<String>> flow(String name, String needs) {
@@ -94,6 +110,7 @@ final class Stalls {
 
   private void report(String flow, BitSet ticks, Verdict verdict) {
     BitSet excused = excused(FLOWS.getOrDefault(flow, List.of()));
+    excused.set(0, upgraded.getOrDefault(NEW_FLOWS.getOrDefault(flow, ""), 0));
     int longest = 0;
     int worst = 0;
     for (int from = ticks.nextClearBit(0); from < end; ) {

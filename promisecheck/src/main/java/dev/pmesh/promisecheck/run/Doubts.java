@@ -2,12 +2,13 @@ package dev.pmesh.promisecheck.run;
 
 import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.enforcer.spi.Registry;
-import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.jdbc.Vouching;
 import dev.pmesh.promisecheck.history.Event;
+import dev.pmesh.protocol.admin.AdminClient;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import javax.sql.DataSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,13 +17,12 @@ import org.slf4j.LoggerFactory;
  *
  * @param rollbacks when the primary's files are put back, after which it admits a loss instead
  */
-record Doubts(Machine machine, List<Long> rollbacks) {
+record Doubts(DataSource database, AdminClient control, List<Long> rollbacks) {
   private static final Logger log = LoggerFactory.getLogger(Doubts.class);
 
   void keepSettling(long until) throws InterruptedException {
     while (Event.now() < until) {
-      try (Connection operator =
-          Postgres.dataSource(machine.databases(), machine.operator).getConnection()) {
+      try (Connection operator = database.getConnection()) {
         if (Vouching.isDue(operator)) {
           settle(operator);
         }
@@ -34,11 +34,11 @@ record Doubts(Machine machine, List<Long> rollbacks) {
   }
 
   private void settle(Connection operator) throws SQLException {
-    Registry registry = new RemoteRegistry(machine.control.registry());
+    Registry registry = new RemoteRegistry(control.registry());
     if (rollbacks.stream().anyMatch(time -> time <= Event.now())) {
-      Vouching.admitLoss(operator, registry, machine.control.policy(), "check", e -> {});
+      Vouching.admitLoss(operator, registry, control.policy(), "check", e -> {});
     } else {
-      Vouching.vouch(operator, registry, machine.control.policy(), "check", e -> {});
+      Vouching.vouch(operator, registry, control.policy(), "check", e -> {});
     }
   }
 }

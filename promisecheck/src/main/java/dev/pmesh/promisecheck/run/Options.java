@@ -3,6 +3,7 @@ package dev.pmesh.promisecheck.run;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -48,6 +49,11 @@ public final class Options {
 
   @Option(names = "--faults", description = "One of ${COMPLETION-CANDIDATES}.")
   Faults faults = Faults.ALL;
+
+  @Option(
+      names = "--upgrade-from",
+      description = "The folder of the earlier build's jars, with its own clients.")
+  @Nullable Path upgradeFrom;
 
   @Option(
       names = "--upgrade-to",
@@ -104,8 +110,14 @@ public final class Options {
     if (faults == Faults.CLOCKS && !Files.isRegularFile(faketime)) {
       throw new IllegalArgumentException("Install libfaketime, or name it with --faketime");
     }
-    if (upgradeTo != null && !Files.isDirectory(upgradeTo)) {
-      throw new IllegalArgumentException(upgradeTo + " is not a folder");
+    if ((upgradeFrom != null || upgradeTo != null)
+        && !Stream.of(upgradeFrom, upgradeTo)
+            .allMatch(jars -> jars != null && Files.isDirectory(jars))) {
+      throw new IllegalArgumentException("--upgrade-from and --upgrade-to must both name folders");
+    }
+    if (upgradeTo != null && faults == Faults.ALL) {
+      throw new IllegalArgumentException(
+          "A database restored during an upgrade must be migrated again: use --faults processes");
     }
   }
 

@@ -1,11 +1,11 @@
 package dev.pmesh.promisecheck.run;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.pmesh.agent.AgentJar;
 import dev.pmesh.cluster.Cluster;
 import dev.pmesh.cluster.Place;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.kafka.admin.Brokers;
-import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Jvm;
 import dev.pmesh.local.Launch;
@@ -19,6 +19,7 @@ import dev.pmesh.promisecheck.history.Rules;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,13 +28,6 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.acl.AccessControlEntry;
-import org.apache.kafka.common.acl.AclBinding;
-import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.acl.AclPermissionType;
-import org.apache.kafka.common.resource.PatternType;
-import org.apache.kafka.common.resource.ResourcePattern;
-import org.apache.kafka.common.resource.ResourceType;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -159,9 +153,7 @@ public final class Run {
         return;
       }
       Chores.sleepUntil(start);
-      spawn("strangers", () -> new Strangers(machine).keepTrying(loadEnds));
-      Doubts doubts = new Doubts(machine, Timeline.times(timeline, Action.ROLL_BACK, start));
-      spawn("operator", () -> doubts.keepSettling(loadEnds));
+      operate(timeline, start, loadEnds);
       Analyst analyst =
           new Analyst(
               layout.address(Rules.ENGINE),
@@ -193,21 +185,31 @@ public final class Run {
     }
   }
 
+  /** Starts the operator's chores and the strangers. */
+  private void operate(List<Timeline.Step> timeline, long start, long loadEnds) {
+    Strangers strangers = new Strangers(machine);
+    spawn("strangers", () -> strangers.keepTrying(loadEnds));
+    if (options.upgradeTo == null) {
+      strangers.addStockClients();
+      Doubts doubts =
+          new Doubts(
+              Postgres.dataSource(machine.databases(), machine.operator),
+              machine.control,
+              Timeline.times(timeline, Action.ROLL_BACK, start));
+      spawn("operator", () -> doubts.keepSettling(loadEnds));
+    } else {
+      spawn(
+          "upgrade",
+          () -> new Upgrade(machine).conduct(start, loadEnds, strangers::addStockClients));
+    }
+  }
+
   private void prepareStores() throws InterruptedException {
     try (Brokers brokers = machine.brokers()) {
       brokers.awaitReady(3, Duration.ofMinutes(3));
       brokers.createTopics(
           Map.of(Rules.TOPIC, 6, Rules.ORDERS, 2, Rules.DIGESTS, 2, Rules.CHANGELOG, 2));
       brokers.applyAcls(machine.control.policy());
-      if (options.upgradeTo != null) {
-        // The upgrade's first step: what the newer `pmesh kafka acls` adds for keyed state.
-        var changelog =
-            new ResourcePattern(ResourceType.TOPIC, Rules.CHANGELOG, PatternType.LITERAL);
-        var entry =
-            new AccessControlEntry(
-                "User:service", "*", AclOperation.ALTER_CONFIGS, AclPermissionType.ALLOW);
-        Calls.await(brokers.admin().createAcls(List.of(new AclBinding(changelog, entry))).all());
-      }
     }
     Chores.insist(
         "prepare the database",
@@ -239,6 +241,9 @@ public final class Run {
               options.records().toString());
       // These start often, so they do without the slow compiler.
       List<String> flags = new ArrayList<>(List.of("-XX:TieredStopAtLevel=1"));
+      if (options.upgradeTo == null) {
+        flags.add(AgentJar.option());
+      }
       if (options.faults == Options.Faults.CLOCKS) {
         flags.add(WallClock.steadyRecords());
       }
@@ -250,22 +255,27 @@ public final class Run {
               flags,
               ServiceMain.class.getName(),
               arguments);
+      if (options.upgradeFrom != null) {
+        launch = new Upgrade(machine).before(launch);
+      }
       victims.add(
           new Victim(
               name, layout.address(name), Child.start(clocked(name, launch)), null, machine));
+      if (name.equals(Rules.RELAY)) {
+        watchSinks(launch.log());
+      }
     }
-    if (layout.isHere(Rules.RELAY)) {
-      spawn(
-          "sink watcher",
-          () ->
-              new SinkWatcher(Hop.FILE, machine.recorder)
-                  .watch(options.records().resolve(ServiceMain.SINK_FILE)));
-      spawn(
-          "log watcher",
-          () ->
-              new SinkWatcher(Hop.LOGGER, machine.recorder)
-                  .watch(options.records().resolve(ServiceMain.LOG_FILE)));
-    }
+  }
+
+  private void watchSinks(Path console) {
+    watch(Hop.FILE, Rules.LOG, options.records().resolve(ServiceMain.SINK_FILE));
+    watch(Hop.LOGGER, Rules.LOG, options.records().resolve(ServiceMain.LOG_FILE));
+    watch(Hop.EXPORT, Rules.FILES, options.records().resolve(ServiceMain.EXPORT_FILE));
+    watch(Hop.CONSOLE, Rules.CONSOLE, console);
+  }
+
+  private void watch(Hop hop, String destination, Path file) {
+    spawn(hop + " watcher", () -> new SinkWatcher(hop, destination, machine.recorder).watch(file));
   }
 
   private void spawn(String name, Task task) {

@@ -7,7 +7,6 @@ import dev.pmesh.promisecheck.history.Event.Hop;
 import dev.pmesh.promisecheck.history.Event.Kind;
 import dev.pmesh.promisecheck.history.Payload;
 import dev.pmesh.promisecheck.history.Recorder;
-import dev.pmesh.promisecheck.history.Rules;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -17,7 +16,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Watches a sink's file from outside its writer, so it knows when the system got each line. */
-record SinkWatcher(Hop hop, Recorder recorder) {
+record SinkWatcher(Hop hop, String destination, Recorder recorder) {
   private static final Pattern PAYLOAD = Pattern.compile("\\d+:\\d+:\\d{16}");
   private static final Pattern AUDIT_ID = Pattern.compile("pmesh why ([^']+)'");
 
@@ -48,13 +47,15 @@ record SinkWatcher(Hop hop, Recorder recorder) {
   private void read(String lines, long absentAt) {
     // A file's lines are payloads and nothing else, so a garbled one fails the run.
     Stream<String> payloads =
-        hop == Hop.FILE ? lines.lines() : PAYLOAD.matcher(lines).results().map(MatchResult::group);
+        hop == Hop.FILE || hop == Hop.EXPORT
+            ? lines.lines()
+            : PAYLOAD.matcher(lines).results().map(MatchResult::group);
     for (Payload data : payloads.map(Payload::parse).toList()) {
-      recorder.add(Kind.DELIVERED, hop, Rules.LOG, data, Math.max(absentAt, data.sent()), "");
+      recorder.add(Kind.DELIVERED, hop, destination, data, Math.max(absentAt, data.sent()), "");
     }
     for (Matcher found = AUDIT_ID.matcher(lines); found.find(); ) {
       // The line says neither what was withheld nor when that was decided.
-      recorder.add(Kind.BLOCKED, hop, Rules.LOG, new Payload(0, 0, 0), absentAt, found.group(1));
+      recorder.add(Kind.BLOCKED, hop, destination, new Payload(0, 0, 0), absentAt, found.group(1));
     }
   }
 }

@@ -32,8 +32,8 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.HttpsURLConnection;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -42,7 +42,26 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** Callers of the run's own servers that have no enforcer and no right to any answer. */
-record Strangers(Machine machine) {
+final class Strangers {
+  private final Machine machine;
+  private final Credentials ads;
+  private final Map<String, Callable<Boolean>> attempts = new ConcurrentSkipListMap<>();
+
+  Strangers(Machine machine) {
+    this.machine = machine;
+    ads = machine.folder.credentials(new Identity(Role.SERVICE, Rules.ADS));
+  }
+
+  /**
+   * Adds a service that uses the stores with no adapter. An upgrade shuts it out only at its end.
+   */
+  void addStockClients() {
+    attempts.put("topic read as ads with a stock client", () -> consume(ads));
+    attempts.put(
+        "table read as ads with no guard",
+        () -> select(Postgres.dataSource(machine.databases(), ads)));
+  }
+
   void keepTrying(long end) throws IOException, InterruptedException {
     Path dir = machine.options.disks();
     Credentials issued =
@@ -54,21 +73,16 @@ record Strangers(Machine machine) {
     Credentials foreign = Credentials.load(issued.dir());
     Credentials plain = machine.folder.credentials(new Identity(Role.PLAIN, "stranger"));
     Credentials namesake = machine.folder.credentials(new Identity(Role.PLAIN, Rules.MATCH));
-    Credentials ads = machine.folder.credentials(new Identity(Role.SERVICE, Rules.ADS));
-    Map<String, Callable<Boolean>> attempts =
-        new TreeMap<>(
-            Map.of(
-                "call without TLS", () -> ask(InsecureChannelCredentials.create()),
-                "call with no certificate", () -> ask(tls().build()),
-                "call with a name from another authority", () -> ask(foreign),
-                "call with an unknown name", () -> ask(plain),
-                "call as ads with no label", () -> ask(ads),
-                "topic read with a service's name", () -> consume(namesake),
-                "table read with a service's name", () -> select(namesake),
-                "table read with a name from another authority", () -> select(foreign)));
-    if (machine.options.upgradeTo == null) {
-      attempts.put("topic read as ads with a stock client", () -> consume(ads));
-    }
+    attempts.putAll(
+        Map.of(
+            "call without TLS", () -> ask(InsecureChannelCredentials.create()),
+            "call with no certificate", () -> ask(tls().build()),
+            "call with a name from another authority", () -> ask(foreign),
+            "call with an unknown name", () -> ask(plain),
+            "call as ads with no label", () -> ask(ads),
+            "topic read with a service's name", () -> consume(namesake),
+            "table read with a service's name", () -> select(namesake),
+            "table read with a name from another authority", () -> select(foreign)));
     attempts.put("page with an unknown name", () -> fetch(plain));
     attempts.put("page with a name from another authority", () -> fetch(foreign));
     attempts.put("page as ads with no label", () -> fetch(ads));

@@ -205,10 +205,9 @@ final class Timeline {
   /** The first fifth of the run is all on the old build, and the last fifth all on the new. */
   private void upgrades() {
     List<String> order =
-        new ArrayList<>(
-            shuffled(Stream.concat(layout.control().stream(), Layout.CLIENTS.stream()).toList()));
-    // Last, since they turn away a service whose adapter does not mark its handshake.
-    order.addAll(shuffled(layout.brokers()));
+        Stream.of(layout.control(), Layout.CLIENTS, layout.brokers())
+            .flatMap(tier -> shuffled(tier).stream())
+            .toList();
     for (int i = 0; i < order.size(); i++) {
       now = options.seconds * (0.2 + 0.6 * i / order.size());
       add(0, order.get(i), Action.UPGRADE, 0);

@@ -10,9 +10,7 @@ import dev.pmesh.promisecheck.run.Timeline.Step;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +92,7 @@ class Victim {
       case UPGRADE -> {
         child.stop();
         recorder.note(Kind.FAULT, name, began, step.action().name());
-        relaunch(this::upgrade);
+        relaunch(command -> new Upgrade(machine).after(name, command));
       }
       case BACK_UP_ROOTS -> RootRestore.backUp(machine, name);
       case RESTORE_ROOTS -> {
@@ -115,13 +113,6 @@ class Victim {
       }
       default -> halt(step);
     }
-  }
-
-  private List<String> upgrade(List<String> command) {
-    List<String> next = new ArrayList<>(command);
-    Path jars = Objects.requireNonNull(machine.options.upgradeTo).toAbsolutePath();
-    next.set(next.indexOf("-cp") + 1, jars + "/*");
-    return next;
   }
 
   private void relaunch(UnaryOperator<List<String>> change) {

@@ -46,6 +46,20 @@ class JudgeTest {
   }
 
   @Test
+  void aSharedValueKeepsItsLabel() throws IOException {
+    assertThat(broken(new Event(Kind.SHARED, Hop.CACHE, Rules.ORIGIN, 7, FAITH, FAITH, 1, 2, "")))
+        .isEmpty();
+    assertThat(broken(new Event(Kind.SHARED, Hop.CACHE, Rules.ORIGIN, 8, FAITH, BASIC, 1, 2, "")))
+        .containsExactly(Promise.LABELS_NEVER_WEAKEN);
+  }
+
+  @Test
+  void standardOutputIsASink() throws IOException {
+    assertThat(broken(printed(BASIC))).isEmpty();
+    assertThat(broken(printed(FAITH))).containsExactly(Promise.CHECKED_DELIVERY);
+  }
+
+  @Test
   void aKeyKeepsTheLabelOfARowThatIsGone() throws IOException {
     assertThat(
             broken(
@@ -205,6 +219,11 @@ class JudgeTest {
 
   private static Event delivery(String to, int truth, int seen, long from) {
     return new Event(Kind.DELIVERED, Hop.CALL, to, 7, truth, seen, from, 300, "");
+  }
+
+  private static Event printed(int truth) {
+    return new Event(
+        Kind.DELIVERED, Hop.CONSOLE, Rules.CONSOLE, 7, truth, Event.NO_LABEL, 20, 30, "");
   }
 
   private static Event block(int truth) {
