@@ -85,6 +85,14 @@ public final class Custody {
     return (zone == null ? Scope.unzonedLabel() : zone.label()).join(Scope.visitedLabel());
   }
 
+  /**
+   * For code in no zone: the label of what its variables may still hold, from zones that it has
+   * left and values that it took. It raises no later zone.
+   */
+  public static Label ofPast() {
+    return Scope.pastLabel();
+  }
+
   /** Raises this thread's zone, or its running task if it has none. False if it has neither. */
   public static boolean gain(Label label, String origin) {
     Zone zone = Scope.boundZone();

@@ -22,6 +22,9 @@ public final class Scope implements AutoCloseable {
   /** For threads that have been started and have not yet asked for their zone. */
   private static final Map<Thread, Bequest> BEQUESTS = new MapMaker().weakKeys().makeMap();
 
+  /** For a thread outside any task: the label of the zones it has left and the values it took. */
+  private static final ThreadLocal<Label> PAST = ThreadLocal.withInitial(() -> Label.PUBLIC);
+
   private record Bequest(@Nullable Zone zone, Label unzoned, Tenure tenure) {}
 
   /** Who opened a scope, and so whether it can have been left behind by mistake. */
@@ -167,8 +170,14 @@ public final class Scope implements AutoCloseable {
     Scope scope = INNERMOST.get();
     if (scope != null) {
       scope.unzoned = scope.unzoned.join(label);
+    } else {
+      PAST.set(PAST.get().join(label));
     }
     return scope != null;
+  }
+
+  static Label pastLabel() {
+    return INNERMOST.get() == null ? PAST.get() : visitedLabel();
   }
 
   /** Says that the code around this scope gets a result from it. */
@@ -246,6 +255,8 @@ public final class Scope implements AutoCloseable {
     }
     if (opener != Opener.WRAPPER && enclosing != null && enclosing.zone == null) {
       yieldsResult();
+    } else if (opener != Opener.WRAPPER && enclosing == null && zone != null) {
+      PAST.set(PAST.get().join(zone.label()));
     }
     INNERMOST.set(enclosing);
     context.detach(previous);

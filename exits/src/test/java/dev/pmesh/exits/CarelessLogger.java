@@ -14,6 +14,8 @@ import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import org.apache.logging.log4j.LogManager;
 import org.apache.logging.log4j.ThreadContext;
 import org.slf4j.Logger;
@@ -36,7 +38,7 @@ public final class CarelessLogger {
         appender.out.type = Console
         appender.out.name = out
         appender.out.layout.type = PatternLayout
-        appender.out.layout.pattern = %m %X%n
+        appender.out.layout.pattern = %m %X %t %c%n
         rootLogger = INFO, out
         """);
     System.setProperty("log4j2.configurationFile", settings.toString());
@@ -83,6 +85,19 @@ public final class CarelessLogger {
             log4j.atInfo().log("log4j-builder {}", FAITH);
             jul.log(java.util.logging.Level.INFO, "jul {0}", FAITH);
             new IllegalStateException("trace " + FAITH).printStackTrace();
+            jul.logp(java.util.logging.Level.INFO, "Profile", FAITH, "source");
+            LoggerFactory.getLogger("plain." + FAITH.toUpperCase(Locale.ROOT)).info("named");
+            LogManager.getLogger("app." + FAITH.toUpperCase(Locale.ROOT)).info("named");
+            Thread.currentThread().setName("renamed " + FAITH);
+            Thread helper =
+                new Thread(
+                    () -> {
+                      logback.info("helper");
+                      log4j.info("helper");
+                    },
+                    "thread " + FAITH);
+            helper.start();
+            helper.join();
             MDC.put("left", "mdc " + FAITH);
             ThreadContext.put("left", "context " + FAITH);
           });
@@ -95,6 +110,15 @@ public final class CarelessLogger {
           });
       MDC.clear();
       ThreadContext.clearAll();
+
+      logback.info("after-logback {}", FAITH);
+      log4j.info("after-log4j {}", FAITH);
+      jul.log(java.util.logging.Level.INFO, "after-jul {0}", FAITH);
+      CompletableFuture<String> job = new CompletableFuture<>();
+      app.withFaith(() -> job.complete(FAITH));
+      Thread taker = new Thread(() -> logback.info("taken {}", job.join()));
+      taker.start();
+      taker.join();
 
       try {
         app.withFaith(() -> System.out.println(Integer.parseInt("escaped " + FAITH)));
@@ -130,7 +154,7 @@ public final class CarelessLogger {
   static Appender<ILoggingEvent> console(LoggerContext context) {
     PatternLayoutEncoder encoder = new PatternLayoutEncoder();
     encoder.setContext(context);
-    encoder.setPattern("%msg %mdc%n");
+    encoder.setPattern("%msg %mdc %thread %logger%n");
     encoder.start();
     ConsoleAppender<ILoggingEvent> console = new ConsoleAppender<>();
     console.setContext(context);

@@ -6,11 +6,15 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.pmesh.enforcer.BlockedException;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.FileWriter;
@@ -156,6 +160,43 @@ class UnguardedFilesTest {
         });
     assertThat(kept).hasContent("before");
     assertThat(named).doesNotExist();
+  }
+
+  @Test
+  void aNameIsCheckedLikeContent() throws Exception {
+    app.withFaith(
+        () -> {
+          Path folder = Files.createDirectories(dir.resolve("matches").resolve(FAITH));
+          File marker = folder.resolve("marker").toFile();
+          assertThat(marker.createNewFile()).isTrue();
+          assertThat(marker.renameTo(folder.resolve("renamed").toFile())).isTrue();
+
+          Path named = dir.resolve(FAITH);
+          for (GuardedProcess.Step forbidden :
+              List.<GuardedProcess.Step>of(
+                  () -> Files.createDirectories(named.resolve("ann")),
+                  () -> named.resolve("ann").toFile().mkdirs(),
+                  () -> named.toFile().createNewFile(),
+                  () -> File.createTempFile(FAITH, null, dir.toFile()),
+                  () -> new RandomAccessFile(named.toFile(), "rw").close(),
+                  () -> Files.createSymbolicLink(named, folder),
+                  () -> folder.toFile().renameTo(named.toFile()))) {
+            assertThatThrownBy(forbidden::run).hasRootCauseInstanceOf(BlockedException.class);
+          }
+        });
+    assertThat(dir.toFile().list()).containsExactly("matches");
+  }
+
+  @Test
+  void aSharedJsonGeneratorKeepsNothingForbiddenForTheNextRequestToFlush() throws Exception {
+    for (String name : List.of("matches", "ads")) {
+      JsonGenerator json =
+          new JsonFactory().createGenerator(new FileOutputStream(dir.resolve(name).toFile()));
+      Throwable unused = catchThrowable(() -> app.withFaith(() -> json.writeString(FAITH)));
+      app.inPublic(json::close);
+    }
+    assertThat(dir.resolve("matches")).hasContent('"' + FAITH + '"');
+    assertThat(dir.resolve("ads")).isEmptyFile();
   }
 
   @Test

@@ -47,7 +47,8 @@ class UnguardedLogsTest {
   @ValueSource(strings = {"none", "ads"})
   void aLogThatMayNotHaveTheFaithGetsAllElse(String purpose) throws Exception {
     assertThat(outputWithLogFor(purpose))
-        .doesNotContain(FAITH)
+        .doesNotContainIgnoringCase(FAITH)
+        .contains("after-logback {} [no zone", "taken {} [no zone")
         .contains("logback {} [request", "log4j {} [request", "jul {0} [request")
         .contains("(message withheld) [request", "pmesh why", "the sink is log:app")
         .contains("java.lang.IllegalArgumentException: (message withheld)");
@@ -69,7 +70,12 @@ class UnguardedLogsTest {
                     "trace",
                     "mdc",
                     "context",
-                    "uncaught")
+                    "uncaught",
+                    "thread",
+                    "after-logback",
+                    "after-log4j",
+                    "after-jul",
+                    "taken")
                 .map(way -> way + " " + FAITH)
                 .toList())
         .doesNotContain("queued " + FAITH)

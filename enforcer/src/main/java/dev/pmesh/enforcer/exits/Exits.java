@@ -91,10 +91,27 @@ public final class Exits implements AutoCloseable {
     if (isPublic(label)) {
       return null;
     }
+    return Zone.find().isPresent() ? zone() : standIn(label, "a task in no zone");
+  }
+
+  /** For a thread in no zone that was given no data: a zone with what it has held before. */
+  static @Nullable Zone formerHolder() {
+    if (!everOpened || Zone.find().isPresent() || holder() != null) {
+      return null;
+    }
+    Label label = Custody.ofPast();
+    return isPublic(label) ? null : standIn(label, "an earlier request on this thread");
+  }
+
+  private static @Nullable Zone standIn(Label label, String origin) {
     List<Gate> gates = open;
-    return Zone.find().isPresent() || gates.isEmpty()
-        ? zone()
-        : gates.get(gates.size() - 1).open(label, "a task in no zone", null);
+    return gates.isEmpty() ? null : gates.get(gates.size() - 1).open(label, origin, null);
+  }
+
+  /** As {@link #holder}, unless an adapter has checked what the thread writes. */
+  static @Nullable Zone unchecked() {
+    Zone zone = holder();
+    return zone != null && Pass.current() == null ? zone : null;
   }
 
   static boolean isPublic(Label label) {

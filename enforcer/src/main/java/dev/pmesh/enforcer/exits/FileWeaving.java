@@ -13,7 +13,6 @@ import dev.pmesh.enforcer.weave.Weaver;
 import dev.pmesh.enforcer.weave.Weaving;
 import java.io.Closeable;
 import java.io.FileDescriptor;
-import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.Flushable;
 import java.io.IOException;
@@ -22,10 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.Set;
 import java.util.zip.DeflaterOutputStream;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +32,6 @@ public final class FileWeaving implements Weaving {
   @Override
   public void declare(Weaver weaver) {
     String stream = "java.io.FileOutputStream";
-    weaver.advise(stream, named("open"), Open.class);
     weaver.advise(stream, named("write").and(isPublic()), StreamWrite.class);
     weaver.advise(
         "sun.nio.ch.FileChannelImpl",
@@ -48,12 +43,11 @@ public final class FileWeaving implements Weaving {
         namedOneOf("write", "writeBytes", "writeChars").and(isPublic()),
         Write.class);
     weaver.advise("sun.nio.ch.SimpleAsynchronousFileChannelImpl", named("implWrite"), Async.class);
-    weaver.advise(
-        "sun.nio.fs.UnixFileSystemProvider",
-        namedOneOf(
-            "newByteChannel", "newFileChannel", "newAsynchronousFileChannel", "copy", "move"),
-        Name.class);
     weaver.advise("java.lang.ProcessBuilder", named("start").and(isPrivate()), Start.class);
+    weaver.adviseRelocated(
+        "jackson.core.json.UTF8JsonGenerator", named("_verifyValueWrite"), JsonBytes.class);
+    weaver.adviseRelocated(
+        "jackson.core.json.WriterBasedJsonGenerator", named("_verifyValueWrite"), JsonText.class);
     for (String buffer :
         List.of(
             "java.io.BufferedOutputStream",
@@ -61,46 +55,6 @@ public final class FileWeaving implements Weaving {
             "java.io.OutputStreamWriter",
             "java.util.zip.DeflaterOutputStream")) {
       weaver.advise(buffer, namedOneOf("write", "append").and(isPublic()), Buffer.class);
-    }
-  }
-
-  /** The zone of a thread that holds data, unless an adapter has checked what it writes. */
-  private static @Nullable Zone unchecked() {
-    Zone zone = Exits.holder();
-    return zone != null && Pass.current() == null ? zone : null;
-  }
-
-  /** A file is not made or emptied for a write that would fail, and its name may hold data. */
-  static final class Open {
-    @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.Argument(0) String path) throws FileNotFoundException {
-      Zone zone = unchecked();
-      try {
-        if (zone != null) {
-          LocalExit.file(path).check(zone);
-        }
-      } catch (IOException denied) {
-        throw (FileNotFoundException)
-            new FileNotFoundException(denied.getMessage()).initCause(denied.getCause());
-      }
-    }
-  }
-
-  static final class Name {
-    @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.Argument(0) Path path, @Advice.Argument(1) Object optionsOrTarget)
-        throws IOException {
-      Zone zone = unchecked();
-      if (zone == null) {
-        return;
-      }
-      if (optionsOrTarget instanceof Path target) {
-        LocalExit.file(target.toString()).check(zone);
-      } else if (optionsOrTarget instanceof Set<?> options
-          && (options.contains(StandardOpenOption.WRITE)
-              || options.contains(StandardOpenOption.APPEND))) {
-        LocalExit.file(path.toString()).check(zone);
-      }
     }
   }
 
@@ -200,7 +154,7 @@ public final class FileWeaving implements Weaving {
         @Advice.Argument(0) Object mode,
         @Advice.Argument(2) Object target)
         throws IOException {
-      if (unchecked() == null) {
+      if (Exits.unchecked() == null) {
         return;
       }
       if (mode == FileChannel.MapMode.READ_WRITE) {
@@ -214,7 +168,7 @@ public final class FileWeaving implements Weaving {
   static final class Async {
     @Advice.OnMethodEnter(inline = false)
     static void enter() {
-      Zone zone = unchecked();
+      Zone zone = Exits.unchecked();
       if (zone != null) {
         throw zone.gate()
             .refusal(
@@ -228,7 +182,7 @@ public final class FileWeaving implements Weaving {
   static final class Start {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This ProcessBuilder builder) throws IOException {
-      Zone zone = unchecked();
+      Zone zone = Exits.unchecked();
       if (zone != null && !builder.command().isEmpty()) {
         LocalExit.process(builder.command().get(0)).check(zone);
       }
@@ -250,25 +204,41 @@ public final class FileWeaving implements Weaving {
   static final class Buffer {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This Flushable buffer) throws IOException {
-      Object bottom = unchecked() == null ? null : Internals.bottom(buffer);
+      Object bottom = Exits.unchecked() == null ? null : Internals.bottom(buffer);
       if (bottom instanceof FileOutputStream
           || bottom instanceof FileChannel
           || bottom instanceof SocketChannel
           || (bottom != null && bottom.getClass().getEnclosingClass() == Socket.class)) {
         buffer.flush();
         if (buffer instanceof DeflaterOutputStream) {
-          checkEmptyWrite(bottom);
+          checkFileUnder(buffer); // A compressor keeps its input even when flushed.
         }
       }
     }
+  }
 
-    /** A compressor keeps its input even when flushed. */
-    private static void checkEmptyWrite(Object bottom) throws IOException {
-      if (bottom instanceof FileOutputStream stream) {
-        stream.write(new byte[0]);
-      } else if (bottom instanceof WritableByteChannel channel) {
-        channel.write(Bulk.NOTHING);
-      }
+  /** Jackson's generators keep up to 8 KB, and are often shared. */
+  static final class JsonBytes {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("_outputStream") Object out) throws IOException {
+      checkFileUnder(out);
+    }
+  }
+
+  static final class JsonText {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("_writer") Object out) throws IOException {
+      checkFileUnder(out);
+    }
+  }
+
+  /** For a buffer that cannot write through: a denial closes its file before it is flushed. */
+  private static void checkFileUnder(@Nullable Object stream) throws IOException {
+    Object bottom = stream == null || Exits.unchecked() == null ? null : Internals.bottom(stream);
+    if (bottom instanceof FileOutputStream file && !StandardStreams.include(file.getFD())) {
+      file.write(new byte[0]);
+    } else if (bottom instanceof WritableByteChannel channel) {
+      channel.write(Bulk.NOTHING);
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.logging.ConsoleHandler;
 import java.util.logging.FileHandler;
 import java.util.logging.Handler;
@@ -19,7 +20,7 @@ final class JulEvents {
     Logger logger = (Logger) anyLogger;
     LogRecord event = (LogRecord) anyEvent;
     Logs.read(event.getThrown());
-    Zone holder = Exits.holder();
+    Zone holder = Logs.author();
     if (holder == null || !logger.isLoggable(event.getLevel())) {
       return false;
     }
@@ -30,7 +31,7 @@ final class JulEvents {
     }
     // The event finds its caller on the stack when first asked, and later would find this class.
     String unused = event.getSourceClassName();
-    Logs.deliver(holder, direct, () -> logger.log(event), why -> logger.log(bare(event, why)));
+    Logs.deliverEvent(holder, direct, () -> logger.log(event), why -> logger.log(bare(event, why)));
     return true;
   }
 
@@ -59,9 +60,13 @@ final class JulEvents {
             event.getLevel(),
             Literals.orWithheld(event.getMessage()) + Withheld.classes(event.getThrown()) + why);
     bare.setInstant(event.getInstant());
-    bare.setLoggerName(event.getLoggerName());
-    bare.setSourceClassName(event.getSourceClassName());
-    bare.setSourceMethodName(event.getSourceMethodName());
+    String logger = event.getLoggerName();
+    bare.setLoggerName(logger == null || Literals.isFixedName(logger) ? logger : Withheld.MESSAGE);
+    // With logp, the event's own source is whatever text the caller gave.
+    Optional<StackWalker.StackFrame> caller = Literals.caller();
+    bare.setSourceClassName(caller.map(StackWalker.StackFrame::getClassName).orElse(null));
+    bare.setSourceMethodName(caller.map(StackWalker.StackFrame::getMethodName).orElse(null));
+    bare.setThrown(Exits.holder() == null ? event.getThrown() : null);
     return bare;
   }
 }

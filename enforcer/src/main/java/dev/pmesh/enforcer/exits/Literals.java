@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import net.bytebuddy.jar.asm.ClassReader;
@@ -14,7 +15,9 @@ final class Literals {
   private static final int CONSTANT_STRING_TAG = 8;
   private static final List<String> LOGGING =
       List.of(
+          "ch.qos.logback.",
           "dev.pmesh.enforcer.exits.",
+          "dev.pmesh.exits.GuardedAppender",
           "java.",
           "jdk.",
           "sun.",
@@ -36,7 +39,24 @@ final class Literals {
 
   /** The message if it is a literal of the class that called a logger, or else a stand-in. */
   static String orWithheld(@Nullable String message) {
-    return orWithheld(message, name -> LOGGING.stream().noneMatch(name::startsWith));
+    return orWithheld(message, Literals::isOutsideLogging);
+  }
+
+  private static boolean isOutsideLogging(String className) {
+    return LOGGING.stream().noneMatch(className::startsWith);
+  }
+
+  /** The code that called a logger. */
+  static Optional<StackWalker.StackFrame> caller() {
+    return STACK.walk(frames -> frames.filter(f -> isOutsideLogging(f.getClassName())).findFirst());
+  }
+
+  /** Whether a logger's name is that of a class, or a literal of the class that called it. */
+  static boolean isFixedName(String logger) {
+    Class<?> caller = caller().map(StackWalker.StackFrame::getDeclaringClass).orElse(null);
+    return caller != null
+        && (caller.getResource("/" + logger.replace('.', '/') + ".class") != null
+            || OF_CLASS.get(caller).contains(logger));
   }
 
   /** As above, where the caller is the nearest class on this thread's stack with such a name. */

@@ -3,7 +3,9 @@ package dev.pmesh.enforcer.exits;
 import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.PerVersion;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Policy;
 import java.io.Closeable;
 import java.io.FileDescriptor;
@@ -32,6 +34,20 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
 
   static LocalExit file(String path) {
     return new LocalExit("file:" + Path.of(path).toAbsolutePath().normalize());
+  }
+
+  /** Checks the name of a new folder. One on the way to a listed file tells nothing. */
+  static void checkFolder(Zone zone, String path) throws IOException {
+    LocalExit inside = new LocalExit(file(path).name + "/");
+    try {
+      if (zone.gate().policy().destinations(Kind.SINK).stream()
+          .anyMatch(sink -> sink.startsWith(inside.name))) {
+        return;
+      }
+    } catch (RefusedException noLease) {
+      // The check reports it.
+    }
+    inside.check(zone);
   }
 
   static LocalExit process(String command) {

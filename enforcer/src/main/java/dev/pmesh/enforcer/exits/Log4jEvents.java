@@ -48,7 +48,7 @@ final class Log4jEvents {
     }
     Map<String, String> context = ThreadContext.getContext();
     List<String> stack = List.copyOf(ThreadContext.getImmutableStack().asList());
-    Zone holder = Marks.holderOf(Iterables.concat(context.values(), stack), Logs.CONTEXT);
+    Zone holder = Logs.holder(Iterables.concat(context.values(), stack));
     Throwable shown = zone != null ? failure : Withheld.outsideZones(failure);
     Runnable whole = () -> logger.logMessage(caller, level, marker, message, shown);
     if (holder == null) {
@@ -59,18 +59,27 @@ final class Log4jEvents {
       }
       return shown != failure;
     }
-    Logs.deliver(
+    Logs.deliverEvent(
         holder,
         isDirect(logger),
         whole,
         why -> {
-          boolean bare = Exits.holder() != null;
+          boolean bare = Logs.author() != null;
+          // The name that the logger's settings go by has the same appenders.
+          Logger named =
+              Literals.isFixedName(logger.getName())
+                  ? logger
+                  : logger.getContext().getLogger(logger.get().getName());
           String text =
               bare ? literal(message) + Withheld.classes(failure) : message.getFormattedMessage();
           ThreadContext.clearAll();
           try {
-            logger.logMessage(
-                caller, level, null, new SimpleMessage(text + why), bare ? null : shown);
+            named.logMessage(
+                caller,
+                level,
+                null,
+                new SimpleMessage(text + why),
+                Exits.holder() == null ? shown : null);
           } finally {
             ThreadContext.putAll(context);
             ThreadContext.setStack(stack);

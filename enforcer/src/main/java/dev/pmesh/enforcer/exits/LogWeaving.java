@@ -5,6 +5,7 @@ import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.weave.Weaver;
 import dev.pmesh.enforcer.weave.Weaving;
 import java.util.HashMap;
@@ -30,6 +31,8 @@ public final class LogWeaving implements Weaving {
       weaver.adviseIfPresent(type, named("log").and(takesArguments(6)), Log4j.class);
     }
     weaver.advise("java.util.logging.Logger", named("log").and(takesArguments(1)), Jul.class);
+    weaver.advise("java.lang.Thread", named("setName"), Rename.class);
+    weaver.advise("java.lang.Thread", named("start"), Start.class);
     for (String context : List.of("org.slf4j.MDC", "org.apache.logging.log4j.ThreadContext")) {
       weaver.advise(context, namedOneOf("put", "putIfNull", "pushByKey"), Put.class);
       weaver.advise(context, namedOneOf("setContextMap", "putAll"), PutAll.class);
@@ -57,6 +60,24 @@ public final class LogWeaving implements Weaving {
     @Advice.OnMethodEnter(inline = false, skipOn = Advice.OnNonDefaultValue.class)
     static boolean enter(@Advice.This Object logger, @Advice.Argument(0) Object event) {
       return Exits.everGuarded() && JulEvents.divert(logger, event);
+    }
+  }
+
+  /** A thread's name is in every later event, and in dumps. So a request cannot rename its own. */
+  static final class Rename {
+    @Advice.OnMethodEnter(inline = false, skipOn = Advice.OnNonDefaultValue.class)
+    static boolean enter(@Advice.This Thread thread) {
+      return thread.isAlive() && Exits.holder() != null && Pass.current() == null;
+    }
+  }
+
+  static final class Start {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Thread thread) {
+      Zone holder = Exits.holder();
+      if (holder != null) {
+        Marks.mark(thread.getName(), holder);
+      }
     }
   }
 

@@ -34,7 +34,7 @@ public final class LogbackEvents {
     if (zone != null) {
       render(event);
     }
-    Zone holder = Marks.holderOf(event.getMDCPropertyMap().values(), Logs.CONTEXT);
+    Zone holder = Logs.holder(event.getMDCPropertyMap().values());
     Throwable failure = failure(event);
     Throwable shown = zone != null ? failure : Withheld.outsideZones(failure);
     if (holder == null && shown == failure) {
@@ -48,7 +48,7 @@ public final class LogbackEvents {
       return true;
     }
     Map<String, String> context = event.getMDCPropertyMap();
-    Logs.deliver(
+    Logs.deliverEvent(
         holder,
         isDirect(appender),
         () ->
@@ -58,9 +58,9 @@ public final class LogbackEvents {
                     : copy(event, event.getFormattedMessage(), shown, context)),
         why ->
             appender.doAppend(
-                Exits.holder() != null
-                    ? bare(event, why)
-                    : copy(event, event.getFormattedMessage() + why, shown, Map.of())));
+                Logs.author() == null
+                    ? copy(event, event.getFormattedMessage() + why, shown, Map.of())
+                    : bare(event, why, Exits.holder() == null ? shown : null)));
     return true;
   }
 
@@ -72,8 +72,7 @@ public final class LogbackEvents {
   /** The zone to check an event against: this one, with what other requests left in the MDC. */
   public static Zone sender(ILoggingEvent event, Zone zone) {
     render(event);
-    return requireNonNullElse(
-        Marks.holderOf(event.getMDCPropertyMap().values(), Logs.CONTEXT), zone);
+    return requireNonNullElse(Logs.holder(event.getMDCPropertyMap().values()), zone);
   }
 
   /** Runs the values' {@code toString} before the check, since that may read labelled data. */
@@ -92,14 +91,11 @@ public final class LogbackEvents {
 
   /** Gives appenders only what cannot hold data: see {@link #bare}. */
   public static void withhold(ILoggingEvent event, String why, Consumer<ILoggingEvent> appenders) {
-    ILoggingEvent bare = bare(event, " [" + why + "]");
-    try (Pass notice = Pass.withoutData()) {
-      appenders.accept(bare);
-    }
+    Logs.withoutData(() -> appenders.accept(bare(event, " [" + why + "]", null)));
   }
 
   /** The time, level and logger, the message if it is a literal, and the exception's classes. */
-  private static ILoggingEvent bare(ILoggingEvent event, String why) {
+  private static ILoggingEvent bare(ILoggingEvent event, String why, @Nullable Throwable shown) {
     StackTraceElement[] callers = event.getCallerData();
     StringBuilder message =
         new StringBuilder(
@@ -109,17 +105,24 @@ public final class LogbackEvents {
     for (IThrowableProxy e = event.getThrowableProxy(); e != null; e = e.getCause()) {
       message.append(" <").append(e.getClassName()).append('>');
     }
-    return copy(event, message.append(why).toString(), null, Map.of());
+    LoggingEvent bare = copy(event, message.append(why).toString(), shown, Map.of());
+    if (!Literals.isFixedName(event.getLoggerName())) {
+      bare.setLoggerName(callers.length > 0 ? callers[0].getClassName() : Withheld.MESSAGE);
+    }
+    return bare;
   }
 
-  private static ILoggingEvent copy(
+  private static LoggingEvent copy(
       ILoggingEvent event, String message, @Nullable Throwable failure, Map<String, String> mdc) {
     LoggingEvent copy = new LoggingEvent();
     copy.setLoggerContextRemoteView(event.getLoggerContextVO());
     copy.setInstant(event.getInstant());
     copy.setLevel(event.getLevel());
     copy.setLoggerName(event.getLoggerName());
-    copy.setThreadName(event.getThreadName());
+    copy.setThreadName(
+        Marks.of(event.getThreadName()) == null
+            ? event.getThreadName()
+            : Thread.currentThread().getName());
     copy.setMDCPropertyMap(mdc);
     copy.setCallerData(new StackTraceElement[0]);
     copy.setMessage(message);

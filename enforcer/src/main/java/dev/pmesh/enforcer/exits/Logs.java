@@ -2,6 +2,7 @@ package dev.pmesh.enforcer.exits;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import java.util.function.BooleanSupplier;
@@ -10,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The check of one event on its way to the service's log, the sink {@code log:SERVICE}. */
 final class Logs {
-  static final String CONTEXT = "a value in the logger's context";
-
   private Logs() {}
 
   static String sink(Zone zone) {
@@ -44,8 +43,65 @@ final class Logs {
     } catch (FlowException denied) {
       why = why(holder, denied);
     }
+    String reason = why;
+    withoutData(() -> cutDown.accept(reason));
+  }
+
+  /** The zone to check a logger's event against, with its context. Null if all that is public. */
+  static @Nullable Zone holder(Iterable<String> context) {
+    return Marks.holderOf(author(), context, "a value in the logger's context");
+  }
+
+  /** The zone whose data may be in the text of this thread's events, if it is not public. */
+  static @Nullable Zone author() {
+    Zone holder = Exits.holder();
+    return holder != null ? holder : Exits.formerHolder();
+  }
+
+  /**
+   * As {@link #deliver}, for a logger's event. Nobody knows that a thread still holds what it once
+   * did, so that is a refusal and not a block.
+   */
+  static void deliverEvent(Zone holder, boolean direct, Runnable whole, Consumer<String> cutDown) {
+    if (Exits.formerHolder() == null || mayLog(holder)) {
+      deliver(holder, direct, whole, cutDown);
+    } else {
+      withoutData(
+          () ->
+              cutDown.accept(
+                  " [no zone, on a thread that has held a request's data: log inside a zone, or"
+                      + " let that data go to "
+                      + sink(holder)
+                      + "]"));
+    }
+  }
+
+  private static boolean mayLog(Zone holder) {
+    Gate gate = holder.gate();
+    try {
+      return gate.allows(gate.policy(), holder.label(), gate.target(sink(holder)));
+    } catch (RefusedException noLease) {
+      return false;
+    }
+  }
+
+  /**
+   * Writes what is left of an event. A thread that a request named goes by its number meanwhile.
+   */
+  static void withoutData(Runnable write) {
+    Thread thread = Thread.currentThread();
+    String name = thread.getName();
     try (Pass notice = Pass.withoutData()) {
-      cutDown.accept(why);
+      if (Marks.of(name) == null) {
+        write.run();
+        return;
+      }
+      thread.setName("thread-" + thread.getId());
+      try {
+        write.run();
+      } finally {
+        thread.setName(name);
+      }
     }
   }
 

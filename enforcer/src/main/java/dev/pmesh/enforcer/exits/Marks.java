@@ -84,11 +84,10 @@ final class Marks {
   }
 
   /**
-   * The zone that holds what this thread's does and these values too, without raising the thread's.
-   * Null if all that is public.
+   * The zone that holds what a zone does and these values too, without raising that one. Null if
+   * all that is public.
    */
-  static @Nullable Zone holderOf(Iterable<?> values, String origin) {
-    Zone own = Exits.holder();
+  static @Nullable Zone holderOf(@Nullable Zone own, Iterable<?> values, String origin) {
     Zone all = own;
     for (Object value : values) {
       Mark mark = of(value);
