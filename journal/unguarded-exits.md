@@ -57,6 +57,17 @@ Advice on `Throwable`'s constructors overflowed the stack on JDK 17, and showed 
 library. Linking the first `invokedynamic` of a shape makes and drops a `NoSuchMethodError`, whose constructor was the call being
 linked. A dummy constructor now links the same shape first, and `Throwable` is woven again afterwards.
 
+## What an independent trial found
+
+Programs written without reading the guards got a faith out as a name: of a folder, an empty file, a renamed file, a logger, a thread,
+and the source in `logp`. The cut-down event had kept logger and thread on the belief that they cannot hold data. Others used a Jackson
+generator that the next request flushed, Tomcat's access log, and the reply buffer of the JDK 25 HTTP server.
+
+One more logged a local variable after its scope. A thread now remembers the zones that it has left, and its loggers go by that. The
+same rule for `System.out` and files was rejected: a command-line program could then never print a result after its first labelled
+request. Checking every shared file against all that the process held was rejected too, as public requests could then no longer append
+to one. So a buffer in a library that the agent does not know remains a hole.
+
 ## Old class files
 
 All tests passed with gRPC's copy of Netty, and the first run of Reactor Netty 1.2 died with a `ClassFormatError`. Netty 4.1 is built

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.net.InetAddresses;
+import com.sun.net.httpserver.HttpServer;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Scope;
 import io.grpc.netty.shaded.io.netty.bootstrap.Bootstrap;
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
@@ -286,6 +288,32 @@ class UnguardedSocketsTest {
       DatagramPacket first = new DatagramPacket(new byte[16], 16);
       receiver.receive(first);
       assertThat(new String(first.getData(), 0, first.getLength(), UTF_8)).isEqualTo("home");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theJdksHttpServerBuffersNoDataForCodeInNoZoneToSend(boolean listed) throws Exception {
+    HttpServer server = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0);
+    int port = server.getAddress().getPort();
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            try (Scope request = app.enforcer.enter("faith")) {
+              exchange.getResponseBody().write(FAITH.getBytes(UTF_8));
+            }
+          }
+        });
+    app = new GuardedProcess("port:" + (listed ? port : 1), "matchmaking", "net:*", "matchmaking");
+    server.start();
+    try (Socket caller = new Socket(LOOPBACK, port)) {
+      caller.getOutputStream().write("GET / HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(UTF_8));
+      String reply = new String(caller.getInputStream().readAllBytes(), UTF_8);
+      assertThat(reply.contains(FAITH)).as(reply).isEqualTo(listed);
+    } finally {
+      server.stop(0);
     }
   }
 

@@ -76,7 +76,7 @@ public final class LogWeaving implements Weaving {
     static void enter(@Advice.This Thread thread) {
       Zone holder = Exits.holder();
       if (holder != null) {
-        Marks.mark(thread.getName(), holder);
+        Marks.mark(thread, holder);
       }
     }
   }

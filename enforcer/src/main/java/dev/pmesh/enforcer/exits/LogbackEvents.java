@@ -120,7 +120,7 @@ public final class LogbackEvents {
     copy.setLevel(event.getLevel());
     copy.setLoggerName(event.getLoggerName());
     copy.setThreadName(
-        Marks.of(event.getThreadName()) == null
+        Marks.of(Thread.currentThread()) == null
             ? event.getThreadName()
             : Thread.currentThread().getName());
     copy.setMDCPropertyMap(mdc);

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The check of one event on its way to the service's log, the sink {@code log:SERVICE}. */
-final class Logs {
+public final class Logs {
   private Logs() {}
 
   static String sink(Zone zone) {
@@ -76,6 +76,22 @@ final class Logs {
     }
   }
 
+  /**
+   * For an adapter of a library that writes a log of its own: checks the line that this thread is
+   * about to write, unless it is public or has been checked.
+   *
+   * @param whole writes the line and flushes it
+   * @param notice writes another line in its place
+   * @return whether one of the two has run
+   */
+  public static boolean divertLine(Runnable whole, Consumer<String> notice) {
+    Zone author = Pass.current() == null ? author() : null;
+    if (author != null) {
+      deliverEvent(author, true, whole, why -> notice.accept(Withheld.MESSAGE + why));
+    }
+    return author != null;
+  }
+
   private static boolean mayLog(Zone holder) {
     Gate gate = holder.gate();
     try {
@@ -86,13 +102,13 @@ final class Logs {
   }
 
   /**
-   * Writes what is left of an event. A thread that a request named goes by its number meanwhile.
+   * Writes what is left of an event. A thread that a request started goes by its number meanwhile.
    */
   static void withoutData(Runnable write) {
     Thread thread = Thread.currentThread();
     String name = thread.getName();
     try (Pass notice = Pass.withoutData()) {
-      if (Marks.of(name) == null) {
+      if (Marks.of(thread) == null) {
         write.run();
         return;
       }

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
 import java.net.SocketAddress;
-import java.util.List;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
@@ -24,29 +23,35 @@ public final class NettyWeaving implements Weaving {
 
   @Override
   public void declare(Weaver weaver) {
-    for (String type :
-        List.of(
-            "epoll.AbstractEpollChannel",
-            "kqueue.AbstractKQueueChannel",
-            "socket.nio.NioSocketChannel")) {
-      weaver.adviseRelocated(CHANNELS + type, named("doConnect"), Connect.class);
-    }
-    for (String type :
-        List.of(
-            "epoll.AbstractEpollStreamChannel",
-            "kqueue.AbstractKQueueStreamChannel",
-            "socket.nio.NioSocketChannel",
-            "uring.AbstractIoUringChannel")) {
-      weaver.adviseRelocated(CHANNELS + type, named("doWrite"), Write.class);
-    }
-    for (String type :
-        List.of(
-            "epoll.EpollDatagramChannel",
-            "epoll.EpollDomainDatagramChannel",
-            "kqueue.KQueueDatagramChannel",
-            "kqueue.KQueueDomainDatagramChannel",
-            "uring.IoUringDatagramChannel")) {
-      weaver.adviseRelocated(CHANNELS + type, named("filterOutboundMessage"), Datagram.class);
+    advise(
+        weaver,
+        "doConnect",
+        Connect.class,
+        "epoll.AbstractEpollChannel",
+        "kqueue.AbstractKQueueChannel",
+        "socket.nio.NioSocketChannel");
+    advise(
+        weaver,
+        "doWrite",
+        Write.class,
+        "epoll.AbstractEpollStreamChannel",
+        "kqueue.AbstractKQueueStreamChannel",
+        "socket.nio.NioSocketChannel",
+        "uring.AbstractIoUringChannel");
+    advise(
+        weaver,
+        "filterOutboundMessage",
+        Datagram.class,
+        "epoll.EpollDatagramChannel",
+        "epoll.EpollDomainDatagramChannel",
+        "kqueue.KQueueDatagramChannel",
+        "kqueue.KQueueDomainDatagramChannel",
+        "uring.IoUringDatagramChannel");
+  }
+
+  private static void advise(Weaver weaver, String method, Class<?> advice, String... channels) {
+    for (String channel : channels) {
+      weaver.adviseRelocated(CHANNELS + channel, named(method), advice);
     }
   }
 

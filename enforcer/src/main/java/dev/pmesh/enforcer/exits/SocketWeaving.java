@@ -11,6 +11,7 @@ import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.weave.Weaver;
 import dev.pmesh.enforcer.weave.Weaving;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
 import java.net.InetAddress;
@@ -51,6 +52,9 @@ public final class SocketWeaving implements Weaving {
         "sun.nio.ch.DatagramChannelImpl",
         namedOneOf("send", "write").and(isPublic()).or(named("blockingSend")),
         DatagramSend.class);
+
+    weaver.advise("sun.net.httpserver.ExchangeImpl", named("sendResponseHeaders"), Headers.class);
+    weaver.advise("sun.net.httpserver.PlaceholderOutputStream", named("write"), Body.class);
   }
 
   static final class Connect {
@@ -166,6 +170,31 @@ public final class SocketWeaving implements Weaving {
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
     static void exit(@Advice.Enter @Nullable Object after) {
       Sockets.finish(after);
+    }
+  }
+
+  /** The JDK's HTTP server buffers a reply until it is closed, which may be in no zone. */
+  static final class Body {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.FieldValue("wrapped") OutputStream reply) throws IOException {
+      writeThrough(reply);
+    }
+  }
+
+  static final class Headers {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(
+        @Advice.FieldValue("ros") OutputStream reply, @Advice.FieldValue("closed") boolean closed)
+        throws IOException {
+      if (!closed) {
+        writeThrough(reply);
+      }
+    }
+  }
+
+  private static void writeThrough(OutputStream reply) throws IOException {
+    if (Exits.holder() != null) {
+      reply.flush();
     }
   }
 
