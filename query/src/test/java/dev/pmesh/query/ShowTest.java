@@ -6,6 +6,15 @@ import org.junit.jupiter.api.Test;
 
 class ShowTest extends OnEngine {
   @Test
+  void theVersionIsTheDatabases() throws Exception {
+    String number = direct("SHOW server_version_num").get(0);
+    assertThat(
+            psql("marketer", "\\echo :SERVER_VERSION_NUM\nRESET ALL; SHOW server_version_num;")
+                .lines())
+        .containsExactly(number, "RESET", number);
+  }
+
+  @Test
   void showsWhatIsInForceAsPostgresPrintsIt() throws Exception {
     String script =
         """

@@ -19,12 +19,20 @@ final class Session {
   final int processId;
   final int secret;
   private final Link link;
+  private final ServerVersion version;
   private final Conversation with;
   private final Protocol protocol;
   private boolean skipping;
 
-  Session(Link link, Peer peer, DataSource warehouse, int processId, int secret) {
+  Session(
+      Link link,
+      Peer peer,
+      DataSource warehouse,
+      ServerVersion version,
+      int processId,
+      int secret) {
     this.link = link;
+    this.version = version;
     this.processId = processId;
     this.secret = secret;
     this.with = new Conversation(new Client(link, peer), link.replies(), warehouse);
@@ -113,7 +121,7 @@ final class Session {
     if (minor > 0 || !extensions.isEmpty()) {
       with.replies.onlyVersion30(extensions);
     }
-    with.settings.start(parameters);
+    with.settings.start(version, parameters);
     with.replies.authenticated(processId, secret);
     ready();
   }

@@ -27,6 +27,7 @@ public final class Sessions implements Framer.Listener, AutoCloseable {
 
   private final Gate gate;
   private final DataSource warehouse;
+  private final ServerVersion version;
   private final Map<Integer, Session> open = new ConcurrentHashMap<>();
   private final Semaphore places = new Semaphore(MAX_SESSIONS);
   private final AtomicInteger processIds = new AtomicInteger();
@@ -43,6 +44,7 @@ public final class Sessions implements Framer.Listener, AutoCloseable {
   public Sessions(Gate gate, DataSource warehouse) {
     this.gate = gate;
     this.warehouse = warehouse;
+    this.version = new ServerVersion(warehouse, threads);
     Future<?> unused =
         supervisor.scheduleWithFixedDelay(
             () -> open.values().forEach(Session::supervise),
@@ -63,7 +65,12 @@ public final class Sessions implements Framer.Listener, AutoCloseable {
           () ->
               serve(
                   new Session(
-                      link, peer, warehouse, processIds.incrementAndGet(), secrets.nextInt())));
+                      link,
+                      peer,
+                      warehouse,
+                      version,
+                      processIds.incrementAndGet(),
+                      secrets.nextInt())));
     }
   }
 

@@ -61,8 +61,8 @@ final class Settings {
               new Setting(PRESENT_ISOLATION, "", "(?!)", false, false),
               new Setting(READ_ONLY, "off", "(?!)", false, false),
               new Setting("max_identifier_length", "63", "(?!)", false, false),
-              new Setting("server_version_num", "150000", "(?!)", false, false),
-              new Setting("server_version", "15.0 (Purpose Mesh)", "(?!)", false, true))
+              new Setting(ServerVersion.NUMBER, "", "(?!)", false, false),
+              new Setting(ServerVersion.NAME, "", "(?!)", false, true))
           .stream()
           .collect(ImmutableMap.toImmutableMap(s -> Ascii.toLowerCase(s.name), s -> s));
 
@@ -72,7 +72,7 @@ final class Settings {
   private Map<String, String> atStartup = Map.of();
 
   /** Applies the parameters of the startup message, to which RESET returns. */
-  void start(Map<String, String> parameters) throws SQLException {
+  void start(ServerVersion version, Map<String, String> parameters) throws SQLException {
     for (Map.Entry<String, String> parameter : parameters.entrySet()) {
       switch (parameter.getKey()) {
         case "user", "database" -> {} // The certificate says who it is, and there is one database.
@@ -80,6 +80,7 @@ final class Settings {
         default -> set(parameter.getKey(), parameter.getValue());
       }
     }
+    values.putAll(version.settings());
     atStartup = Map.copyOf(values);
   }
 
