@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.sql.SQLException;
@@ -76,6 +77,9 @@ class UnusualTypesTest extends OnDatabase {
   @ValueSource(
       strings = {
         "SELECT * FROM t_homes, unnest(places)",
+        "SELECT zip FROM t_homes, unnest(places)",
+        "SELECT * FROM unnest(to_tsvector('a cat'))",
+        "INSERT INTO notes (body) SELECT p::text FROM t_homes, unnest(places) p",
         "SELECT p.*, id FROM t_homes, unnest(places) p ORDER BY id",
         "CREATE TABLE t_copy AS SELECT p.* FROM t_homes, unnest(places) p"
       })
@@ -87,7 +91,12 @@ class UnusualTypesTest extends OnDatabase {
         """);
     site.write("INSERT INTO t_homes VALUES (1, '{\"(Oslo,-)\"}')");
 
-    assertFails("42703", () -> site.ask("app", sql));
+    assertThatThrownBy(() -> site.ask("app", sql))
+        .hasMessageContainingAll("unnest", "AS u (a, b)")
+        .hasFieldOrPropertyWithValue("SQLState", "42000");
+    assertThat(site.ask("app", "SELECT u.* FROM t_homes, unnest(places) u (a, b)").rows())
+        .containsExactly("Oslo|-");
+    assertFails("42703", () -> site.ask("app", "SELECT zip FROM t_homes"));
   }
 
   @Test

@@ -69,6 +69,11 @@ public record Analysis(
     return renderer.apply(rewrite);
   }
 
+  /** Whether it may name a column of {@code unnest}'s on the guess that there is just one. */
+  public boolean mayUnnest() {
+    return render(Rewrite.NONE).text().contains("unnest");
+  }
+
   /** The same statement, taken to depend on all rows of its tables. */
   public Analysis withoutRanges() {
     List<Scan> whole =

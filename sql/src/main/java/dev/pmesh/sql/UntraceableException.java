@@ -56,6 +56,13 @@ public final class UntraceableException extends RuntimeException {
     return new UntraceableException("42703", "column \"" + name + "\" does not exist");
   }
 
+  /** For a column that is missing where the analysis took {@code unnest} to give just one. */
+  public static UntraceableException unnestedFields(String what) {
+    return unsupported(
+        what,
+        "if unnest gives a composite or a tsvector here, name all its columns, as in AS u (a, b)");
+  }
+
   public static UntraceableException unknownPosition(String number) {
     return new UntraceableException("42P10", "position " + number + " is not in the select list");
   }

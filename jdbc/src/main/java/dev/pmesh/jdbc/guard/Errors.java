@@ -4,6 +4,8 @@ import com.google.common.collect.Iterables;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.jdbc.store.Access;
 import dev.pmesh.jdbc.store.Table;
+import dev.pmesh.sql.Analysis;
+import dev.pmesh.sql.UntraceableException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,6 +32,7 @@ record Errors(Session session, Plans plans) {
   /** A caller that tries a write again takes these as proof that the first try took effect. */
   private static final List<String> DUPLICATE = List.of("23505", "23P01");
 
+  private static final String NO_COLUMN = "42703";
   private static final String NO_SCHEMA = "3F000";
 
   private static final String TOO_LARGE =
@@ -54,10 +57,10 @@ record Errors(Session session, Plans plans) {
       }
       return error;
     }
+    SQLException shown = plan != null && isWrongGuess(state, plan) ? wrongGuess() : error;
     if (plan != null && session.needsNoZone(plan)) {
-      return error;
+      return shown;
     }
-    SQLException shown = error;
     if (ABOUT_NO_ROW.stream().anyMatch(state::startsWith)) {
       // Only the detail and the context can quote anything.
       shown = new SQLException(sent.getMessage(), state);
@@ -123,6 +126,18 @@ record Errors(Session session, Plans plans) {
       }
     }
     return new Footprint(inputs, views, plans.schema().stamp());
+  }
+
+  /** The analysis has bound every other column of a traced statement. */
+  private static boolean isWrongGuess(String state, Plan plan) {
+    return state.equals(NO_COLUMN)
+        && plan.analysis().kind() != Analysis.Kind.SCHEMA_QUERY
+        && plan.analysis().mayUnnest();
+  }
+
+  private static SQLException wrongGuess() {
+    UntraceableException cause = UntraceableException.unnestedFields("a whole row of unnest");
+    return new SQLException(cause.getMessage(), cause.sqlState());
   }
 
   private static boolean isConflict(String state) {

@@ -93,9 +93,11 @@ final class Expressions {
         // star from being spread, and passes its name on to a result column.
         String row = "(CASE WHEN false THEN NULL ELSE " + Sql.quote(leaf.last()) + ".* END)";
         outline.template().replace(leaf.span(), row);
+      } else if (SYSTEM_COLUMNS.contains(leaf.last())) {
+        throw UntraceableException.unsupported("system column " + leaf.last());
       } else {
-        throw SYSTEM_COLUMNS.contains(leaf.last())
-            ? UntraceableException.unsupported("system column " + leaf.last())
+        throw queries.trace.unnestsFields
+            ? UntraceableException.unnestedFields("the unknown column " + leaf)
             : UntraceableException.unknownColumn(leaf.toString());
       }
     }

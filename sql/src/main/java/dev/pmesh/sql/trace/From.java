@@ -11,6 +11,7 @@ import dev.pmesh.sql.syntax.Outline;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Template;
 import dev.pmesh.sql.syntax.Tokens;
+import dev.pmesh.sql.syntax.TypeName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -166,12 +167,26 @@ final class From {
       queries.expressions.bind(source, lateral, Clause.JOIN);
       String name = alias == null || alias.isEmpty() ? function.last() : alias;
       List<String> known = functionColumns((SqlCall) source, function, name);
+      trace.unnestsFields |=
+          function.last().equals("unnest")
+              && !((SqlCall) source)
+                  .getOperandList().stream().allMatch(a -> isPlainArray(a, lateral));
       // A function that gives a composite has more columns than can be told here.
       return Input.function(
           name, given.size() > known.size() ? given : Queries.renamed(known, given));
     }
     return Input.derived(
         alias == null ? "" : alias, Queries.renamed(queries.bind(source, visible), given));
+  }
+
+  /** Whether it is a column whose elements are of a built-in type, and so have no fields. */
+  private boolean isPlainArray(SqlNode argument, Scope scope) {
+    Leaf name = argument instanceof SqlIdentifier ? outline.leaf(argument) : null;
+    Field field =
+        name != null && name.role() == Leaf.Role.NAME ? scope.findField(name.parts()) : null;
+    Field.Origin origin = field == null ? null : field.origin();
+    TypeName type = origin == null ? null : TypeName.of(origin.column().type());
+    return type != null && type.builtIn() && type.array();
   }
 
   private List<String> functionColumns(SqlCall call, Leaf function, String alias) {

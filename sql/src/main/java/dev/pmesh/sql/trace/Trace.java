@@ -23,6 +23,9 @@ final class Trace {
   final Set<Relation> views = new LinkedHashSet<>();
   final KeyRanges ranges = new KeyRanges();
 
+  /** Whether a FROM clause has an {@code unnest} that may give more columns than are known. */
+  boolean unnestsFields;
+
   private final Catalog catalog;
   private final Predicate<String> pure;
   private final List<Relation> relations = new ArrayList<>();
