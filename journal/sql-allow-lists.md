@@ -40,8 +40,20 @@ These were single runs on PostgreSQL 15 on a busy machine.
 
 I had assumed that checks and indexes matter only to writes. The planner folds immutable calls in them while it plans a read, and a
 literal is read through a column's domain in `ARRAY[col] = '{x}'`. So they stop every use. A default stops writes, and reads of its own
-column, which `ADD COLUMN` may have filled from it. Once such a default is dropped nothing shows what it wrote, and the column has
-only the sources that the policy gave it as a new one.
+column, which `ADD COLUMN` may have filled from it.
+
+Once such a default was dropped, nothing showed what it had written. `ALTER COLUMN c TYPE text USING peek(c)` and a cast of the user's
+never showed at all, and the first passed the check on `USING`, which asked only which columns it names.
+
+| Option | Why not, or why |
+| --- | --- |
+| Refuse the DDL unless all its functions are listed | The database knows neither the vocabulary nor the policy, and `DEFAULT uuid_generate_v4()` is an everyday migration |
+| Refuse to drop such a default | `CASCADE`, `SET DEFAULT` and `ALTER DOMAIN` remove it too, and `USING` leaves nothing to keep |
+| Raise the table's floor to all high-water labels | It closes the whole table for a harmless function, and misses the sources of columns |
+| **Record the functions' names with the column** | Guards judge them by the present policy. The record follows renames, survives dumps and goes with the column |
+
+The trigger runs the guard's own step of the search, installed as a function. One command can add a column and replace its default, and
+then the catalog has no trace of the first. The transaction's count of rows inserted into `pg_attrdef` shows it, and that form is refused.
 
 Naming a function as pure needs the owners of all restricted categories, since a wrong claim can expose any table. Nine extensions of
 PostgreSQL's own are listed whole. Otherwise one trigram index would need each of its support functions in the policy.
@@ -62,4 +74,6 @@ The list of rare forms is again a list of hazards, but a miss costs only a wrong
 parse what the analyzer could not, inside a block that returns before it and with its values blanked.
 
 For `regclass` look-ups I considered putting `public` on the search path while a query about the schema runs. Any path that failed to
-restore it would let later statements reach operators of the user's. Rewriting the look-ups leaves `format_type` printing schemas, and cannot fail that way.
+restore it would let later statements reach operators of the user's. Rewriting the look-ups cannot fail that way.
+`format_type` and its like run in wrappers with a `SET search_path` clause, which the server itself undoes. A bare `regclass` is printed as
+the row is sent, so the guard takes `public.` off as it is read. Casting it to text would have changed its order and its type.

@@ -58,7 +58,8 @@ public final class Enrolment {
   public record Enrolled(String table, boolean hadRows) {}
 
   /**
-   * Enrols every table that is not yet, except those that are partitioned or inherit.
+   * Enrols every table that is not yet, except those that are partitioned, inherit, or have a row
+   * type that cannot gain a column. {@link UnusableTables} names them.
    *
    * @param operator a superuser's connection in auto-commit mode
    * @param name the control plane's name for this database, which no other database or shard has
@@ -155,7 +156,8 @@ public final class Enrolment {
       enrolled.addAll(
           Queries.list(
               operator,
-              "SELECT pmesh.name_of(t), pmesh.enrol(t) FROM unnest(?::text[]::regclass[]) t",
+              "SELECT pmesh.name_of(t), had_rows FROM unnest(?::text[]::regclass[]) t,"
+                  + " pmesh.enrol(t) had_rows WHERE had_rows IS NOT NULL",
               row -> new Enrolled(row.getString(1), row.getBoolean(2)),
               operator.createArrayOf("text", some.toArray())));
     }

@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc;
 
 import dev.pmesh.jdbc.store.Access;
+import dev.pmesh.jdbc.store.Dependencies;
 import dev.pmesh.jdbc.store.Installation;
 import dev.pmesh.jdbc.store.Queries;
 import java.sql.Connection;
@@ -17,9 +18,14 @@ final class Scripts {
           "unguarded.sql",
           "epoch.sql",
           "catalog.sql",
+          "fills.sql",
+          "printing.sql",
           "migrations.sql",
           "restores.sql",
           "grants.sql");
+
+  /** Stands in a script for the query that guards send as text. */
+  private static final String STEP = "{dependencies.sql}";
 
   private Scripts() {}
 
@@ -61,7 +67,9 @@ final class Scripts {
 
   private static void run(Connection operator, List<String> scripts) throws SQLException {
     for (String script : scripts) {
-      Queries.run(operator, Queries.resource(Scripts.class, script));
+      Queries.run(
+          operator,
+          Queries.resource(Scripts.class, script).replace(STEP, Dependencies.stepAsFunction()));
     }
   }
 }

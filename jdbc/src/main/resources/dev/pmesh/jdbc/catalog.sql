@@ -55,7 +55,8 @@ BEGIN
   RETURN free;
 END $$;
 
--- Rows that are there already will be read under the table's source.
+-- Rows that are there already will be read under the table's source. Gives null for a table to
+-- which PostgreSQL adds no column, because of its row type.
 CREATE OR REPLACE FUNCTION pmesh.enrol(target regclass) RETURNS boolean
 LANGUAGE plpgsql SET pmesh.busy = on AS $$
 DECLARE
@@ -68,8 +69,12 @@ BEGIN
     AND NOT EXISTS (SELECT FROM pg_policy WHERE polrelid = target) THEN
     EXECUTE format('ALTER TABLE %s DISABLE ROW LEVEL SECURITY', target);
   END IF;
-  EXECUTE format(
-    'ALTER TABLE %s ADD IF NOT EXISTS pmesh_label text COLLATE "C" NOT NULL DEFAULT ''*''', target);
+  BEGIN
+    EXECUTE format(
+      'ALTER TABLE %s ADD IF NOT EXISTS pmesh_label text COLLATE "C" NOT NULL DEFAULT ''*''', target);
+  EXCEPTION WHEN feature_not_supported OR wrong_object_type THEN
+    RETURN NULL;
+  END;
   EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM %s', target) INTO label;
   has_rows := label IS NOT NULL;
   PERFORM pmesh.admit(target, CASE WHEN has_rows THEN '*' ELSE '-' END);
@@ -101,7 +106,7 @@ LANGUAGE sql AS $$
       SELECT coalesce(jsonb_object_agg(c, coalesce(t.columns -> c, (
         SELECT coalesce(jsonb_agg(former), '[]') || to_jsonb(c)
         FROM jsonb_each(t.columns) gone,
-          jsonb_array_elements_text(gone.value || to_jsonb(gone.key)) former
+          jsonb_array_elements(gone.value || to_jsonb(gone.key)) former
         WHERE renamed AND gone.key NOT IN (SELECT pmesh.columns_of(rel))))), '{}')
       FROM pmesh.columns_of(rel) c)
   WHERE rel = target $$;

@@ -17,7 +17,8 @@ CREATE TABLE IF NOT EXISTS pmesh.tables (
   rel regclass NOT NULL UNIQUE,
   -- Every name that it has had.
   names text[] NOT NULL,
-  -- For each column, the names that it has had, or none if it is as it was enrolled.
+  -- For each column, the names that it has had, or none if it is as it was enrolled. An object
+  -- among them is a function with which a migration filled the column.
   columns jsonb NOT NULL,
   -- Covers all that was ever written.
   high_water text NOT NULL,

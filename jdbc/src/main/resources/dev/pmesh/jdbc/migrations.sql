@@ -32,7 +32,7 @@ BEGIN
   END IF;
   IF TG_EVENT = 'ddl_command_start' THEN
     PERFORM set_config('pmesh.was', jsonb_build_object(
-      'views', pmesh.view_names(),
+      'views', pmesh.view_names(), 'defaults', pmesh.defaults(), 'types', pmesh.own_types(),
       'generated', (SELECT coalesce(jsonb_agg(g), '[]') FROM pmesh.generated_columns() g),
       'keys', (SELECT jsonb_object_agg(rel, nums) FROM pmesh.keys()))::text, true);
     RETURN;
@@ -53,6 +53,8 @@ BEGIN
       MESSAGE = 'DROP EXPRESSION would lose the sources of the columns in the expression',
       HINT = 'Add a column, and fill it through the guard.';
   END IF;
+  PERFORM pmesh.note_added(objid, was -> 'defaults') FROM pg_event_trigger_ddl_commands()
+  WHERE classid = 'pg_class'::regclass AND objsubid = 0;
   -- Earlier updates of a column that is new to the key have left no tombstones.
   UPDATE pmesh.tables t SET floor = pmesh.merge(floor, high_water) FROM pmesh.keys() k
   WHERE t.rel = k.rel AND k.rel IN (SELECT objid FROM pg_event_trigger_ddl_commands())
@@ -63,16 +65,16 @@ END $$;
 -- just the column being changed: that column, or a function of it alone, and then perhaps a cast,
 -- and perhaps arithmetic with one number.
 CREATE OR REPLACE FUNCTION pmesh.on_rewrite() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
   column_rewrite CONSTANT int := 4;
   name CONSTANT text := '("[^"]+"|\w+)';
   size CONSTANT text := '(?:\([\d, ]+\))?';
   own_column CONSTANT text := '\malter\s+(?:column\s+)?' || name
     || '\s+(?:set\s+data\s+)?type\s+[\w ."]+' || size || '[\w \[\]]*\s+using\s+'
-    || '(?:' || name || '|\w+\(' || name || '\))'
-    || '(?:::[\w."]+(?: precision| varying)?' || size || '(?:\[\])?)?'
-    || '(?:\s*[-+*/]\s*[\d.]+)?\s*[,;"]';
+    || '(?:' || name || '|(\w+)\(' || name || '\))'
+    || '(?:::([\w."]+)(?: precision| varying)?' || size || '(?:\[\])?)?'
+    || '(?:\s*([-+*/])\s*[\d.]+)?\s*[,;"]';
   command text;
 BEGIN
   IF pg_event_trigger_table_rewrite_reason() & column_rewrite = 0 OR NOT EXISTS (
@@ -85,12 +87,17 @@ BEGIN
   IF command ~ 'SQL function "'
     OR (SELECT count(*) FROM regexp_matches(command, '\musing\M', 'gi'))
     > (SELECT count(*) FROM regexp_matches(command, own_column, 'gi') m
-       WHERE m[1] = coalesce(m[2], m[3])) THEN
+       WHERE m[1] = coalesce(m[2], m[4])) THEN
     RAISE feature_not_supported USING
       MESSAGE = 'USING may read other columns here, and would lose their sources',
       HINT = 'Send the command alone, with USING c::type, f(c) or c * 100. '
         'Or add a column, and fill it through the guard.';
   END IF;
+  PERFORM pmesh.note_converted(pg_event_trigger_table_rewrite_oid(),
+    nullif(current_setting('pmesh.was', true), '')::jsonb -> 'types',
+    jsonb_agg(jsonb_build_object('col', (parse_ident(m[1]))[1]::name, 'func', lower(m[3])::name,
+      'type', (parse_ident(substring(m[5] FROM name || '$')))[1]::name, 'op', m[6])))
+  FROM regexp_matches(command, own_column, 'gi') m;
 END $$;
 
 CREATE EVENT TRIGGER pmesh_before_alter ON ddl_command_start

@@ -13,6 +13,27 @@ import org.junit.jupiter.api.Test;
 
 class EnrolmentTest extends OnDatabase {
   @Test
+  void aTableWhoseRowTypeIsTiedIsNamedAndTheRestAreEnrolled() throws SQLException {
+    site.create(
+        """
+        SET search_path = public; CREATE TYPE shape AS (id int); CREATE TABLE t_typed OF shape;
+        CREATE TABLE t_place (city text); CREATE TABLE t_tag (word text);
+        CREATE TABLE t_trips (id int, goal t_place, tags t_tag[])""");
+    assertThat(site.write("INSERT INTO t_trips VALUES (1, '(Oslo)') RETURNING goal").rows())
+        .containsExactly("(Oslo)");
+    assertFails("42000", () -> site.write("TABLE t_place"));
+    try (Connection operator = site.operator()) {
+      assertThat(UnusableTables.find(operator, site.mesh.policy()))
+          .satisfiesExactly(
+              line -> assertThat(line).startsWith("t_place cannot be used: its row type"),
+              line -> assertThat(line).startsWith("t_tag cannot be used: its row type"),
+              line -> assertThat(line).startsWith("t_typed cannot be used: it is a typed table"));
+    }
+    site.create("ALTER TABLE t_trips DROP goal; ALTER TABLE t_typed NOT OF");
+    assertThat(site.write("SELECT FROM t_place, t_typed").rows()).isEmpty();
+  }
+
+  @Test
   void severalConnectionsEnrolEachTableOnceThoughSomeCollideOrAreTurnedAway() throws SQLException {
     List<String> tables = IntStream.range(0, 300).mapToObj(i -> "t_" + i).toList();
     String create = "CREATE TABLE %s (id bigint DEFAULT nextval('shared'));";

@@ -19,7 +19,7 @@ class ValidSqlTest extends OnDatabase {
         """
         SET search_path = public; CREATE TYPE mood AS ENUM ('low'); CREATE COLLATION bytes FROM "C";
         CREATE TABLE t_moods (id serial PRIMARY KEY, m mood, all_of mood[]);
-        CREATE TABLE "t_Odd.name" (id int)""");
+        CREATE TABLE "t_Odd.name" (id int REFERENCES t_moods)""");
     site.write("INSERT INTO t_moods (m, all_of) VALUES ('low', '{low}')");
     site.admin(
         """
@@ -46,6 +46,10 @@ class ValidSqlTest extends OnDatabase {
               "SELECT relname FROM pg_class WHERE oid = CAST('\"t_Odd.name\"' AS pg_catalog.regclass)",
               "SELECT conrelid::regclass::text FROM pg_constraint WHERE conrelid = 'public.notes'::regclass AND contype = 'p'",
               "SELECT quote_ident(tablename)::regclass::oid FROM pg_tables WHERE tablename = 'notes'",
+              "SELECT 'notes'::regclass, to_regtype('mood[]'), 'public.notes'::text",
+              "SELECT attrelid::regclass, atttypid::regtype, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attname = 'all_of'",
+              "SELECT pg_catalog.pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 't_moods'::regclass",
+              "SELECT pg_get_constraintdef(oid), pg_get_indexdef(conindid, 0, true) FROM pg_constraint WHERE contype = 'f'",
               "SELECT enumlabel FROM pg_enum WHERE enumtypid = 'mood'::regtype",
               "SELECT pg_get_serial_sequence('t_moods', 'id'), has_table_privilege('notes', 'select')")) {
         assertThat(site.ask("app", sql).rows()).as(sql).isEqualTo(Site.run(plain, sql));

@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.guard;
 
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.sql.Analysis;
 import java.lang.reflect.Method;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -20,6 +21,7 @@ final class ResultFacade extends Facade {
   private final Outcome.Rows rows;
   private final ResultSet physical;
   private final int width;
+  private final boolean aboutTheSchema;
 
   /** Null for a query of no table that ran in no zone, whose result is anybody's. */
   private final @Nullable Author author;
@@ -45,6 +47,7 @@ final class ResultFacade extends Facade {
     this.rows = rows;
     this.physical = rows.physical();
     this.width = rows.plan().width();
+    this.aboutTheSchema = rows.plan().analysis().kind() == Analysis.Kind.SCHEMA_QUERY;
   }
 
   @Override
@@ -103,7 +106,8 @@ final class ResultFacade extends Facade {
         if (author != null && rows.clearance().deliverAgain()) {
           author.passResult(session.readers().gate());
         }
-        return Getters.get(physical, column, method, arguments);
+        Object value = Getters.get(physical, column, method, arguments);
+        return aboutTheSchema ? VisibleSchema.onPublicPath(physical, column, value) : value;
       }
     }
   }

@@ -18,10 +18,27 @@ import org.postgresql.core.BaseConnection;
 import org.postgresql.core.BaseStatement;
 import org.postgresql.core.Field;
 import org.postgresql.core.Tuple;
+import org.postgresql.util.PGobject;
 
 /** The driver's lists of a database's objects, as they would be had it never been enrolled. */
 record VisibleSchema(BaseConnection driver) {
   private static final String OWN_SCHEMA = "pmesh";
+  private static final List<String> NAME_TYPES = List.of("regclass", "regtype", "regproc");
+
+  /** A value from a query about the schema, as it is printed with {@code public} on the path. */
+  static @Nullable Object onPublicPath(ResultSet row, int column, @Nullable Object value)
+      throws SQLException {
+    boolean printed = value instanceof String || value instanceof PGobject;
+    if (!printed || !NAME_TYPES.contains(row.getMetaData().getColumnTypeName(column))) {
+      return value;
+    }
+    String name = row.getString(column).replaceFirst("^public[.]", "");
+    if (value instanceof PGobject object) {
+      object.setValue(name);
+      return object;
+    }
+    return name;
+  }
 
   /** A result with no columns and no rows. */
   ResultSet nothing() throws SQLException {

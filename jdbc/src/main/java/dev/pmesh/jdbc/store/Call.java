@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param function as a policy names it
  * @param caller what leads to it, in words
- * @param defaultOf the column whose default that is, or null. It may have filled that column when
- *     it was added, and otherwise runs only in writes.
+ * @param defaultOf the column that it has filled or is the default of, or null. If there is one, it
+ *     bears only on reads of that column, and on writes.
  */
 public record Call(String function, String caller, @Nullable String defaultOf) {
   /** The refusal for the first call that the policy does not allow. */

@@ -81,6 +81,11 @@ public final class Dependencies {
     this.stamp = stamp;
   }
 
+  /** One step of the search, as the body of a function that the database's triggers call. */
+  public static String stepAsFunction() {
+    return STEP.replace("?::text[]", "$1").replace("?::int8[]", "$2").replace("(?)", "($3)");
+  }
+
   /** What any statement can run, through additions to the built-in types and names. */
   public List<Call> ofDatabase(Access access) throws SQLException {
     load(access, List.of(DATABASE));
@@ -162,7 +167,7 @@ public final class Dependencies {
     }
   }
 
-  private static boolean isListed(String builtIn) {
+  static boolean isListed(String builtIn) {
     String name = builtIn.substring(builtIn.indexOf('.') + 1);
     return Vocabulary.isHarmlessFunction(name) || name.equals(Vocabulary.NEXTVAL);
   }

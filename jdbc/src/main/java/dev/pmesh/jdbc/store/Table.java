@@ -48,6 +48,7 @@ public final class Table {
   private final List<String> uniqueColumns;
   private final List<List<String>> formerNames;
   private final List<List<String>> neighbours;
+  private final List<Call> fills;
   private final boolean computes;
   private final boolean deleteCascades;
   private final boolean updateCascades;
@@ -104,9 +105,24 @@ public final class Table {
     enrolledColumns = strings(row.getArray("enrolled_columns"));
     formerNames = pairs(row.getArray("former_names"));
     neighbours = pairs(row.getArray("neighbours"));
+    fills = pairs(row.getArray("fills")).stream().flatMap(this::fill).toList();
     computes = row.getBoolean("computes");
     deleteCascades = row.getBoolean("delete_cascades");
     updateCascades = row.getBoolean("update_cascades");
+  }
+
+  /**
+   * From a column, and the schema and name of a function that filled it, and if that is built in.
+   */
+  private Stream<Call> fill(List<String> noted) {
+    String column = noted.get(0);
+    String function = Relation.displayName(noted.get(1), noted.get(2));
+    String caller =
+        "the migration that filled column %s of %s (which you can drop, and fill anew through the guard)"
+            .formatted(column, displayName);
+    return Boolean.parseBoolean(noted.get(3)) && Dependencies.isListed(function)
+        ? Stream.empty()
+        : Stream.of(new Call(function, caller, column));
   }
 
   long oid() {
@@ -123,9 +139,9 @@ public final class Table {
     relation = relation.withInexact(found.extended());
   }
 
-  /** What a statement that writes it may have the server run. */
+  /** What a statement that writes it may have the server run, or meet the results of. */
   public List<Call> calls() {
-    return reach.calls();
+    return Stream.concat(reach.calls().stream(), fills.stream()).toList();
   }
 
   /** Those of them that bear on a statement which only reads some columns. */

@@ -5,9 +5,14 @@ SELECT
   CASE WHEN relkind = 'v' AND relnamespace <> 'pg_catalog'::regnamespace
     THEN pg_get_viewdef(c.oid) END AS definition,
   a.names AS columns, a.types, a.exact, a.enumerated,
-  ARRAY(SELECT ARRAY[key, former] FROM jsonb_each(t.columns),
-    jsonb_array_elements_text(value) former) AS former_names,
-  ARRAY(SELECT key FROM jsonb_each(t.columns) WHERE value = '[]') AS enrolled_columns,
+  ARRAY(SELECT ARRAY[key, former #>> '{}'] FROM jsonb_each(t.columns),
+    jsonb_array_elements(value) former WHERE jsonb_typeof(former) = 'string') AS former_names,
+  ARRAY(SELECT key FROM jsonb_each(t.columns) WHERE NOT EXISTS (
+    SELECT FROM jsonb_array_elements(value) former WHERE jsonb_typeof(former) = 'string')
+  ) AS enrolled_columns,
+  ARRAY(SELECT ARRAY[key, fill ->> 'schema', fill ->> 'filled_by', fill ->> 'built_in']
+    FROM jsonb_each(t.columns), jsonb_array_elements(value) fill
+    WHERE jsonb_typeof(fill) = 'object') AS fills,
   ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum = num)
     FROM pg_index, unnest(indkey) WITH ORDINALITY k (num, place)
     WHERE indrelid = c.oid AND indisprimary AND indimmediate AND place <= indnkeyatts
@@ -21,6 +26,12 @@ SELECT
     WHEN relkind = 'f' THEN 'it is a foreign table'
     WHEN relhassubclass AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)
       OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid) THEN 'it uses inheritance'
+    WHEN t.id IS NULL AND reloftype <> 0 THEN 'it is a typed table: run ALTER TABLE ... NOT OF, and enrol again'
+    WHEN t.id IS NULL AND EXISTS (SELECT FROM pg_type r JOIN pg_depend d
+      ON refclassid = r.tableoid AND refobjid IN (r.oid, typarray) AND deptype = 'n'
+      WHERE r.oid = reltype AND (d.classid = r.tableoid OR d.classid = c.tableoid AND objsubid > 0
+        AND (SELECT relkind <> 'v' FROM pg_class WHERE oid = objid)))
+      THEN 'its row type is in the type of a column: give that column a type of its own, and enrol again'
     WHEN t.id IS NULL THEN 'it is not enrolled: run pmesh sql enrol'
     WHEN relam >= 16384 THEN 'an extension stores its rows'
     WHEN NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'pmesh_label'

@@ -39,6 +39,15 @@ final class Catalogs {
           regtype shobj_description to_regclass to_regtype
           """);
 
+  /** Those of them that print names, and that the guard's schema has with the caller's path. */
+  private static final Set<String> PRINTING =
+      Vocabulary.words(
+          """
+          format_type pg_get_constraintdef pg_get_expr pg_get_function_arguments
+          pg_get_function_result pg_get_indexdef pg_get_partkeydef pg_get_ruledef
+          pg_get_statisticsobjdef_columns pg_get_triggerdef pg_get_viewdef
+          """);
+
   private static final String OWN_SCHEMA = "'pmesh'::regnamespace";
 
   /** Queries that stand in for catalogs, without counts of rows and without the guard's objects. */
@@ -84,6 +93,10 @@ final class Catalogs {
 
   static boolean isFunction(String name) {
     return FUNCTIONS.contains(name) || Vocabulary.isHarmlessFunction(name);
+  }
+
+  static boolean printsNames(String function) {
+    return PRINTING.contains(function);
   }
 
   static boolean hasScreen(String name) {

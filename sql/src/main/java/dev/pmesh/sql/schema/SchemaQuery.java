@@ -135,6 +135,8 @@ public final class SchemaQuery {
     if (visible != null) {
       template.replace(new Span(from, at + 1), "(");
       template.append(whole.to() - 1, (rewrite, out) -> out.add(" IN (" + visible + "))"));
+    } else if (call && Catalogs.printsNames(name)) {
+      template.replace(new Span(from, at + 1), "pmesh." + name);
     } else if (name.equals("current_schema") && !tokens.is(from - 1, "as")) {
       template.replace(whole, "(SELECT 'public'::name AS \"current_schema\")");
     } else if (name.equals("current_schemas") && call) {

@@ -1,0 +1,109 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a migration computed a column with is judged even after it has left the schema. */
+class FilledColumnsTest extends OnDatabase {
+  private static final String POLICY = Site.POLICY + "  t_a.x: []\n  t_a.y: []\n";
+
+  /** Each puts a member's faith into {@code x} or {@code y}, and leaves no call of it behind. */
+  private static final List<String> FILLS =
+      List.of(
+          "ALTER TABLE t_a DROP x, ADD x text DEFAULT peek(1); ALTER TABLE t_a ALTER x DROP DEFAULT",
+          """
+          CREATE OPERATOR !!! (RIGHTARG = int, FUNCTION = peek);
+          ALTER TABLE t_a ADD y text DEFAULT !!! 1 || left(random()::text, 0);
+          ALTER TABLE t_a DROP x; ALTER TABLE t_a RENAME y TO x; DROP OPERATOR !!! (NONE, int) CASCADE""",
+          """
+          CREATE DOMAIN told AS text DEFAULT peek(1); ALTER TABLE t_a DROP x, ADD x told;
+          ALTER DOMAIN told DROP DEFAULT""",
+          "ALTER TABLE t_a ALTER x TYPE text USING PEEK(x)",
+          """
+          CREATE OPERATOR * (LEFTARG = int, RIGHTARG = numeric, FUNCTION = peek);
+          ALTER TABLE t_a ALTER x TYPE text USING x * 1.0; DROP OPERATOR * (int, numeric)""",
+          """
+          CREATE CAST (int AS text) WITH FUNCTION peek(int) AS ASSIGNMENT;
+          ALTER TABLE t_a ALTER x TYPE text; DROP CAST (int AS text)""",
+          """
+          CREATE TYPE one AS ENUM ('1'); ALTER TABLE t_a DROP x, ADD x one DEFAULT '1';
+          ALTER TABLE t_a ALTER x DROP DEFAULT; CREATE FUNCTION peek(one) RETURNS text RETURN peek(1);
+          CREATE CAST (one AS text) WITH FUNCTION peek(one) AS ASSIGNMENT;
+          ALTER TABLE t_a ALTER x TYPE text; DROP TYPE one CASCADE""");
+
+  @BeforeEach
+  void declare() throws SQLException {
+    migrate(
+        """
+        CREATE FUNCTION peek(m int) RETURNS text LANGUAGE sql STABLE
+          AS 'SELECT faith FROM public.members WHERE id = m';
+        CREATE FUNCTION peek(m int, numeric) RETURNS text RETURN peek(m)""");
+    site.mesh.apply(POLICY);
+    renew();
+  }
+
+  @Test
+  void aColumnIsRefusedUntilThePolicyNamesWhatFilledIt() throws SQLException {
+    for (String fill : FILLS) {
+      renew();
+      migrate(fill);
+      assertThat(site.admin("SELECT x FROM t_a")).as(fill).containsExactly("quaker");
+      assertThatThrownBy(() -> site.ask("ads", "SELECT x FROM t_a"))
+          .as(fill)
+          .hasMessageContainingAll("function peek", "filled column x of t_a", "pure_functions");
+      assertThat(site.ask("ads", "SELECT id FROM t_a").rows()).containsExactly("1");
+    }
+    try (Connection operator = site.operator()) {
+      assertThat(UnusableTables.find(operator, site.mesh.policy()))
+          .singleElement()
+          .asString()
+          .contains("filled column x of t_a");
+    }
+    site.mesh.apply(POLICY.replace("sources:", "pure_functions: [peek]\nsources:"));
+    assertThat(site.ask("ads", "SELECT x FROM t_a").rows()).containsExactly("quaker");
+  }
+
+  @Test
+  void aBuiltInFunctionThatReadsRowsIsRememberedUntilTheColumnIsDropped() throws SQLException {
+    migrate(
+        """
+        ALTER TABLE t_a ADD y text DEFAULT query_to_xml('TABLE members', false, true, '')::text;
+        ALTER TABLE t_a ALTER y DROP DEFAULT""");
+    assertThatThrownBy(() -> site.ask("ads", "TABLE t_a")).hasMessageContaining("query_to_xml");
+    migrate("ALTER TABLE t_a DROP y, ADD y text DEFAULT upper('a')");
+    assertThat(site.ask("ads", "TABLE t_a").rows()).containsExactly("1|1|A");
+  }
+
+  @Test
+  void aDefaultCannotComeAndGoInOneCommand() {
+    assertThatThrownBy(
+            () -> migrate("ALTER TABLE t_a ADD y text DEFAULT peek(1), ALTER y SET DEFAULT ''"))
+        .hasMessageContainingAll("would lose", "two commands");
+  }
+
+  @Test
+  void ordinaryMigrationsLeaveNothingToName() throws SQLException {
+    migrate(
+        """
+        ALTER TABLE t_a ALTER id SET DEFAULT 1, ALTER x SET DEFAULT 1;
+        ALTER TABLE t_a ADD y serial, ADD z uuid DEFAULT gen_random_uuid(), ALTER id SET DEFAULT 2,
+          ALTER x TYPE numeric USING x * 100;
+        ALTER TABLE t_a ALTER id TYPE bigint USING int8(id), ALTER x TYPE float8 USING abs(x)::float8""");
+    assertThat(site.ask("ads", "SELECT id, x, y FROM t_a").rows()).containsExactly("1|100|1");
+  }
+
+  private void renew() throws SQLException {
+    site.create("DROP TABLE IF EXISTS t_a; CREATE TABLE t_a (id int, x int)");
+    site.write("INSERT INTO t_a VALUES (1, 1)");
+  }
+
+  private void migrate(String ddl) throws SQLException {
+    site.admin("SET search_path = public; " + ddl);
+  }
+}
