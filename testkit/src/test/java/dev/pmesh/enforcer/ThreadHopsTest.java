@@ -157,9 +157,9 @@ class ThreadHopsTest extends MeshFixture {
 
   @Test
   void aScopeLeftOpenDoesNotTaintTheNextRequestOrOutliveIt() throws Exception {
-    pool.submit(() -> enforcer.enter("home", religion)).get();
+    bare.submit(() -> enforcer.enter("home", religion)).get();
     Future<List<String>> next =
-        pool.submit(
+        bare.submit(
             () -> {
               try (Scope request = enforcer.enter("home")) {
                 return sendTo("ads");

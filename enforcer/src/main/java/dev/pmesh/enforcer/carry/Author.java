@@ -56,6 +56,9 @@ enum Author {
           "org.springframework.aop.interceptor.",
           "org.springframework.context.event.SimpleApplicationEventMulticaster",
           "org.springframework.core.task.",
+          "org.springframework.http.client.OutputStreamPublisher",
+          "io.github.resilience4j.bulkhead.",
+          "io.github.resilience4j.retry.",
           "org.springframework.scheduling.support.",
           "org.springframework.security.concurrent.");
 

@@ -1,7 +1,6 @@
 package dev.pmesh.enforcer.carry;
 
 import dev.pmesh.enforcer.Custody;
-import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.policy.Label;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +28,8 @@ record CarriedTask(Runnable task, Ticket ticket) implements Runnable {
         throw failure;
       }
     } finally {
-      leaveOnThread(ofFailure);
-    }
-  }
-
-  /** A failure can quote data, and ends a pool's thread, which prints it on its way out. */
-  private static void leaveOnThread(Label label) {
-    if (!Label.PUBLIC.covers(label) && !Custody.gain(label, "a task's failure")) {
-      Scope unused = Custody.of(label).resume(Tenure.CALLBACK);
+      // A failure can quote data, and ends a pool's thread, which prints it on its way out.
+      Mark.leaveOnThread(ofFailure, "a task's failure");
     }
   }
 

@@ -3,6 +3,7 @@ package dev.pmesh.enforcer.carry;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Sets;
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.policy.Label;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -82,6 +83,13 @@ final class Mark {
     Label label = lacking(holder);
     if (label != null && !Callers.isForPlumbing()) {
       Custody.gain(label, origin);
+    }
+  }
+
+  /** Raises this thread's zone or task. A thread that has neither keeps the label itself. */
+  static void leaveOnThread(Label label, String origin) {
+    if (!Label.PUBLIC.covers(label) && !Custody.gain(label, origin)) {
+      Scope unused = Custody.of(label).resume(Custody.Tenure.CALLBACK);
     }
   }
 

@@ -14,7 +14,6 @@ import dev.pmesh.enforcer.weave.Weaving;
 import java.lang.StackWalker.StackFrame;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
 import java.util.stream.Stream;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
@@ -25,16 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 @AutoService(Weaving.class)
 public final class Threads implements Weaving {
-  private static final List<String> QUEUES =
-      List.of(
-          "ArrayBlockingQueue",
-          "DelayQueue",
-          "LinkedBlockingDeque",
-          "LinkedBlockingQueue",
-          "LinkedTransferQueue",
-          "PriorityBlockingQueue",
-          "SynchronousQueue");
-
   /** Executors that start a thread for each task, and what passes a task on to them. */
   private static final List<String> THREAD_PER_TASK =
       List.of(
@@ -46,10 +35,6 @@ public final class Threads implements Weaving {
           "com.google.common.util.concurrent.AbstractListeningExecutorService",
           "com.google.common.util.concurrent.MoreExecutors$ListeningDecorator",
           "org.springframework.core.task.");
-
-  private static final List<String> QUEUE_HELPERS =
-      List.of(
-          "com.google.common.collect.Queues", "com.google.common.util.concurrent.Uninterruptibles");
 
   /** The ways in which a call reaches the start of a thread. */
   private static final List<String> THREADS =
@@ -66,13 +51,13 @@ public final class Threads implements Weaving {
   public void declare(Weaver weaver) {
     weaver.advise("java.lang.Thread", named("start"), Start.class);
     weaver.advise("java.lang.VirtualThread", named("start").and(takesArguments(1)), Start.class);
-    for (String queue : QUEUES) {
+    for (String queue : Queues.BLOCKING) {
       weaver.advise(
           "java.util.concurrent." + queue,
           isPublic().and(nameMatches("(take|poll)(First|Last)?|drainTo")),
           TakeWork.class);
     }
-    for (String queue : List.of("ConcurrentLinkedQueue", "ConcurrentLinkedDeque")) {
+    for (String queue : Queues.NON_BLOCKING) {
       weaver.advise("java.util.concurrent." + queue, nameStartsWith("poll"), PollWork.class);
     }
   }
@@ -141,10 +126,7 @@ public final class Threads implements Weaving {
 
     private static boolean isByApplication(Stream<StackFrame> stack) {
       return stack
-          .dropWhile(
-              frame ->
-                  Queue.class.isAssignableFrom(frame.getDeclaringClass())
-                      || Author.isIn(frame.getDeclaringClass(), QUEUE_HELPERS))
+          .dropWhile(Queues::isOfAQueue)
           .limit(1)
           .anyMatch(frame -> Callers.author(frame) == Author.APPLICATION);
     }
