@@ -38,6 +38,7 @@ public final class Zone {
   private Label released = Label.PUBLIC;
 
   private volatile @Nullable Object owner;
+  private volatile @Nullable Level level;
 
   /** While this inner zone follows its outer one: the outer's last rise that it has taken in. */
   private volatile @Nullable Rise followed;
@@ -127,6 +128,10 @@ public final class Zone {
             ? new Rise(label, origin, joined, before, before.depth + 1)
             : new Rise(
                 label, "several others", before.joined.join(joined), before.before, MAX_TRAIL);
+    Level shown = level;
+    if (shown != null) {
+      shown.label = label;
+    }
     if (opened && outer != null) {
       outer.join(joined, origin);
     }
@@ -209,6 +214,22 @@ public final class Zone {
 
   void markOver() {
     over = true;
+    Level shown = level;
+    if (shown != null) {
+      shown.over = true;
+    }
+  }
+
+  synchronized Level level() {
+    Level shown = level;
+    if (shown == null) {
+      shown = new Level(label(), outer == null || succeeds ? null : outer.level());
+      level = shown;
+      if (over) {
+        shown.over = true;
+      }
+    }
+    return shown;
   }
 
   /** Whether the request has finished, though tasks of it may still run. */

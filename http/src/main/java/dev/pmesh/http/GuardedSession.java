@@ -2,6 +2,7 @@ package dev.pmesh.http;
 
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.carry.SharedValue;
 import dev.pmesh.policy.Label;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.http.HttpSession;
@@ -11,8 +12,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A session whose attributes keep the label of the request that set them. Each label is an
- * attribute of its own, so it is stored and replicated with its value, and lasts as the session
+ * A session whose attributes keep the label of the requests that set or changed them. Each label is
+ * an attribute of its own, so it is stored and replicated with its value, and lasts as the session
  * does.
  */
 record GuardedSession(HttpSession container, Gate gate) implements HttpSession {
@@ -23,6 +24,8 @@ record GuardedSession(HttpSession container, Gate gate) implements HttpSession {
   public @Nullable Object getAttribute(String name) {
     // The value first, as a writer raises the label before it sets the value.
     Object value = container.getAttribute(name);
+    Label changes = SharedValue.hold(value);
+    raise(name, changes);
     read(name);
     return value;
   }
@@ -38,13 +41,13 @@ record GuardedSession(HttpSession container, Gate gate) implements HttpSession {
 
   @Override
   public void setAttribute(String name, @Nullable Object value) {
-    raise(name);
+    raise(name, gate.zone().label().join(SharedValue.hold(value)));
     container.setAttribute(name, value);
   }
 
   @Override
   public void removeAttribute(String name) {
-    raise(name);
+    raise(name, gate.zone().label());
     container.removeAttribute(name);
   }
 
@@ -57,8 +60,7 @@ record GuardedSession(HttpSession container, Gate gate) implements HttpSession {
     }
   }
 
-  private void raise(String name) {
-    Label written = gate.zone().label();
+  private void raise(String name, Label written) {
     synchronized (container) {
       Label held = label(name);
       if (!held.covers(written)) {

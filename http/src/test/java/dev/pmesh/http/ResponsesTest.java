@@ -244,6 +244,51 @@ class ResponsesTest extends WebFixture {
     assertThat(attribute("legacy", uri, cookie, "faith").body()).isEqualTo("pastafarian");
   }
 
+  @Test
+  @SuppressWarnings("UnnecessaryStringBuilder")
+  void aValueThatAnEarlierRequestChangedInTheSession() throws Exception {
+    URI uri =
+        web.guarded(
+            profiles,
+            (in, out) -> {
+              var session = in.getSession();
+              if (session.isNew()) {
+                session.setAttribute("theme", new StringBuilder("dark"));
+                session.setAttribute("cart", new StringBuilder());
+              } else if (in.getQueryString().equals("shop")) {
+                out.getWriter().print(session.getAttribute("theme"));
+                ((StringBuilder) session.getAttribute("cart")).append(readFaith());
+              } else {
+                out.getWriter().print(session.getAttribute(in.getQueryString()));
+              }
+            });
+    String cookie =
+        Web.post(plain("legacy"), uri, "").headers().firstValue("Set-Cookie").orElseThrow();
+    assertThat(attribute("legacy", uri, cookie, "shop").body()).isEqualTo("dark");
+    assertThat(attribute("banner", uri, cookie, "theme").body()).isEqualTo("dark");
+    assertThat(attribute("banner", uri, cookie, "cart").statusCode()).isEqualTo(403);
+    assertThat(attribute("legacy", uri, cookie, "cart").body()).isEqualTo("pastafarian");
+  }
+
+  @Test
+  void aValueThatAnEarlierRequestPutInTheServletContext() throws Exception {
+    URI uri =
+        web.guarded(
+            profiles,
+            (in, out) -> {
+              if (in.getMethod().equals("POST")) {
+                in.getServletContext().setAttribute("theme", "dark");
+                in.getServletContext().setAttribute("faith", readFaith());
+              } else {
+                out.getWriter().print(in.getServletContext().getAttribute(in.getQueryString()));
+              }
+            });
+    Web.post(plain("legacy"), uri, "");
+    assertThat(attribute("banner", uri, "a=b", "theme").body()).isEqualTo("dark");
+    assertThat(attribute("banner", uri, "a=b", "faith").statusCode()).isEqualTo(403);
+    assertThat(attribute("legacy", uri, "a=b", "faith").body()).isEqualTo("pastafarian");
+  }
+
   private HttpResponse<String> attribute(String caller, URI uri, String cookie, String name)
       throws Exception {
     HttpRequest.Builder get =

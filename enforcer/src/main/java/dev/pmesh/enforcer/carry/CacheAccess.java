@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What each kind of access to a cache does with its {@link Ledger}. */
 final class CacheAccess {
+  private static final ThreadLocal<Boolean> HOLDING_ALL = ThreadLocal.withInitial(() -> false);
+
   private CacheAccess() {}
 
   static void write(
@@ -55,6 +57,20 @@ final class CacheAccess {
     }
   }
 
+  /** This thread is about to go through the values, and may change any of them. */
+  static void holdAll(Map<?, ?> cache) {
+    Ledger ledger = Ledger.find(cache);
+    if (ledger == null || !ledger.hasMutableValues() || ledger.isSweeping() || HOLDING_ALL.get()) {
+      return;
+    }
+    HOLDING_ALL.set(true);
+    try {
+      cache.forEach((key, value) -> read(cache, key, value));
+    } finally {
+      HOLDING_ALL.set(false);
+    }
+  }
+
   /** A function whose value is recorded before the cache stores it. */
   static Function<Object, Object> loading(Map<?, ?> cache, Function<Object, Object> loader) {
     Ledger ledger = Ledger.open(cache);
@@ -62,7 +78,8 @@ final class CacheAccess {
       return loader;
     }
     return key -> {
-      try (Scope scope = scopeForLoader()) {
+      try (MetadataLoad apart = MetadataLoad.begin(key, loader, false);
+          Scope scope = scopeForLoader()) {
         Object value = loader.apply(key);
         ledger.write(key, value, false);
         return value;
@@ -99,10 +116,14 @@ final class CacheAccess {
   private static @Nullable Label lacking(
       Object cache, @Nullable Object key, @Nullable Object value) {
     Ledger ledger = Ledger.find(cache);
-    if (ledger == null || Custody.covers(ledger.whole())) {
+    if (ledger == null) {
       return null;
     }
-    Label label = ledger.labelOf(key, value);
+    Label changes = SharedValue.hold(value);
+    if (Custody.covers(ledger.whole())) {
+      return Custody.covers(changes) ? null : changes;
+    }
+    Label label = ledger.labelOf(key, value).join(changes);
     return Custody.covers(label) ? null : label;
   }
 

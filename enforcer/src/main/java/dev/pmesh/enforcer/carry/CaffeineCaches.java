@@ -49,6 +49,11 @@ public final class CaffeineCaches implements Weaving {
             isPublic().and(not(isConstructor())).and(not(namedOneOf("size", "isEmpty", "clear"))),
             View.class);
       }
+      weaver.advise(map, nameMatches("forEach|toString|.*[sS]napshot"), HoldAll.class);
+      for (String view : List.of("$ValuesView", "$EntrySetView")) {
+        weaver.advise(
+            map + view, nameMatches(".*[iI]terator|forEach|removeIf|toArray"), HoldView.class);
+      }
     }
     weaver.advise(BOUNDED, named("refreshIfNeeded"), Refresh.class);
     weaver.advise(UNBOUNDED + "$UnboundedPolicy", nameStartsWith("get"), View.class);
@@ -89,6 +94,20 @@ public final class CaffeineCaches implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.FieldValue("cache") Object cache) {
       CacheAccess.readAll(cache);
+    }
+  }
+
+  static final class HoldAll {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Map<?, ?> cache) {
+      CacheAccess.holdAll(cache);
+    }
+  }
+
+  static final class HoldView {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("cache") Map<?, ?> cache) {
+      CacheAccess.holdAll(cache);
     }
   }
 

@@ -46,6 +46,16 @@ final class Callers {
         .isPresent();
   }
 
+  /** Whether the application called the classes whose names start so, and no other library did. */
+  static boolean isApplicationBehind(String prefix) {
+    return walk(
+        frames ->
+            frames
+                .dropWhile(frame -> isGoBetween(frame) || frame.getClassName().startsWith(prefix))
+                .limit(1)
+                .anyMatch(frame -> author(frame) == Author.APPLICATION));
+  }
+
   /**
    * Whether what is being made is a constant of a class, which is no data of the request that
    * happens to load it. A class is nearly always initialised just after it is loaded, so only then

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class GuavaCaches implements Weaving {
   private static final String MAP = "com.google.common.cache.LocalCache";
   private static final String SEGMENT = MAP + "$Segment";
+  private static final Members OWN_LOADER = new Members("defaultLoader");
 
   @Override
   public void declare(Weaver weaver) {
@@ -34,6 +35,7 @@ public final class GuavaCaches implements Weaving {
     weaver.intercept(MAP, named("processPendingNotifications"), "poll", NextNotification.class);
     weaver.advise(MAP + "$HashIterator", isConstructor(), Iterate.class);
     weaver.advise(SEGMENT, named("lockedGetOrLoad"), Load.class);
+    weaver.advise(SEGMENT, named("lockedGetOrLoad"), LoadMetadata.class);
     weaver.advise(SEGMENT, named("storeLoadedValue"), Store.class);
     weaver.advise(SEGMENT, named("waitForLoadingValue"), Await.class);
     weaver.advise(SEGMENT, named("refresh").and(takesArguments(4)), Refresh.class);
@@ -41,8 +43,9 @@ public final class GuavaCaches implements Weaving {
 
   static final class Iterate {
     @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.FieldValue("this$0") Object cache) {
+    static void exit(@Advice.FieldValue("this$0") Map<?, ?> cache) {
       CacheAccess.readAll(cache);
+      CacheAccess.holdAll(cache);
     }
   }
 
@@ -50,6 +53,23 @@ public final class GuavaCaches implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static @Nullable Object enter(@Advice.FieldValue("map") Map<?, ?> cache) {
       return Ledger.open(cache) == null ? null : CacheAccess.scopeForLoader();
+    }
+  }
+
+  static final class LoadMetadata {
+    @Advice.OnMethodEnter(inline = false)
+    static @Nullable Object enter(
+        @Advice.FieldValue("map") Object cache,
+        @Advice.Argument(0) Object key,
+        @Advice.Argument(2) Object loader) {
+      return MetadataLoad.begin(key, loader, loader == OWN_LOADER.of(cache));
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Enter @Nullable Object load) {
+      if (load != null) {
+        ((MetadataLoad) load).close();
+      }
     }
   }
 
@@ -84,8 +104,6 @@ public final class GuavaCaches implements Weaving {
 
   /** A refresh that is only due works on the entry alone. Any other is the caller's as well. */
   static final class Refresh extends OpensScope {
-    private static final Members OWN_LOADER = new Members("defaultLoader");
-
     @Advice.OnMethodEnter(inline = false)
     static @Nullable Object enter(
         @Advice.FieldValue("map") Map<?, ?> cache,

@@ -38,6 +38,7 @@ final class Ledger {
   private volatile Custody writer = Custody.NONE;
   private volatile int sweepAt = SLACK;
   private volatile boolean outgrown;
+  private volatile boolean mutableValues;
 
   /**
    * @param label that of the newest value
@@ -81,7 +82,7 @@ final class Ledger {
     if (!writer.hasZone()) {
       writer = Custody.current();
     }
-    record(key, value, Custody.ofResults(), conditional);
+    record(key, value, Custody.ofResults().join(SharedValue.hold(value)), conditional);
   }
 
   void record(@Nullable Object key, @Nullable Object value, Label label, boolean conditional) {
@@ -90,6 +91,9 @@ final class Ledger {
     }
     if (!whole.covers(label)) {
       raise(label);
+    }
+    if (!mutableValues && Fingerprint.canChange(value.getClass())) {
+      mutableValues = true;
     }
     if (!outgrown) {
       int id = System.identityHashCode(value);
@@ -138,6 +142,10 @@ final class Ledger {
   Custody apart(Label label) {
     Custody here = Custody.current();
     return (here.hasZone() ? here : writer).apart(label, ORIGIN);
+  }
+
+  boolean hasMutableValues() {
+    return mutableValues;
   }
 
   boolean isSweeping() {

@@ -3,7 +3,10 @@ package dev.pmesh.enforcer.carry;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Reads one field or getter of a library's classes that are not public. */
@@ -12,6 +15,14 @@ final class Members extends ClassValue<AccessibleObject> {
 
   Members(String name) {
     this.name = name;
+  }
+
+  /** Those that the class inherits too. */
+  static List<Field> instanceFields(Class<?> type) {
+    return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+        .flatMap(above -> Arrays.stream(above.getDeclaredFields()))
+        .filter(field -> !Modifier.isStatic(field.getModifiers()))
+        .toList();
   }
 
   Object of(Object holder) {

@@ -98,7 +98,7 @@ final class Profile {
     return fields.toArray(Field[]::new);
   }
 
-  private static @Nullable Object read(Field field, Object adapter) {
+  static @Nullable Object read(Field field, Object adapter) {
     try {
       return field.get(adapter);
     } catch (IllegalAccessException e) {
