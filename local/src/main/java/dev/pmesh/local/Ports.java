@@ -6,6 +6,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,8 +18,8 @@ public final class Ports {
   // Below the kernel's ephemeral range, so that no outgoing connection takes the port of a node
   // that is down for a while.
   private static final int FIRST = 10_000;
-  private static final int COUNT = 22_000;
   private static final int BLOCK = 20;
+  private static final int COUNT = countBelowEphemeral();
 
   /**
    * A port is unused from when it is chosen until its node starts, and whenever that is down. So
@@ -32,6 +34,18 @@ public final class Ports {
   }
 
   private Ports() {}
+
+  /** Where that range leaves too few ports or is not known, it is taken to be Linux's default. */
+  private static int countBelowEphemeral() {
+    int usual = 22_000;
+    try {
+      String range = Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range")).get(0);
+      int below = Integer.parseInt(range.split("\\s+", 2)[0]) - FIRST;
+      return below < 2_000 ? usual : Math.min(usual, below / BLOCK * BLOCK);
+    } catch (IOException notLinux) {
+      return usual;
+    }
+  }
 
   /** A port that nobody listens on, and that no running JVM has been given before. */
   public static synchronized int free() {
