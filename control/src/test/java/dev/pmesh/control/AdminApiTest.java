@@ -232,12 +232,22 @@ class AdminApiTest {
             Role.SERVICE, Set.of("Discover", "FromWarden", "Call"),
             Role.PLAIN, Set.of(),
             Role.STORE, Set.of(),
-            Role.AUDITOR, reading,
-            Role.OWNER, union(reading, "Approve"),
+            Role.AUDITOR, union(reading, "Copies"),
+            Role.OWNER, union(reading, "Copies", "Approve", "Waive"),
             Role.OPERATOR, union(reading, "Call"),
-            Role.ADMIN, union(reading, "Call", "Commit", "Shadow", "SetCellState", "Backup"),
+            Role.ADMIN,
+                union(reading, "Copies", "Call", "Commit", "Shadow", "SetCellState", "Backup"),
             Role.CONTROL,
-                union(reading, "Call", "FromRoot", "Probe", "Raft", "Seed", "Admit", "Submit"));
+                union(
+                    reading,
+                    "Copies",
+                    "Call",
+                    "FromRoot",
+                    "Probe",
+                    "Raft",
+                    "Seed",
+                    "Admit",
+                    "Submit"));
     for (Role role : Role.values()) {
       try (Channels channels = new Channels(plane.credentials(role, "someone"))) {
         Channel root = channels.to(plane.address("c0"));
