@@ -27,6 +27,7 @@ import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.prefs.Preferences;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -234,6 +235,20 @@ class UnguardedFilesTest {
           .hasMessageContaining("use a FileChannel");
     }
     assertThat(dir.resolve("matches")).hasContent("home");
+  }
+
+  @Test
+  void preferencesTakeOnlyPublicData() throws Exception {
+    System.setProperty("java.util.prefs.userRoot", dir.toString());
+    Preferences node = Preferences.userRoot().node("pmesh-test");
+    try {
+      app.inPublic(() -> node.put("page", "home"));
+      assertThatThrownBy(() -> app.withFaith(() -> node.put("faith", FAITH)))
+          .hasMessageContaining("use a FileChannel");
+      assertThat(node.keys()).containsExactly("page");
+    } finally {
+      node.removeNode();
+    }
   }
 
   @Test

@@ -12,6 +12,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.policy.Label;
 import io.grpc.netty.shaded.io.netty.bootstrap.Bootstrap;
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
@@ -26,6 +27,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintStream;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -293,7 +295,7 @@ class UnguardedSocketsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void theJdksHttpServerBuffersNoDataForCodeInNoZoneToSend(boolean listed) throws Exception {
+  void theJdksHttpServerSendsNoForbiddenDataAfterItsScope(boolean listed) throws Exception {
     HttpServer server = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0);
     int port = server.getAddress().getPort();
     server.createContext(
@@ -306,14 +308,34 @@ class UnguardedSocketsTest {
             }
           }
         });
+    server.createContext(
+        "/after",
+        exchange -> {
+          try (exchange) {
+            String text;
+            try (Scope request = app.enforcer.enter(exchange.getRequestURI().getQuery())) {
+              text = request.zone().label().equals(Label.PUBLIC) ? "home" : FAITH;
+            }
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(text.getBytes(UTF_8));
+          }
+        });
     app = new GuardedProcess("port:" + (listed ? port : 1), "matchmaking", "net:*", "matchmaking");
     server.start();
-    try (Socket caller = new Socket(LOOPBACK, port)) {
-      caller.getOutputStream().write("GET / HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(UTF_8));
-      String reply = new String(caller.getInputStream().readAllBytes(), UTF_8);
-      assertThat(reply.contains(FAITH)).as(reply).isEqualTo(listed);
+    try {
+      assertThat(get(port, "/").contains(FAITH)).isEqualTo(listed);
+      assertThat(get(port, "/after?faith").contains(FAITH)).isEqualTo(listed);
+      assertThat(get(port, "/after?home")).contains("home");
     } finally {
       server.stop(0);
+    }
+  }
+
+  private static String get(int port, String path) throws IOException {
+    try (Socket caller = new Socket(LOOPBACK, port)) {
+      String request = "GET " + path + " HTTP/1.1\r\nConnection: close\r\n\r\n";
+      caller.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(caller.getInputStream().readAllBytes(), UTF_8);
     }
   }
 
@@ -325,7 +347,10 @@ class UnguardedSocketsTest {
       app = new GuardedProcess("port:" + (listed ? server.getLocalPort() : 1), "matchmaking");
       try (Socket accepted = server.accept()) {
         OutputStream reply = accepted.getOutputStream();
-        reply.write("healthy ".getBytes(UTF_8));
+        // On a thread that has never been in a zone, which this one has in earlier tests.
+        Thread probe = new Thread(() -> new PrintStream(reply, true, UTF_8).print("healthy "));
+        probe.start();
+        probe.join();
         Throwable failure =
             catchThrowable(() -> app.withFaith(() -> reply.write(FAITH.getBytes(UTF_8))));
         assertThat(failure == null).isEqualTo(listed);

@@ -43,6 +43,7 @@ public final class FileWeaving implements Weaving {
         namedOneOf("write", "writeBytes", "writeChars").and(isPublic()),
         Write.class);
     weaver.advise("sun.nio.ch.SimpleAsynchronousFileChannelImpl", named("implWrite"), Async.class);
+    weaver.advise("java.util.prefs.AbstractPreferences", named("put"), Async.class);
     weaver.advise("java.lang.ProcessBuilder", named("start").and(isPrivate()), Start.class);
     weaver.adviseRelocated(
         "jackson.core.json.UTF8JsonGenerator", named("_verifyValueWrite"), JsonBytes.class);
@@ -173,8 +174,7 @@ public final class FileWeaving implements Weaving {
         throw zone.gate()
             .refusal(
                 RefusedException.Reason.UNTRACEABLE,
-                "an asynchronous file channel could write after a tightening; use a FileChannel"
-                    + " or a FileSink");
+                "asynchronous file channels and preferences could write after a tightening; use a FileChannel or a FileSink");
       }
     }
   }

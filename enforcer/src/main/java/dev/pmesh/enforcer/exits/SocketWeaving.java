@@ -8,6 +8,8 @@ import static net.bytebuddy.matcher.ElementMatchers.takesArgument;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.weave.Weaver;
 import dev.pmesh.enforcer.weave.Weaving;
 import java.io.IOException;
@@ -53,6 +55,7 @@ public final class SocketWeaving implements Weaving {
         namedOneOf("send", "write").and(isPublic()).or(named("blockingSend")),
         DatagramSend.class);
 
+    weaver.advise("sun.net.httpserver.ServerImpl$Exchange", named("run"), Exchange.class);
     weaver.advise("sun.net.httpserver.ExchangeImpl", named("sendResponseHeaders"), Headers.class);
     weaver.advise("sun.net.httpserver.PlaceholderOutputStream", named("write"), Body.class);
   }
@@ -170,6 +173,19 @@ public final class SocketWeaving implements Weaving {
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
     static void exit(@Advice.Enter @Nullable Object after) {
       Sockets.finish(after);
+    }
+  }
+
+  /** Each exchange is a task of its own, so its reply answers only for the zones that it left. */
+  static final class Exchange {
+    @Advice.OnMethodEnter(inline = false)
+    static Object enter() {
+      return Custody.NONE.resume(Custody.Tenure.CALLBACK);
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Enter Object scope) {
+      ((Scope) scope).close();
     }
   }
 

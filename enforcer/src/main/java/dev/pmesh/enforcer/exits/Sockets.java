@@ -91,12 +91,13 @@ public final class Sockets {
 
   /**
    * The wire of a socket that a server accepted. A thread that waits for its write sends what its
-   * zone holds. The servers that write without waiting are those that adapters wrap.
+   * zone holds, or in no zone what it has held. The servers that write without waiting are those
+   * that adapters wrap.
    */
   static Wire accepted(int port) {
     String exit = "port:" + port;
     return (socket, blocking) -> {
-      Zone zone = blocking ? Exits.holder() : null;
+      Zone zone = blocking ? Logs.author() : null;
       try {
         return zone == null ? null : Exits.begin(zone, exit, socket)::close;
       } catch (FlowException denied) {
