@@ -49,6 +49,13 @@ public final class AccessLogs implements Weaving {
   static final class Line {
     @Advice.OnMethodEnter(inline = false, skipOn = Advice.OnNonDefaultValue.class)
     static boolean enter(@Advice.This Object anyValve, @Advice.Argument(0) CharArrayWriter line) {
+      return Valve.divert(anyValve, line);
+    }
+  }
+
+  /** Apart from the advice, whose methods the agent reads also where there is no Tomcat. */
+  private static final class Valve {
+    static boolean divert(Object anyValve, CharArrayWriter line) {
       AccessLogValve valve = (AccessLogValve) anyValve;
       return Logs.divertLine(
           () -> {
