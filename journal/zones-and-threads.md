@@ -1,5 +1,7 @@
 # Where a zone lives, and how it crosses threads
 
+Nested entries and contexts have since been [decided anew](one-zone-for-another.md), and the [agent](agent.md) has replaced the wrappers of futures.
+
 ## The problem
 
 Labels are lost on thread hops in two ways. The task finds no label, or it finds somebody else's. The
