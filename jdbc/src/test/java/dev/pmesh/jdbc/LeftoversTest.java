@@ -60,6 +60,40 @@ class LeftoversTest extends OnDatabase {
   }
 
   @Test
+  void aRowThatBreaksANewCheckHasItsTableTakeTheLabel() throws SQLException {
+    site.admin("ALTER TABLE notes ADD CHECK (id <> 1) NOT VALID");
+    site.write("DELETE FROM notes WHERE id = 9 AND" + OTHERS);
+    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 3").rows()).hasSize(1);
+    assertThat(site.write("DELETE FROM notes WHERE id IN (1, 2) AND" + OTHERS).rows())
+        .containsExactly("1");
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM notes WHERE id = 1"));
+  }
+
+  @Test
+  void soDoesOneThatAWriteOfItsKeySpares() throws SQLException {
+    site.admin("ALTER TABLE members ADD CHECK (id <> 1) NOT VALID");
+    String delete = "DELETE FROM members WHERE id = ? AND faith = 'jain'";
+    assertThat(site.ask("app", delete, 2).rows()).containsExactly("0");
+    assertThat(site.labelOf("members", 3)).doesNotContain("religion");
+    assertThat(site.ask("app", delete, 1).rows()).containsExactly("0");
+    assertThat(site.labelOf("members", 1)).contains("religion");
+  }
+
+  @Test
+  void suchARowIsAlsoLabelledIfASecretDecidesToKeepIt() throws SQLException {
+    site.admin("ALTER TABLE notes ADD CHECK (id <> 1) NOT VALID");
+    Connection app = site.connection("app");
+    try (Scope scope = site.enter("app")) {
+      app.setAutoCommit(false);
+      Site.run(app, "DELETE FROM notes WHERE id = 1");
+      Site.run(app, "SELECT faith FROM members WHERE id = 1");
+      app.rollback();
+    }
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM notes WHERE id = 1"));
+    assertThat(site.ask("matcher", "SELECT id FROM notes WHERE id = 1").rows()).hasSize(1);
+  }
+
+  @Test
   void aRowThatItsOwnSecretSparesTakesThatLabel() throws SQLException {
     String rename = "UPDATE members SET name = 'x' WHERE id = ? AND faith = 'sikh'";
     assertThat(site.ask("app", rename, 1).rows()).containsExactly("0");

@@ -51,15 +51,26 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
       return;
     }
     KeyRange range = range();
-    if (range == null) {
-      session.transaction().raiseFloorAtCommit(table, grounds);
-      return;
-    }
+    Transaction transaction = session.transaction();
+    // There is no transaction if a write of one key met no row, and committed by itself.
+    transaction.atomically(
+        () -> {
+          boolean raised =
+              range != null
+                  && Rechecks.pass(runner, table, () -> raise(range, parameters, grounds));
+          if (!raised) {
+            transaction.raiseFloorAtCommit(table, grounds);
+          }
+          return raised;
+        });
+  }
+
+  private void raise(KeyRange range, Parameters parameters, Label grounds) throws SQLException {
     Sql label = Sql.of("?::text", -1);
     String own = "r." + StoredLabel.COLUMN;
     runner.run(
         Sql.concat(
-            "UPDATE " + table.relation().sqlName() + " r SET " + StoredLabel.COLUMN,
+            "UPDATE " + plan.table().relation().sqlName() + " r SET " + StoredLabel.COLUMN,
             " = pmesh.joined(" + own + ", ",
             label,
             ") WHERE ",

@@ -11,8 +11,10 @@ import dev.pmesh.jdbc.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
+import dev.pmesh.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +44,9 @@ record Relabelling(Session session, List<Debt> debts) {
         }
       }
     }
-    apply(session.runner(), payable());
+    for (Rise rise : apply(session.runner(), payable())) {
+      session.transaction().raiseFloorAtCommit(rise.table, rise.label);
+    }
   }
 
   /** In a transaction of its own. Gives whether it was needed. */
@@ -70,7 +74,9 @@ record Relabelling(Session session, List<Debt> debts) {
     Runner runner = new Runner(idle);
     runner.timeoutSeconds = session.runner().timeoutSeconds;
     Queries.run(idle, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE");
-    apply(runner, rises);
+    for (Rise rise : apply(runner, rises)) {
+      Queries.run(idle, Transaction.RAISE_FLOOR, rise.table.id(), StoredLabel.text(rise.label));
+    }
     return true;
   }
 
@@ -106,12 +112,19 @@ record Relabelling(Session session, List<Debt> debts) {
     gate.check(debt.label(), debt.table().store(), gate.self().name(), zone);
   }
 
-  private static void apply(Runner runner, Map<Rise, StringJoiner> rises) throws SQLException {
-    for (Map.Entry<Rise, StringJoiner> rise : rises.entrySet()) {
-      runner.runOwn(
-          new WrittenKeys(rise.getKey().table).raise(),
-          StoredLabel.text(rise.getKey().label),
-          rise.getValue().toString());
+  /** Gives the rises that the rows could not take, and so the whole table must. */
+  private static List<Rise> apply(Runner runner, Map<Rise, StringJoiner> rises)
+      throws SQLException {
+    List<Rise> left = new ArrayList<>();
+    for (Map.Entry<Rise, StringJoiner> keys : rises.entrySet()) {
+      Rise rise = keys.getKey();
+      Sql raise = new WrittenKeys(rise.table).raise();
+      String label = StoredLabel.text(rise.label);
+      if (!Rechecks.pass(
+          runner, rise.table, () -> runner.runOwn(raise, label, keys.getValue().toString()))) {
+        left.add(rise);
+      }
     }
+    return left;
   }
 }

@@ -28,6 +28,8 @@ final class Transaction {
       "SELECT pg_logical_emit_message(true, 'pmesh', ''::text)"
           + " WHERE current_setting('synchronous_standby_names') <> ''";
 
+  static final String RAISE_FLOOR = "SELECT pmesh.raise_floor(?, ?)";
+
   private final Session session;
   private final Connection physical;
   private final BaseConnection driver;
@@ -210,12 +212,7 @@ final class Transaction {
         new Relabelling(session, debts).beforeCommit();
       }
       for (Map.Entry<Table, Label> floor : floors.entrySet()) {
-        session
-            .access()
-            .run(
-                "SELECT pmesh.raise_floor(?, ?)",
-                floor.getKey().id(),
-                StoredLabel.text(floor.getValue()));
+        session.access().run(RAISE_FLOOR, floor.getKey().id(), StoredLabel.text(floor.getValue()));
       }
       String confirm = unconfirmed ? CONFIRM + "; " : "";
       return Deadline.within(
