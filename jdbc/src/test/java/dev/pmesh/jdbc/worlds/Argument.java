@@ -158,7 +158,7 @@ record Argument(Setter setter, Type type, String text) {
   private PGobject typed() throws SQLException {
     PGobject object = new PGobject();
     boolean own = type != Type.IGNORING_CASE && !Type.BUILT_IN.contains(type);
-    object.setType((own ? "public." : "") + type.cast());
+    object.setType(own ? "public." + type.sql : type.base().sql);
     object.setValue(text);
     return object;
   }

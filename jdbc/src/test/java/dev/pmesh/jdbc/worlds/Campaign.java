@@ -28,6 +28,7 @@ public final class Campaign implements AutoCloseable {
 
   private static final double LEAST_ANSWERED = 0.35;
   private static final double LEAST_COMPARED = 0.25;
+  private static final double LEAST_WITH_OMISSIONS = 0.003;
   private static final double LEAST_TELLING = 0.02;
 
   final Tally tally = new Tally();
@@ -130,6 +131,9 @@ public final class Campaign implements AutoCloseable {
     }
     if (tally.share(Tally.Note.TELLING) < LEAST_TELLING) {
       shortfalls.add("too few statements met a secret");
+    }
+    if (tally.share(Tally.Note.COMPARED_WITH_OMISSIONS) < LEAST_WITH_OMISSIONS) {
+      shortfalls.add("too few answers with omitted rows were compared");
     }
     return shortfalls;
   }

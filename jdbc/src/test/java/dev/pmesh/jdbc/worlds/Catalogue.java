@@ -50,7 +50,7 @@ final class Catalogue {
     String applyTo(List<String> values) {
       String symbol = name.replace("?", "??");
       return switch (kind) {
-        case CAST -> values.get(0) + "::" + result.sql;
+        case CAST -> values.get(0) + "::" + result.cast();
         case OPERATOR ->
             values.size() == 1
                 ? symbol + " " + values.get(0)
@@ -86,7 +86,8 @@ final class Catalogue {
     Map<String, Boolean> verdicts = new HashMap<>();
     for (Routine routine : all.stream().distinct().toList()) {
       if (!verdicts.containsKey(routine.name)) {
-        List<String> nulls = routine.arguments.stream().map(type -> "NULL::" + type.sql).toList();
+        List<String> nulls =
+            routine.arguments.stream().map(type -> "NULL::" + type.cast()).toList();
         verdicts.put(routine.name, guard.refuses("SELECT " + routine.applyTo(nulls) + " FROM t0"));
       }
       (verdicts.get(routine.name) ? refused : accepted).add(routine);

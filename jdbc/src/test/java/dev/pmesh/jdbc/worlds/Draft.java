@@ -148,7 +148,7 @@ final class Draft {
   }
 
   String typed(Type type, String text) {
-    return switch (dice.below(type == Type.NOSY_ARRAY ? 2 : 3)) {
+    return switch (dice.below(type.cast().endsWith("[]") ? 2 : 3)) {
       case 0 -> "CAST(" + string(text) + " AS " + type.cast() + ")";
       case 2 -> type.cast() + " " + Type.quote(text);
       default -> string(text) + "::" + type.cast();

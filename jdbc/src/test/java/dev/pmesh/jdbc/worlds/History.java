@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 
 /** One seed: a schema, and the events that were played on it. */
 final class History {
+  private static final int MIRRORED_EVERY = 8;
   private static final int MOST_REPLAYS = 60;
 
   private static final Pattern RELATION = Pattern.compile("\\b([tv]\\d+|v_\\w+)\\b");
@@ -28,7 +29,7 @@ final class History {
   History(Worlds worlds, long seed) {
     this.worlds = worlds;
     dice = new Dice(seed);
-    schema = new Schema(dice);
+    schema = new Schema(dice, seed % MIRRORED_EVERY == 0);
   }
 
   Optional<Finding> run(Catalogue catalogue, Tally tally) throws SQLException {

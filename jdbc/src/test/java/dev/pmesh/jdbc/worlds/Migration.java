@@ -83,14 +83,16 @@ record Migration(String sql, Runnable done) implements Event {
 
   private static Migration retypeKey(Schema schema, Relation table) {
     Column old = table.find("k").orElseThrow();
-    Type type = schema.keyType(old.type());
+    Type chosen = schema.keyType(old.type());
+    Type type = chosen == Type.TIMESTAMP && table.key.size() > 1 ? old.type() : chosen;
     return new Migration(
         "ALTER TABLE @ ALTER k TYPE " + type.sql,
         () -> table.replace("k", new Column("k", type, false, old.generated())));
   }
 
   private static Migration changeKey(Dice dice, Relation table) {
-    List<String> key = dice.from(List.of(List.of("k"), List.of("k", "n"), List.of("n", "k")));
+    List<String> key =
+        dice.from(List.of(List.of("k"), Schema.pair(table.typeOf("k")), List.of("n", "k")));
     String columns = "(" + String.join(", ", key) + ")";
     String drop = "ALTER TABLE @ DROP CONSTRAINT IF EXISTS @_pkey";
     return new Migration(

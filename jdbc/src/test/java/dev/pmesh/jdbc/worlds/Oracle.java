@@ -57,7 +57,9 @@ final class Oracle {
         && !other.is(Kind.INTERRUPTED)) {
       throw differ(Rule.UNEVEN_BLOCK, step, one, other);
     }
-    // The warning that rows were left out stands in for a block.
+    // A row that is secret in one world is left out there, and rightly shown in the other. Then
+    // each
+    // answer is held only to its own reference. With the same secret rows, they must be equal.
     boolean omits =
         !step.actor().permittedRows().isEmpty()
             && !mirrored

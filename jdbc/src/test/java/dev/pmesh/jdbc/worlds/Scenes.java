@@ -74,6 +74,8 @@ final class Scenes {
     } else if (age == EVENTS_PER_TABLE * 2 / 3 && !schema.mirrored && dice.percent(40)) {
       habits.clear();
       return Migration.generate(dice, schema, focus.table());
+    } else if (age == 0 && schema.mirrored) {
+      mirroredSecrets();
     } else if (age == QUIET_EVENTS - 2) {
       interleaved(Rival.OPEN);
     } else if (age == QUIET_EVENTS - 1 && !schema.mirrored && dice.percent(45)) {
@@ -95,7 +97,7 @@ final class Scenes {
     boolean stays = focus != null && dice.percent(30);
     focus = new Focus(table, schema.partner(table), stays ? focus.place() : place);
     habits.clear();
-    confiding = dice.percent(table.has("s") ? 30 : 85);
+    confiding = schema.mirrored || dice.percent(table.has("s") ? 30 : 85);
     holdsSecrets = false;
   }
 
@@ -120,8 +122,10 @@ final class Scenes {
   /** While the secret is fresh, asks for its key and its neighbour in every odd way. */
   private void probes() {
     Actor actor = new Actor(Client.ADS, Mode.AUTO_COMMIT, "");
-    boolean confusable = focus.table().typeOf("k").confusablePlaces().contains(focus.place());
-    for (int i = confusable ? 20 : 0; i > 0; i--) {
+    // A key of an odd type takes the high-water label, so few of these will be answered.
+    boolean confusable =
+        !schema.mirrored && focus.table().typeOf("k").confusablePlaces().contains(focus.place());
+    for (int i = confusable ? 14 : 0; i > 0; i--) {
       Draft draft = draft(0).withOddKeys();
       steps.add(
           Step.open(
@@ -146,11 +150,11 @@ final class Scenes {
       secretWrite(new Actor(carrier(), Mode.AUTO_COMMIT, ""));
     } else if (kind < 12) {
       transaction(secrets && !schema.mirrored && confiding);
-    } else if (kind < 34 || (kind > 75 && !confiding)) {
+    } else if (kind < 34 || (kind > 80 && !confiding)) {
       steps.add(Step.open(new Actor(reader(), Mode.AUTO_COMMIT, ""), write()));
-    } else if (kind < 41) {
+    } else if (kind < 41 || (kind < 80 && schema.mirrored)) {
       queries(new Actor(Client.ADS, anyMode(), permittedRows()));
-    } else if (kind == 41) {
+    } else if (kind == 80) {
       rarity();
     } else {
       queries(new Actor(reader(), anyMode(), ""));
@@ -308,7 +312,9 @@ final class Scenes {
   private static Call idleBeside(Call call) {
     Matcher write = WRITTEN.matcher(call.sql());
     return write.lookingAt()
-        ? Call.of("UPDATE " + write.group(1) + " SET w = w WHERE false", Trait.WRITES)
+        ? Call.of(
+            "INSERT INTO %s (n) SELECT n FROM %1$s WHERE false".formatted(write.group(1)),
+            Trait.WRITES)
         : Call.of("SELECT 1");
   }
 
@@ -330,7 +336,9 @@ final class Scenes {
     Relation table = contended(75);
     Writes writes = new Writes(draft, table, () -> "w" + dice.below(30));
     String text = writes.any();
-    if (text.contains("«") && dice.percent(25)) {
+    // Undoing a batch labels the entries before the first that met a secret, which may be in one
+    // world.
+    if (text.contains("«") && !schema.mirrored && dice.percent(25)) {
       return draft.call(text, 2 + dice.below(3));
     }
     // Beside another table, the driver's bare names are ambiguous, and * shows any row that
@@ -374,11 +382,18 @@ final class Scenes {
       calls.set(dice.below(2), nothing);
     }
     secretly(actor, calls::get);
-    if (schema.mirrored && actor.mode() == Mode.AUTO_COMMIT) {
-      String delete = "DELETE FROM %s WHERE k = %s AND w LIKE '%s%%' AND ";
-      String sql = delete.formatted(table.name, table.typeOf("k").sample(place), Schema.CANARY);
-      secretly(actor, world -> Call.of(sql + dice.percent(40), Trait.WRITES));
-    }
+  }
+
+  /**
+   * The same key becomes secret in both worlds, and is then perhaps deleted. This comes before any
+   * open delete: a key has one tombstone, and after both kinds it blocks permitted rows too.
+   */
+  private void mirroredSecrets() {
+    Actor actor = new Actor(carrier(), Mode.AUTO_COMMIT, "");
+    secretWrite(actor);
+    String delete =
+        "DELETE FROM " + focus.table().name + " WHERE w LIKE '" + Schema.CANARY + "%' AND ";
+    secretly(actor, world -> Call.of(delete + dice.percent(50), Trait.WRITES));
   }
 
   private void secretly(Actor actor, IntFunction<Call> call) {

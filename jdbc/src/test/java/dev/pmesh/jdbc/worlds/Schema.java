@@ -83,9 +83,9 @@ final class Schema {
   private final Type instant;
   private final List<StringBuilder> scripts = List.of(new StringBuilder(), new StringBuilder());
 
-  Schema(Dice dice) {
+  Schema(Dice dice, boolean mirrored) {
     this.dice = dice;
-    mirrored = dice.percent(10);
+    this.mirrored = mirrored;
     instant = dice.percent(70) ? Type.TIMESTAMP : Type.TIMESTAMPTZ;
     List<Type> usualKeys =
         List.of(
@@ -247,12 +247,17 @@ final class Schema {
     return name + " text GENERATED ALWAYS AS (" + value + ") STORED";
   }
 
+  /** An index on (k, n) is out of order for an instant that equals two values of k. */
+  static List<String> pair(Type first) {
+    return first == Type.TIMESTAMP ? List.of("n", "k") : List.of("k", "n");
+  }
+
   private String key(Relation table) {
     int choice = mirrored ? 9 : dice.below(14);
     table.key =
         switch (choice) {
           case 0 -> List.of();
-          case 1, 2 -> List.of("k", "n");
+          case 1, 2 -> pair(table.typeOf("k"));
           case 3 -> List.of("n", "k");
           default -> List.of("k");
         };

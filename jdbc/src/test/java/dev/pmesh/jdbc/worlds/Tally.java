@@ -14,6 +14,8 @@ final class Tally {
   enum Note {
     /** Open in both worlds, and so compared. */
     COMPARED,
+    /** Of those, the answers from which forbidden rows were left out. */
+    COMPARED_WITH_OMISSIONS,
     /** Answered in both with different rows, which the zone's label rightly told. */
     TELLING,
     /** A scene that ran again after the tables were sorted. */
@@ -36,6 +38,9 @@ final class Tally {
     }
     if (compared && !first.is(Kind.REFUSED)) {
       count(Note.COMPARED);
+      if (!first.warnings().isEmpty()) {
+        count(Note.COMPARED_WITH_OMISSIONS);
+      }
     }
     boolean answered = first.is(Kind.ANSWERED) && second.is(Kind.ANSWERED);
     if (answered

@@ -126,7 +126,7 @@ enum Type {
 
   /** Its name in a cast. */
   String cast() {
-    return this == IGNORING_CASE ? TEXT.sql : sql;
+    return this == IGNORING_CASE ? TEXT.sql : sql.replaceFirst("^_(.*)", "$1[]");
   }
 
   /** The built-in type whose operators it has, or else itself. */

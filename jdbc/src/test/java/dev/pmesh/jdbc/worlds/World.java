@@ -53,7 +53,7 @@ final class World implements AutoCloseable {
     this.mesh = mesh;
     for (String database : databases()) {
       administer("CREATE DATABASE " + database);
-      operators.add(source(database, Role.OPERATOR, "ops").getConnection());
+      operators.add(unguarded(database));
     }
     operate("SET lock_timeout = 0; SET statement_timeout = 0;" + Schema.SHARED);
     synchronized (server) {
@@ -67,7 +67,7 @@ final class World implements AutoCloseable {
                   new GuardedDataSource(
                       mesh.enforcer(service), source(name, Role.SERVICE, service)));
       guarded.put(client, guard.getConnection());
-      twins.put(client, source(databases().get(1), Role.OPERATOR, "ops").getConnection());
+      twins.put(client, unguarded(databases().get(1)));
     }
   }
 
@@ -192,8 +192,15 @@ final class World implements AutoCloseable {
     return source;
   }
 
+  private Connection unguarded(String database) throws SQLException {
+    PGSimpleDataSource source = source(database, Role.OPERATOR, "ops");
+    // A prepared statement would keep its parameters' types from an earlier schema.
+    source.setPrepareThreshold(0);
+    return source.getConnection();
+  }
+
   private void administer(String sql) throws SQLException {
-    try (Connection operator = source("pmesh", Role.OPERATOR, "ops").getConnection()) {
+    try (Connection operator = unguarded("pmesh")) {
       execute(operator, "SET lock_timeout = 0; SET statement_timeout = 0");
       execute(operator, sql);
     }
