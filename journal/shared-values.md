@@ -28,6 +28,13 @@ but would give each later change the label of every earlier reader.
 A key that is a `Class` is not enough: `cache.get(Profile.class, type -> profile)` holds real data. The loader must be a library's
 too, and either have no fields or be the one that the cache was built with. It then runs in a zone of its own, so whatever it does read still labels the entry.
 
+## Meters
+
+Labelling every meter that a request makes would close the metrics endpoint on the first request, since frameworks make theirs lazily.
+So a meter has a label only if the application made it with a word that is no literal of a calling class. The stack is read only when a meter is new.
+The first version took the JVM's meters for the application's, because the application calls their binder. It also guarded Micrometer's
+`scrape`, which code that holds Prometheus's own registry goes round.
+
 ## Thread locals
 
 They are not covered. Advice on `ThreadLocal.get` would run on every call of Netty, gRPC and the enforcer itself. Its cost was not measured.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Who called an advised method. It takes microseconds to find out, so ask only on rare paths. */
@@ -46,12 +47,12 @@ final class Callers {
         .isPresent();
   }
 
-  /** Whether the application called the classes whose names start so, and no other library did. */
-  static boolean isApplicationBehind(String prefix) {
+  /** Whether the application called the classes with such names, and no other library did. */
+  static boolean isApplicationBehind(Predicate<String> isCalled) {
     return walk(
         frames ->
             frames
-                .dropWhile(frame -> isGoBetween(frame) || frame.getClassName().startsWith(prefix))
+                .dropWhile(frame -> isGoBetween(frame) || isCalled.test(frame.getClassName()))
                 .limit(1)
                 .anyMatch(frame -> author(frame) == Author.APPLICATION));
   }

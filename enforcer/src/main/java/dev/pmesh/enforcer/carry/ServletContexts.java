@@ -31,7 +31,7 @@ public final class ServletContexts implements Weaving {
         @Advice.FieldValue("attributes") Map<?, ?> attributes,
         @Advice.Argument(0) @Nullable String name,
         @Advice.Argument(1) @Nullable Object value) {
-      if (Callers.isApplicationBehind(CONTEXT)) {
+      if (Callers.isApplicationBehind(type -> type.startsWith(CONTEXT))) {
         CacheAccess.write(attributes, name, value, false);
       } else {
         Ledger ledger = Ledger.find(attributes);
@@ -55,7 +55,7 @@ public final class ServletContexts implements Weaving {
   static final class Names {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.FieldValue("attributes") Map<?, ?> attributes) {
-      if (Callers.isApplicationBehind(CONTEXT)) {
+      if (Callers.isApplicationBehind(type -> type.startsWith(CONTEXT))) {
         CacheAccess.readAll(attributes);
       }
     }

@@ -11,7 +11,7 @@ import net.bytebuddy.jar.asm.ClassReader;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a log message that a programmer typed from one that came out of data. */
-final class Literals {
+public final class Literals {
   private static final int CONSTANT_STRING_TAG = 8;
   private static final List<String> LOGGING =
       List.of(
@@ -70,6 +70,16 @@ final class Literals {
                 .isPresent()
         ? message
         : Withheld.MESSAGE;
+  }
+
+  /** Whether each is a literal of some class on this thread's stack. */
+  public static boolean areOfCallers(List<String> words) {
+    List<Class<?>> callers =
+        STACK.walk(frames -> frames.<Class<?>>map(f -> f.getDeclaringClass()).distinct().toList());
+    return words.stream()
+        .allMatch(
+            word ->
+                isInterned(word) && callers.stream().anyMatch(c -> OF_CLASS.get(c).contains(word)));
   }
 
   /** A copy is interned, as interning the message itself would make it look like a literal. */
