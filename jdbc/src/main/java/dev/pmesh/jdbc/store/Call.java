@@ -3,6 +3,7 @@ package dev.pmesh.jdbc.store;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.UntraceableException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +17,11 @@ import org.jspecify.annotations.Nullable;
  *     bears only on reads of that column, and on writes.
  */
 public record Call(String function, String caller, @Nullable String defaultOf) {
-  /** The refusal for the first call that the policy does not allow. */
+  /** The refusal for a call that the policy does not allow: the same one, in whatever order. */
   public static Optional<UntraceableException> refusal(Collection<Call> calls, Policy policy) {
-    for (Call call : calls) {
-      if (!policy.isPure(call.function)) {
-        return Optional.of(UntraceableException.impure(call.function, call.caller));
-      }
-    }
-    return Optional.empty();
+    return calls.stream()
+        .filter(call -> !policy.isPure(call.function))
+        .min(Comparator.comparing(Call::function).thenComparing(Call::caller))
+        .map(call -> UntraceableException.impure(call.function, call.caller));
   }
 }
