@@ -112,6 +112,9 @@ public final class Campaign implements AutoCloseable {
         String story = shrinks ? "\n" + history.shrink(finding.get()) : finding.get().getMessage();
         report.accept("seed " + seed + ": " + story + "\n");
       }
+      if (seed % 100 == 0) {
+        System.err.println("Seed " + seed + ", " + tally.statements() + " statements so far");
+      }
       return true;
     } catch (SQLException | RuntimeException e) {
       failures.incrementAndGet();
