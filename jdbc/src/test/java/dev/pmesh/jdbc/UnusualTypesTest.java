@@ -27,6 +27,17 @@ class UnusualTypesTest extends OnDatabase {
   }
 
   @Test
+  void aColumnCanBeUsedAsSoonAsItHasABuiltInTypeAgain() throws SQLException {
+    assumeCitext();
+    site.admin("CREATE EXTENSION citext SCHEMA public; ALTER TABLE notes ALTER body TYPE citext");
+    assertFails("42000", () -> site.ask("app", "SELECT body FROM notes"));
+
+    site.admin("ALTER TABLE notes ALTER body TYPE text");
+
+    assertThat(site.ask("app", "SELECT body FROM notes").rows()).isEmpty();
+  }
+
+  @Test
   void domainsAndArraysOverOtherTypesCanBeUsed() throws SQLException {
     site.create(
         """

@@ -52,7 +52,7 @@ record Errors(Session session, Plans plans) {
         // The driver's text gives the size of rows that no check has seen.
         return new SQLException(TOO_LARGE, "54000");
       }
-      if (state.equals(Table.UNCLASSIFIED)) {
+      if (state.equals(Table.UNCLASSIFIED) || state.equals(Table.EXTENDED)) {
         session.requireFresh(plans);
       }
       return error;

@@ -29,6 +29,9 @@ public final class Table {
   /** The code of the error about a column that the policy has yet to classify. */
   public static final String UNCLASSIFIED = "55000";
 
+  /** That of the error about a column with a type from an extension. */
+  public static final String EXTENDED = "42000";
+
   // These two are completed by resolve, before the table is shared.
   private Relation relation;
   private Dependencies.Reach reach = Dependencies.Reach.NONE;
@@ -244,7 +247,7 @@ public final class Table {
     for (String column : columns) {
       // Its operators are out of reach, and a cast to a built-in type would quietly stand in.
       if (reach.extended().contains(column)) {
-        throw new SQLException(name() + "." + column + " has a type from an extension", "42000");
+        throw new SQLException(name() + "." + column + " has a type from an extension", EXTENDED);
       }
       List<Label> own = sources(policy, column);
       if (own.isEmpty() && relation.definition() == null && !enrolledColumns.contains(column)) {
