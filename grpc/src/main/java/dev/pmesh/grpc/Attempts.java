@@ -2,6 +2,7 @@ package dev.pmesh.grpc;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
@@ -30,6 +31,10 @@ final class Attempts extends CallCredentials implements BooleanSupplier {
 
   private final ClientGuard guard;
   private final String method;
+
+  /** Whether the application's credentials or tracers may add to the metadata. */
+  private final boolean hasLateMetadata;
+
   private @Nullable Zone zone;
   private Label sent = Label.PUBLIC;
   private @Nullable Label announced;
@@ -38,7 +43,8 @@ final class Attempts extends CallCredentials implements BooleanSupplier {
   private volatile @Nullable PlainExit exit;
   private volatile @Nullable Denial denial;
 
-  Attempts(ClientGuard guard, String method) {
+  Attempts(ClientGuard guard, String method, boolean hasLateMetadata) {
+    this.hasLateMetadata = hasLateMetadata;
     this.guard = guard;
     this.method = method;
   }
@@ -97,10 +103,31 @@ final class Attempts extends CallCredentials implements BooleanSupplier {
     } else if (denial == null && starting != Thread.currentThread()) {
       denial = peer().send(requireNonNull(zone), sent);
     }
-    if (announced != null && !plain) {
-      LabelHeader.REQUEST.put(headers, announced, peer(), method);
+    if (hasLateMetadata) {
+      coverLateMetadata(headers);
+    } else {
+      putAnnounced(headers);
     }
     return denial == null ? Status.OK : DENIED;
+  }
+
+  /** Checks and announces what has been read since the last check, and says if it may go. */
+  synchronized boolean coverLateMetadata(Metadata headers) {
+    Zone from = requireNonNull(zone);
+    Label label = from.label().join(Custody.current().label());
+    if (denial == null && !sent.covers(label)) {
+      denial = send(from, label);
+      announced = sent;
+    }
+    headers.discardAll(LabelHeader.KEY);
+    putAnnounced(headers);
+    return denial == null;
+  }
+
+  private void putAnnounced(Metadata headers) {
+    if (announced != null && exit == null) {
+      LabelHeader.REQUEST.put(headers, announced, peer(), method);
+    }
   }
 
   /**

@@ -50,12 +50,17 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
     this.method = method;
     this.options = options;
     this.next = next;
-    this.attempts = new Attempts(guard, method.getFullMethodName());
     CallCredentials own = options.getCredentials();
+    boolean hasLateMetadata = own != null || !options.getStreamTracerFactories().isEmpty();
+    this.attempts = new Attempts(guard, method.getFullMethodName(), hasLateMetadata);
+    CallOptions watched =
+        hasLateMetadata
+            ? options.withStreamTracerFactory(new LateMetadata(attempts, this::stopSoon))
+            : options;
     this.wire =
         next.newCall(
             guard.wireMethod(method),
-            options.withCallCredentials(
+            watched.withCallCredentials(
                 own == null ? attempts : new CompositeCallCredentials(own, attempts)));
   }
 
@@ -157,6 +162,11 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
       stop(denial);
     }
     return denial == null;
+  }
+
+  /** For a denial that is found while gRPC holds locks of its own. */
+  private void stopSoon() {
+    onCallExecutor(() -> stop(requireNonNull(attempts.denial())));
   }
 
   /** Ends the call with a denial. The application's later messages are dropped. */

@@ -96,9 +96,15 @@ final class Requests<Q, R> extends ServerCall.Listener<Incoming> {
       }
     } else if (request == null) {
       fail(Status.INTERNAL.withDescription("Half-closed without a request"));
-    } else if (accept(request)) {
+    } else if (acceptLateMetadata() && accept(request)) {
       run(this::startSingle);
     }
+  }
+
+  /** A single request's metadata has a label of its own only if that is more than its message's. */
+  private boolean acceptLateMetadata() {
+    return !headers.containsKey(LabelHeader.KEY)
+        || accept(() -> LabelHeader.REQUEST.take(headers, caller, name()));
   }
 
   private void startSingle() {
