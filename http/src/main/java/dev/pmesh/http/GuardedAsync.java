@@ -56,17 +56,25 @@ record GuardedAsync(AsyncContext container, Reply reply) implements AsyncContext
 
   @Override
   public void dispatch() {
+    handBack();
     container.dispatch();
   }
 
   @Override
   public void dispatch(String path) {
+    handBack();
     container.dispatch(path);
   }
 
   @Override
   public void dispatch(ServletContext context, String path) {
+    handBack();
     container.dispatch(context, path);
+  }
+
+  /** Whoever dispatches has left its result where the request will find it. */
+  private void handBack() {
+    reply.zone().join(reply.sendingZone().label(), "an asynchronous result");
   }
 
   @Override

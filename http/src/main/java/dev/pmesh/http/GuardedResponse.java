@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The response that a servlet sees. Every way to commit it leads through the {@link Reply}. */
 final class GuardedResponse extends HttpServletResponseWrapper {
+  private static final int EARLY_HINTS = 103;
+
   private final Reply reply;
   private @Nullable PrintWriter writer;
 
@@ -73,6 +75,10 @@ final class GuardedResponse extends HttpServletResponseWrapper {
   /** With no page of the application's, plain text: the container's own would go unchecked. */
   @Override
   public void sendError(int status, @Nullable String message) throws IOException {
+    if (status == EARLY_HINTS) {
+      // It would send the headers before their check, and a client may do without it.
+      return;
+    }
     reply.discard();
     setStatus(status);
     if (reply.awaitErrorPage(status, message, null)) {

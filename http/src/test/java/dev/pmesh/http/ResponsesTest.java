@@ -328,6 +328,24 @@ class ResponsesTest extends WebFixture {
   }
 
   @Test
+  void aResultThatAnotherRequestDispatches() throws Exception {
+    WebServer.Handler longPoll =
+        (in, out) -> {
+          if (in.getDispatcherType() == DispatcherType.ASYNC) {
+            out.sendError(103);
+            out.getWriter().print(in.getAttribute("result"));
+            return;
+          }
+          AsyncContext waiting = in.startAsync();
+          try (Scope other = profiles.gate().open(Label.PUBLIC, "entry", null).bind()) {
+            in.setAttribute("result", readFaith());
+            waiting.dispatch();
+          }
+        };
+    assertThat(blockedOnlyForAds(longPoll).body()).isEqualTo("pastafarian");
+  }
+
+  @Test
   void anAsynchronousResponse() throws Exception {
     WebServer.Handler later =
         (in, out) -> {

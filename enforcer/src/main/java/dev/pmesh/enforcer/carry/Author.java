@@ -57,6 +57,7 @@ enum Author {
           "org.springframework.context.event.SimpleApplicationEventMulticaster",
           "org.springframework.core.task.",
           "org.springframework.http.client.OutputStreamPublisher",
+          "org.springframework.web.context.request.async.WebAsyncManager",
           "io.github.resilience4j.bulkhead.",
           "io.github.resilience4j.retry.",
           "org.springframework.scheduling.support.",
