@@ -56,13 +56,6 @@ public final class AccessLogs implements Weaving {
   /** Apart from the advice, whose methods the agent reads also where there is no Tomcat. */
   private static final class Valve {
     static boolean divert(Object anyValve, CharArrayWriter line) {
-      return Valves.divert(anyValve, line);
-    }
-  }
-
-  /** Apart from the advice, whose methods the agent inspects also where Tomcat is absent. */
-  private static final class Valves {
-    static boolean divert(Object anyValve, CharArrayWriter line) {
       AccessLogValve valve = (AccessLogValve) anyValve;
       return Logs.divertLine(
           () -> {
