@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
@@ -67,7 +68,9 @@ class FailedWritesTest extends OnDatabase {
 
   @Test
   void skippingLockedRowsIsRefused() {
-    assertFails("42000", () -> site.ask("ads", "SELECT id FROM notes FOR UPDATE SKIP LOCKED"));
+    assertThatThrownBy(() -> site.ask("ads", "SELECT id FROM notes FOR UPDATE SKIP LOCKED"))
+        .hasFieldOrPropertyWithValue("SQLState", "42000")
+        .hasMessageContaining("use NOWAIT");
   }
 
   @Test

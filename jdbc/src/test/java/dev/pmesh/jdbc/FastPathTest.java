@@ -140,6 +140,30 @@ class FastPathTest extends OnDatabase {
     }
     assertThat(compared).isGreaterThan(30);
     assertOnlyAListedTypeNarrows(keys);
+    if (List.of("bigint", "text", "varchar(9)", "uuid").contains(keys.type)) {
+      assertAnArrayTakesOnlyItsOwnTombstones(keys);
+    }
+  }
+
+  private void assertAnArrayTakesOnlyItsOwnTombstones(Keys keys) throws SQLException {
+    String type = keys.type.replace("(9)", "");
+    List<Setter> arrays =
+        List.of(
+            (s, at, key) -> s.setObject(at, "{{NULL},{\"" + key + "\"}}", Types.OTHER),
+            (s, at, key) ->
+                s.setArray(
+                    at, s.getConnection().createArrayOf(type, new Object[] {keys.own.apply(key)})));
+    Setter own = (s, at, key) -> s.setObject(at, keys.own.apply(key));
+    for (String path : List.of(PATHS.get(0), PATHS.get(3), PATHS.get(4))) {
+      for (int i : new int[] {0, 2}) {
+        List<String> key = keys.values.subList(i, i + 1);
+        List<String> expected = CATEGORIES.subList(i, i + 1);
+        for (Setter array : arrays) {
+          assertThat(label(path.formatted("k = ANY (?)"), array, key, false)).isEqualTo(expected);
+        }
+        assertThat(label(path.formatted("k = ANY (ARRAY[?])"), own, key, true)).isEqualTo(expected);
+      }
+    }
   }
 
   private void assertOnlyAListedTypeNarrows(Keys keys) throws SQLException {

@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
@@ -64,6 +65,12 @@ class PooledConnectionTest extends OnDatabase {
     assertThat(site.ask("ads", IDS).rows()).isEmpty();
     ads.endRequest();
     assertBlocked(() -> site.ask("ads", IDS));
+  }
+
+  @Test
+  void clientInfoIsRefusedWithItsCure() {
+    assertThatThrownBy(() -> site.connection("app").setClientInfo("ApplicationName", "shop"))
+        .hasMessageContaining("ApplicationName in the JDBC URL");
   }
 
   private HikariDataSource pool() {

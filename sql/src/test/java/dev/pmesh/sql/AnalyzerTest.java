@@ -117,7 +117,7 @@ class AnalyzerTest {
       SELECT 1; SELECT 2 | more than one statement
       SELECT ?, $1 | cannot mix
       SELECT 'open | unterminated string
-      WITH d AS (DELETE FROM members RETURNING *) SELECT 1 | DELETE inside WITH
+      WITH d AS (DELETE FROM members RETURNING *) SELECT 1 | DELETE inside WITH cannot be traced: run
       MERGE INTO orders o USING members m ON religion = 'x' WHEN MATCHED THEN DELETE | MERGE
       UPDATE quakers SET name = 'x' | it is a view
       UPDATE orders SET hidden = 1 | "orders.hidden" does not exist
@@ -126,6 +126,8 @@ class AnalyzerTest {
       INSERT INTO orders VALUES (1, 2, 3, 4, 5, 6) | 6 values for 5 columns
       COPY members TO STDOUT | COPY
       SET ROLE postgres | SET
+      SET TIME ZONE 'UTC' | GuardedConnection.setTimeZone
+      SET SESSION timezone = 'UTC' | GuardedConnection.setTimeZone
       DO $$ BEGIN END $$ | DO
       CREATE FUNCTION f() RETURNS int RETURN 1 | CREATE FUNCTION
       EXPLAIN ANALYZE SELECT 1 | EXPLAIN ANALYZE

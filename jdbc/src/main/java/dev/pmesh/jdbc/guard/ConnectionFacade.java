@@ -148,7 +148,10 @@ final class ConnectionFacade extends Facade {
         }
       }
       // Other sessions and the server's log would show it.
-      case "setClientInfo" -> throw new SQLClientInfoException("the guard sends none", Map.of());
+      case "setClientInfo" ->
+          throw new SQLClientInfoException(
+              "client info is refused, as other sessions would see it: set ApplicationName in the JDBC URL",
+              Map.of());
       case "getClientInfo" -> {
         return arguments.length == 0 ? new Properties() : null;
       }

@@ -126,7 +126,8 @@ final class Plans {
     }
     if (analysis.skipsLocked()) {
       // Its result shows which rows others have locked, and a lock has no label.
-      throw UntraceableException.unsupported("SKIP LOCKED");
+      throw UntraceableException.unsupported(
+          "SKIP LOCKED", "wait for the lock, use NOWAIT, or give each worker its own keys");
     }
     if (sql.startsWith(UNKEYED)) {
       analysis = analysis.withoutRanges();

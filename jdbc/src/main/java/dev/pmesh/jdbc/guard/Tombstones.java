@@ -81,11 +81,12 @@ record Tombstones(Table table) {
   private Sql slots(KeyRange.Values keys) {
     Slot slot = table.slot();
     KeyRange.Values slots = keys;
-    if (slot != Slot.INTEGER) {
-      if (!(keys instanceof KeyRange.OneOf listed)) {
-        return Sql.of("");
-      }
+    if (keys instanceof KeyRange.OneOf listed) {
       slots = new KeyRange.OneOf(listed.values().stream().map(slot::of).toList());
+    } else if (keys instanceof KeyRange.AnyOf any) {
+      slots = new KeyRange.AnyOf(slot.ofEach(any.array()));
+    } else if (slot != Slot.INTEGER) {
+      return Sql.of("");
     }
     Sql inRange = new KeyRange(List.of(new KeyRange.Bound("slot", slots))).predicate("g");
     return Sql.concat(" AND ", inRange);

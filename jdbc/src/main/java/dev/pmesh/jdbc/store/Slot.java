@@ -28,4 +28,20 @@ public enum Slot {
       case SHARED -> Sql.of("0");
     };
   }
+
+  /** The slots of an array of the column's values, as an array. */
+  public Sql ofEach(Sql array) {
+    return switch (this) {
+      case INTEGER -> array;
+      case TEXT -> ofElements(array, "text[]");
+      case UUID -> ofElements(array, "uuid[]");
+      case SHARED -> Sql.of("ARRAY[0]");
+    };
+  }
+
+  /** The cast gives an array without a type the one that a comparison with the column would. */
+  private Sql ofElements(Sql array, String type) {
+    return Sql.concat(
+        "ARRAY(SELECT ", of(Sql.of("e")), " FROM unnest((", array, ")::" + type + ") e)");
+  }
 }

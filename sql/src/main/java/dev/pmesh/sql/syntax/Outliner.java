@@ -110,7 +110,9 @@ final class Outliner {
     if (sketch.place() == Place.WITH
         && !sketch.afterOperand
         && WRITES.contains(tokens.get(at + 1).text())) {
-      throw UntraceableException.unsupported(upper(at + 1) + " inside WITH");
+      throw UntraceableException.unsupported(
+          upper(at + 1) + " inside WITH",
+          "run it as a statement of its own, with RETURNING, in the same transaction");
     }
     sketch.open(sketch.place() == Place.GROUP_BY ? Place.GROUP_BY : Place.QUERY, ")");
     // Calcite takes "((" for the start of a join and then rejects ORDER BY. An unused CTE, under a

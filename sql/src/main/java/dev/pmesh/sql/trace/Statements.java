@@ -87,6 +87,7 @@ public final class Statements {
         int at = tokens.skip(tokens.skip(1, "work"), "transaction");
         yield tokens.is(at, "to") ? savepoint(at + 1) : transaction(Kind.ROLLBACK);
       }
+      case "set" -> throw refusedSetting();
       default -> throw refused(0, 1);
     };
   }
@@ -208,6 +209,14 @@ public final class Statements {
         throw tokens.get(i).isName() ? refused(0, i + 1) : tokens.errorAt(i);
       }
     }
+  }
+
+  private UntraceableException refusedSetting() {
+    int name = tokens.skip(tokens.skip(1, "session"), "local");
+    return tokens.is(name, "time", "zone") || tokens.is(name, "timezone")
+        ? UntraceableException.unsupported(
+            "SET TIME ZONE", "call GuardedConnection.setTimeZone each time you borrow a connection")
+        : refused(0, 1);
   }
 
   private UntraceableException refused(int from, int to) {
