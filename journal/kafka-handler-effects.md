@@ -48,6 +48,16 @@ records came again singly. Writes are now a draft until the call succeeds.
 - Locks by key would let two batches deadlock on the same keys in another order. There is one draft for a whole state.
 - If a commit's outcome is unknown, the state reads the changelog again. Guessing from the group's offsets is wrong once the partition has moved.
 
+## What one call leaves for the next
+
+A handler wrote a secret into a record's byte array and threw, and the next call got it under the record's public label. A copy for each call
+would cost every record an allocation. Keeping the failed call's label would block the allowed records of a batch that comes again singly.
+So each hand-over takes a CRC32C of the arrays, and a record that has changed is fetched again. That catches mistakes, not a handler that forges
+a checksum. Its cost was not measured.
+
+A `forEach` action gathered values in a `StringBuilder` and sent it from a later, public entry's zone. Each zone now starts from the caller's as
+raised so far. In hash order that would block public entries at random, so the lowest labels come first.
+
 ## A changelog that expires
 
 After Kafka's seven days a key was gone, and "no such key" read as public. Unlimited retention for every topic would keep members' data for ever.

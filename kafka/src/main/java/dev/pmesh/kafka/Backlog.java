@@ -10,6 +10,7 @@ import dev.pmesh.policy.Verdict;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -208,6 +209,14 @@ final class Backlog {
         .filter(record -> record.lane.partition.equals(partition))
         .mapToLong(record -> record.raw.offset())
         .reduce(fallback, Math::min);
+  }
+
+  /** Reads a record's partition again, from its oldest record that is not done. */
+  void fetchAgain(Fetched record) {
+    TopicPartition partition = record.lane.partition;
+    lanes.seek(partition, oldest(partition, record.raw.offset()));
+    drop(List.of(partition));
+    lanes.resume();
   }
 
   void drop(Collection<TopicPartition> partitions) {

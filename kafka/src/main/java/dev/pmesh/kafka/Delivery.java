@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -52,6 +54,7 @@ final class Delivery<K, V> implements AutoCloseable {
   private final Handler<List<ConsumerRecord<K, V>>> handler;
   private final @Nullable Parking parking;
   private final List<Fetched> batch = new ArrayList<>();
+  private final Checksum checksum = new CRC32C();
 
   /** How many records of a failed batch are still to be tried alone. */
   private int singles;
@@ -85,7 +88,7 @@ final class Delivery<K, V> implements AutoCloseable {
     if (oldest == null) {
       return nanosUntilDue();
     }
-    return backlog.permitted() + backlog.fresh().size() >= batching.maxRecords()
+    return singles > 0 || backlog.permitted() + backlog.fresh().size() >= batching.maxRecords()
         ? 0
         : Math.min(nanosUntilDue(), nanosUntilLate(oldest));
   }
@@ -136,13 +139,27 @@ final class Delivery<K, V> implements AutoCloseable {
         break;
       }
     }
-    if ((inertDeserializers || isCurrent()) && run(joined)) {
+    if ((inertDeserializers || isCurrent()) && isIntact() && run(joined)) {
       singles = Math.max(0, singles - 1);
       backlog.finish(passed);
       if (batching.commitEach()) {
         lanes.commit();
       }
     }
+  }
+
+  /**
+   * A handler gets a record's own arrays. What a failed call wrote there is not covered by the
+   * record's label, so such a record is fetched again.
+   */
+  private boolean isIntact() {
+    for (Fetched record : batch) {
+      if (!record.lend(checksum)) {
+        backlog.fetchAgain(record);
+        return false;
+      }
+    }
+    return true;
   }
 
   /** One look at the lease covers a batch, as all its records were screened by one version. */
@@ -272,10 +289,10 @@ final class Delivery<K, V> implements AutoCloseable {
     }
     if (parking == null) {
       // An output may rest on data that changes, and stopping takes an admin: it gets a second try.
-      if (first.hadUnsendableOutput) {
+      if (first.lane.unsendableAt == first.raw.offset()) {
         backlog.stopAt(first, UNSENDABLE);
       }
-      first.hadUnsendableOutput = true;
+      first.lane.unsendableAt = first.raw.offset();
       return false;
     }
     try (Scope scope = zone.bind()) {

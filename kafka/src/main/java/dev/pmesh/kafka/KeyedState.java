@@ -7,6 +7,9 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.kafka.Entries.Entry;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -74,15 +77,15 @@ public final class KeyedState<K, V> implements AutoCloseable {
   /**
    * Visits each entry in a zone of its own, for a timer that emits them. An entry that is blocked,
    * or whose action is, is audited and passed over. The caller can keep what the actions saw, so
-   * its zone gains all their labels.
+   * its zone gains all their labels, and each entry's zone starts from that. Entries with fewer
+   * categories come first.
    */
   public void forEach(BiConsumer<K, V> action) {
     Zone caller = gate.zone();
     try (Entries.View view = entries.view(caller, true)) {
-      Zone beforeAny = caller.subZone();
-      for (Bytes key : view.keys()) {
+      for (Bytes key : lowestFirst(view)) {
         Entry entry = view.get(key);
-        Zone zone = beforeAny.subZone();
+        Zone zone = caller.subZone();
         try (Scope scope = zone.bind()) {
           byte[] value = entry.value();
           if (value != null) {
@@ -101,6 +104,17 @@ public final class KeyedState<K, V> implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** So that a public entry never gains the label of another. */
+  private List<Bytes> lowestFirst(Entries.View view) {
+    Policy policy = gate.policy();
+    Comparator<Label> lowest =
+        Comparator.comparingInt(
+            label -> label.equals(Label.PUBLIC) ? -1 : policy.categories(label).size());
+    return view.keys().stream()
+        .sorted(Comparator.comparing(key -> view.get(key).label(), lowest))
+        .toList();
   }
 
   private void touch(Zone zone, Entry entry) {

@@ -25,6 +25,9 @@ final class Lane {
   /** Whether that record has no label at all, so that adopting the topic also ends the wait. */
   boolean stoppedBare;
 
+  /** The last record of which Kafka has turned down an output. */
+  long unsendableAt = NONE;
+
   Lane(TopicPartition partition, Topic topic) {
     this.partition = partition;
     this.topic = topic;

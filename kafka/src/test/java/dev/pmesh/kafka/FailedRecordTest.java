@@ -9,14 +9,18 @@ import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retry topics, dead letters and transactions. */
 class FailedRecordTest extends KafkaScenario {
@@ -64,6 +68,67 @@ class FailedRecordTest extends KafkaScenario {
     assertThat(broker.readRaw(dead).get(0).headers().lastHeader(Parking.ERROR).value())
         .asString(UTF_8)
         .contains("NumberFormatException", "faith");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void whatAFailedCallWroteIntoARecordIsNotHandedOverAgain(int part) {
+    var click = new ProducerRecord<>(events, "key", "click");
+    click.headers().add("note", "plain".getBytes(UTF_8));
+    emit(click);
+    AtomicBoolean failed = new AtomicBoolean();
+    closing(
+        bytesConsumer()
+            .start(
+                record -> {
+                  List<byte[]> parts =
+                      List.of(
+                          record.key(),
+                          record.value(),
+                          record.headers().lastHeader("note").value());
+                  if (!failed.getAndSet(true)) {
+                    failWithASecretIn(parts.get(part));
+                  }
+                  parts.forEach(bytes -> seen.add(labelled(new String(bytes, UTF_8))));
+                }));
+    expect(seen, "key []", "click []", "plain []");
+    awaitCommitted(1);
+  }
+
+  @Test
+  void aChangedRecordIsParkedUnderTheRaisedLabelAndItsNeighbourStaysPublic() {
+    String dead = broker.topic("dead", 1);
+    emit("bad");
+    emit("good");
+    closing(
+        bytesConsumer()
+            .deadLetters(dead)
+            .startBatches(
+                2,
+                Duration.ofHours(1),
+                batch -> {
+                  String first = new String(batch.get(0).value(), UTF_8);
+                  if (first.equals("bad")) {
+                    failWithASecretIn(batch.get(batch.size() - 1).value());
+                  }
+                  seen.add(labelled(first));
+                }));
+    expect(seen, "good []");
+    expect(watch("matchmaking", dead), "qqq [religion]");
+  }
+
+  private ConsumerBuilder<byte[], byte[]> bytesConsumer() {
+    var bytes = new ByteArrayDeserializer();
+    return kafka("worker")
+        .consumer(group("worker", events), bytes, bytes)
+        .topics(events)
+        .settings(QUICK);
+  }
+
+  private void failWithASecretIn(byte[] bytes) {
+    readReligion();
+    Arrays.fill(bytes, (byte) 'q');
+    throw new IllegalStateException("after the write");
   }
 
   @Test

@@ -109,6 +109,26 @@ class KeyedStateTest extends KafkaScenario {
         .isInstanceOf(RefusedException.class);
   }
 
+  @Test
+  void anEntrysZoneHasTheLabelsOfThoseVisitedBeforeIt() {
+    var state = open("worker");
+    put(state, "ann", "faith", RELIGION);
+    put(state, "bob", "Oslo", "city", "age");
+    put(state, "zoe", "rain");
+    String ads = broker.topic("ads", 1);
+    var out = producer("worker");
+    StringBuilder all = new StringBuilder();
+    try (Scope timer = zone("worker")) {
+      state.forEach(
+          (key, value) -> {
+            all.append(value);
+            Calls.await(out.send(new ProducerRecord<>(ads, all.toString())));
+          });
+    }
+    assertThat(all).hasToString("rainfaithOslo");
+    assertThat(values(broker.readRaw(ads))).containsExactly("rain");
+  }
+
   private String report(String service, KeyedState<String, String> state) {
     try (Scope timer = zone(service)) {
       Set<String> values = new TreeSet<>();
