@@ -34,7 +34,8 @@ public final class Futures implements Weaving {
         future, namedOneOf("complete", "completeExceptionally", "cancel"), Complete.class);
     weaver.advise(future, namedOneOf("obtrudeValue", "obtrudeException"), Give.class);
     weaver.advise(future, named("completedFuture"), Completed.class);
-    weaver.advise(future, namedOneOf("completedStage", "failedFuture", "failedStage"), Made.class);
+    weaver.advise(future, namedOneOf("completedStage", "failedStage"), Made.class);
+    weaver.advise(future, named("failedFuture"), Failed.class);
     weaver.advise(future, namedOneOf("getNow", "toString"), TakeIfDone.class);
     weaver.advise(FUTURE_TASK, namedOneOf("set", "setException", "cancel"), FinishTask.class);
     weaver.advise(FUTURE_TASK, named("toString"), TakeIfFutureDone.class);
@@ -124,6 +125,20 @@ public final class Futures implements Weaving {
       }
       CompletableFuture<Object> marked = new MarkedFuture<>();
       marked.complete(value);
+      return marked;
+    }
+  }
+
+  static final class Failed {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static CompletableFuture<?> exit(
+        @Advice.Argument(0) Throwable failure, @Advice.Return CompletableFuture<?> plain) {
+      if (Callers.isInitialisingAClass()) {
+        return plain;
+      }
+      CompletableFuture<Object> marked = new MarkedFuture<>();
+      marked.completeExceptionally(failure);
       return marked;
     }
   }

@@ -8,6 +8,7 @@ import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.audit.AuditUnavailableException;
 import dev.pmesh.enforcer.weave.Weaver;
 import dev.pmesh.enforcer.weave.Weaving;
 import java.io.PrintStream;
@@ -30,7 +31,13 @@ public final class FailureWeaving implements Weaving {
   @Override
   public void declare(Weaver weaver) {
     // Advice that had to load these would make the exceptions that it advises.
-    Object unused = List.of(Exits.gates(), Marks.chain(null), FlowException.class, Withheld.class);
+    Object unused =
+        List.of(
+            Exits.gates(),
+            Marks.chain(null),
+            FlowException.class,
+            AuditUnavailableException.class,
+            Withheld.class);
     weaver.advise(Rehearsal.class.getName(), isConstructor(), Make.class);
     weaver.adviseIfPresent(
         "java.lang.Throwable", method -> rehearsed && method.isConstructor(), Make.class);
@@ -71,10 +78,17 @@ public final class FailureWeaving implements Weaving {
   static final class Make {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This Object failure) {
-      Zone holder = Exits.holder();
-      if (holder != null && !(failure instanceof FlowException || failure instanceof Withheld)) {
+      Zone holder = hasFixedMessage(failure) ? null : Exits.holder();
+      if (holder != null) {
         Marks.mark(failure, holder);
       }
+    }
+
+    /** Overload makes these by the million, and a weak entry for each would stall the collector. */
+    private static boolean hasFixedMessage(Object failure) {
+      return failure instanceof FlowException
+          || failure instanceof AuditUnavailableException
+          || failure instanceof Withheld;
     }
   }
 
