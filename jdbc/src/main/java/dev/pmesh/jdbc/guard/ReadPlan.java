@@ -23,6 +23,7 @@ final class ReadPlan implements Plan {
   private final Analysis analysis;
   private final Footprint footprint;
   private final Supplier<Sql> bare;
+  private final Supplier<Sql> streamed;
   private final Supplier<Sql> probed;
   private final Supplier<Sql> labelled;
   private final Supplier<Sql> thenBuried;
@@ -37,6 +38,8 @@ final class ReadPlan implements Plan {
     this.analysis = analysis;
     this.footprint = footprint;
     this.bare = Suppliers.memoize(() -> analysis.render(Rewrite.NONE));
+    this.streamed =
+        Suppliers.memoize(() -> Sql.builder().add("/* " + stamp + " */ ").add(bare()).build());
     this.probed = Suppliers.memoize(() -> thenProbe(bare()));
     this.labelled = Suppliers.memoize(() -> analysis.render(labelColumn(stamp)));
     this.thenBuried =
@@ -70,6 +73,14 @@ final class ReadPlan implements Plan {
 
   Sql bare() {
     return bare.get();
+  }
+
+  /**
+   * The bare query, in a text that no other schema shares. The driver keeps a text's parameter
+   * types across DDL, so the query might else compare its key in another type than its probe does.
+   */
+  Sql streamed() {
+    return streamed.get();
   }
 
   Sql probed() {

@@ -33,7 +33,7 @@ record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameter
       }
     } else if (streamed) {
       // The first portion fixes the query's snapshot, so the probe comes after all its rows.
-      rows = runner.query(plan.bare(), true, parameters).getResultSet();
+      rows = runner.query(plan.streamed(), true, parameters).getResultSet();
       labels.addList(runner.probe(footprint, parameters));
     } else {
       Statement both = runner.query(plan.probed(), false, parameters);
