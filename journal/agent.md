@@ -96,3 +96,10 @@ rate. The first touch of a task's class is still the largest part. The samples l
 
 On a quiet machine at 5,000 requests a second, before that change, CPU a request was 4,594 to 4,697 µs, against 4,452 to 4,573 µs
 for the release without the agent. That is 3.6% more, and includes other changes. So the aim of 1% is not shown to be met.
+
+The same comparison at dc3bfee, with that change and with the guards of exits, queues and cached values, gave 4,698 to 4,825 µs against 4,429 to
+4,565: 4.1% at the medians. Services took 251 to 261 s against 240 to 250, and PostgreSQL 39 to 40 against 41 to 42. The aim is missed.
+
+The promise check's overload run found a cost that the main job hides. Each refusal for a full audit queue made an exception and a failed future,
+and each got an entry in a weak table. Young collections took 120 to 500 ms, and denials fell from about 280,000 a second to 41,000 to 95,000. The
+audit's exception has a fixed message and is no longer marked, and a failed future now holds its mark in a field.
