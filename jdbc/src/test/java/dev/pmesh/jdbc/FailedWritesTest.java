@@ -43,6 +43,9 @@ class FailedWritesTest extends OnDatabase {
 
     assertBlocked(() -> site.ask("ads", update, noise));
     assertFails("54000", () -> site.ask("matcher", update, noise));
+    assertThatThrownBy(() -> site.ask("matcher", update, noise))
+        .hasMessageContaining("index row size")
+        .hasMessageNotContaining("tuple");
   }
 
   @Test

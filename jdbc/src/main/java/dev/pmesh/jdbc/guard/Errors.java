@@ -67,6 +67,9 @@ record Errors(Session session, Plans plans) {
       if (!isConflict(state)) {
         return shown;
       }
+    } else if (state.startsWith("54")) {
+      // The detail gives the row's place on disk, which counts writes that were undone.
+      shown = new SQLException(sent.getMessage(), state);
     }
     try {
       if (isConflict(state)) {
