@@ -82,3 +82,12 @@ test kept its tolerance, and splits the load over ten generators instead of thre
 Twelve cold JVMs on two cores spend most of the demo interpreting and compiling. At 40 requests/s a third were refused,
 and at 15 about 3%, with the machine busy with other builds both times. The demo runs at 15, with a 5 s deadline. Its
 waits say nothing about the mesh.
+
+## Every workload in the checks
+
+`faults.json` had stopped starting, because a database's log was a link to a file that did not exist yet, and nothing ran it. `workloads/check` now runs all
+eight files. `faults.json` keeps its full 300 s, since squeezing it would put one bad disk on top of another.
+
+It failed twice on a machine with a load of 130 to 150 on 32 cores. The first time, a service's first lease lapsed before the stand-in had read the policy; it
+now waits. The second time every promise held, but the control plane gave no lease from the restore of a root at second 140 to the end. The likely cause, not proven,
+is that the root wiped at second 119 had not caught up by then, which is two bad disks at once and needs an admin. At a load of about 55 it passed.

@@ -59,7 +59,7 @@ and one rare spelling of a kind is not. That is a reason to narrow labels from a
 | `IS NORMALIZED`, `like(a, b)` and `overlaps(...)` | False syntax errors | Traced or refused by name |
 | Which of two functions a refusal named followed the catalog's order | Unstable text | Sorted |
 | A refusal for an extension's type came from the cache, and outlasted a migration to `text` | Needless refusal | Checked with the server |
-| The error for a row that is too large for an index gave its place on disk, which differed between the worlds | An unlabelled count of row versions | Open. Leaving out the detail of that error would end it |
+| The error for a row that is too large for an index gave its place on disk, which differed between the worlds | An unlabelled count of row versions | The detail of that error is left out, since after the long runs |
 | A key deleted openly, and then inserted and deleted in secret, blocks permitted rows | Needless block | Open. The seeds with equal secrets avoid that order |
 
 It also caught my own first fix for the constraints within two minutes: that set a savepoint where a write had already committed by itself.
