@@ -28,11 +28,13 @@ final class Layout {
   final Topology topology;
   private final Map<String, String> addresses = new LinkedHashMap<>();
   private final String here;
+  private final int firstPort;
 
   Layout(Options options) {
     List<String> hosts =
         options.alone() ? options.hosts : options.hosts.subList(0, options.hosts.size() - 1);
     here = options.hosts.get(options.host);
+    firstPort = options.firstPort == 0 && !options.alone() ? FIRST_PORT : options.firstPort;
     topology =
         Topology.of(
             new Shape(
@@ -43,17 +45,17 @@ final class Layout {
                 0,
                 false,
                 Shape.DEFAULT_LEASE_MS,
-                options.alone() ? 0 : FIRST_PORT));
+                firstPort));
     topology.nodes().forEach(node -> addresses.put(node.name(), node.address()));
     for (String name : Stream.concat(DATABASES.stream(), Rules.SERVICES.stream()).toList()) {
-      place(name, hosts.get(addresses.size() % hosts.size()), options);
+      place(name, hosts.get(addresses.size() % hosts.size()));
     }
-    place(Rules.ENGINE, host(DATABASES.get(0)), options);
-    Rules.CONSUMERS.forEach(name -> place(Site.web(name), host(name), options));
+    place(Rules.ENGINE, host(DATABASES.get(0)));
+    Rules.CONSUMERS.forEach(name -> place(Site.web(name), host(name)));
   }
 
-  private void place(String name, String host, Options options) {
-    int port = options.alone() ? Ports.free() : FIRST_PORT + 500 + addresses.size();
+  private void place(String name, String host) {
+    int port = firstPort == 0 ? Ports.free() : firstPort + 500 + addresses.size();
     addresses.put(name, host + ":" + port);
   }
 

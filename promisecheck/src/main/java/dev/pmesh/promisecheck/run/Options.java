@@ -75,6 +75,12 @@ public final class Options {
   @Option(names = "--host", description = "This machine's place in --hosts.")
   int host;
 
+  @Option(
+      names = "--first-port",
+      description =
+          "Use the 600 ports from here (default: free ones, or 7000 on several machines).")
+  int firstPort;
+
   @Option(names = "--authority", description = "The authority that the machines share.")
   @Nullable Path authority;
 
