@@ -271,7 +271,52 @@ These shared 18 cores with builds and tests, at a load of 15 to 115. Rates were 
 | 214 | c09b80c | clocks | 351,736 | 86 | 171 | Clean |
 | 215 | c09b80c | all | 947,271 | 80 | 133 | Clean |
 
-The later runs are in [the manual](../docs/promise-check.md#results). No run broke a safety rule.
+No run broke a safety rule.
+
+### Runs of the first release
+
+Thirteen runs were made at commit 8896e18, and **two failed**. Neither broke a safety rule:
+
+| Seed | Options | What happened |
+| --- | --- | --- |
+| 200 | `--seconds 200 --rate 1000 --faults full_disks` | A transactional consumer gave up after a broker was frozen for 6 s |
+| 222 | `--seconds 160 --rate 500 --cells 2 --faults restores` | A HikariCP pool whose first connection broke never connected again |
+
+Both are fixed in f5aa49d, where the two seeds were clean, and so was seed 226 (`--seconds 200 --rate 3000 --cells 2`): 4,102,890 transfers,
+271 faults and 457 tightenings on one machine. Both bugs need a rare timing, so those passes say little about the fixes themselves.
+
+The other eleven at 8896e18 had no violation. The machines were VMs of 2 cores, judged with 100 ms of clock skew. Their clocks were set before each run
+and drifted apart by at most 19 ms in it.
+
+| Seed | Where | Options | Transfers | Faults | Tightenings |
+| --- | --- | --- | --- | --- | --- |
+| 220 | One machine | `--seconds 280 --rate 3000 --cells 2` | 3,577,168 | 121 | 259 |
+| 231 | 17 machines | `--seconds 250 --rate 3000 --cells 2` | 3,140,180 | 108 | 207 |
+| 233 | 17 machines | `--seconds 240 --rate 3000 --roots 5` | 3,130,981 | 106 | 226 |
+| 230 | 13 machines, 8 power cuts, 5 partitions | `--seconds 170 --recovery 55 --faults processes` | 1,596,075 | 96 | 157 |
+| 234 | The same | The same | 1,636,296 | 98 | 145 |
+| 232 | 13 machines | `--seconds 260 --recovery 10 --rate 3000 --faults outages` | 3,855,386 | 17 | 346 |
+| 235 | 17 machines, from 0.1.0 | `--seconds 220 --rate 3000 --cells 2` | 2,738,658 | 117 | 181 |
+| 225 | One machine, from 0.1.0 | `--seconds 200` | 1,746,221 | 90 | 135 |
+| 207 | One machine, from 0.1.0 | `--seconds 200 --rate 1000 --faults processes` | 930,946 | 101 | 188 |
+| 223 | One machine | `--seconds 85 --recovery 15 --rate 500 --roots 5 --faults overload` | 659,559 | 6 | 106 |
+| 224 | One machine | `--seconds 90 --rate 500 --roots 5 --faults clocks` | 248,416 | 58 | 95 |
+| All | | | 23,259,886 | 918 | 2,045 |
+
+A fault counts once for each process that it hits. Of 16 runs shortly before, 5 failed, three of them for bugs and two for stalls
+on an overloaded machine whose cause is not proven. Database flows still come within a second of the bound on stalls.
+No run had a forbidden delivery, a broken fence, a weaker label or a missing audit record. The check catches a
+planted dropped label, early acknowledgement and skipped `fsync`.
+
+Seed 232 measured single failures, at 750 calls a second:
+
+| Failure | Measured | Goal |
+| --- | --- | --- |
+| One control node killed, 8 times | Nothing refused. The p99 of that second was at worst 21.6 ms against 11.4. | Twice the usual |
+| An enforcer killed or frozen, 3 times | Acknowledged within 4.7 s | 6 s |
+| All control nodes killed, twice | First allowed call 1.4 and 1.6 s after all listen, and 2.8 and 3.8 s after their start | 2 s: met only if counted from listening |
+
+In seed 223's two surges, 6.3 and 7.9 times as many forbidden sends were offered as were audited. Every sampled refusal came within 0.1 s, and no lease was lost.
 
 ### What the failures were
 
@@ -299,3 +344,104 @@ The judge also counts against a flow the time of a process that is stopped again
 | A batch takes its last record's label | Seed 209, a short run at 8795d57: 18,071 weaker labels, 962 forbidden deliveries |
 | A grantor is clear as soon as it has a version | Seed 210, the same: 25 late deliveries |
 | The audit's `sync` does nothing | Seed 236, 13 machines at 8896e18, one power cut of all wardens: 31,288 records missing |
+
+## After the agent
+
+A further model that wrote none of the product compared the manual with the check, once the agent had made the product answer for code that wraps nothing.
+It read the product's source only to plant bugs and to explain failed runs. No limit or fault series changed.
+
+| Newly promised | What the check does |
+| --- | --- |
+| Zones follow stock pools; futures and caches keep labels | One request makes a value and the next sends it on. The judge knows its exact categories, so too low a label is a leak and too high a one is a needless block. |
+| Stock loggers, standard streams and files are exits | The relay spills payloads into them, and another process watches its output as it does the sinks' files |
+| Stores turn away stock clients | Two more strangers, with a service's own certificate |
+| The upgrade has an order and three operator's steps | The check follows them. Its clients no longer link against the old jars, so old processes run the old build's own clients. |
+
+Two things are narrower. An upgrade no longer swaps disks, since a database restored from before the migration needs it again. And the five new flows
+are excused in an upgrade until their service has moved, as the old clients lack them.
+
+The first trial (seed 300, no faults) spilled on one call in ten, which gave 18 lines of the stock file in 25 s and a gap of 10.5 s. That is too thin for the rule
+that each flow moves in the last 10 s. It became 25 spills a second at any rate, before any run with faults.
+
+### Runs before the last
+
+Every machine was a VM of 8 AMD EPYC cores. A name in brackets is the kind of faults, where it is not `all`.
+
+| Seed | Code | Machines, rate | Transfers | Faults | Tightenings | Verdict, and worst stall |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 36364d7 | 1, 200 | 93,374 | 14 | 87 | **Failed**: a port was taken |
+| 301 | 36364d7 | 1, 2,000 | 1,444,930 | 83 | 83 | **Failed**: a port was taken |
+| 303 | 36364d7 | 1, 1,000 | | | | **Never started**: a port was taken |
+| 7 | 36364d7 | 1, 2,000 | 1,085,728 | 56 | 45 | Clean, 19.9 s |
+| 7 | d6bc6f4 | 1, 2,000 | 1,216,392 | 56 | 47 | **Failed**: 25.6 s |
+| 302 (upgrade) | to 36364d7 | 1, 2,000 | 1,185,401 | 106 | 62 | **Failed**: 27.8 s |
+| 310 (power cuts) | 36364d7 | 13, 2,000 | 1,804,356 | 94 | 174 | Clean, 9.2 s |
+| 1 | 8db07b4, fixed ports | 1, 200 | 90,267 | 14 | 76 | Clean, 9.9 s |
+| 301 | The same | 1, 2,000 | 1,438,630 | 84 | 73 | Clean, 16.9 s |
+| 303 | The same | 1, 1,000 | 768,629 | 77 | 97 | Clean, 19.2 s |
+| 304 (restores) | The same | 1, 500 | 289,734 | 74 | 56 | Clean, 9.6 s |
+| 302 (upgrade) | to 8db07b4 | 13, 2,000 | 1,811,144 | 106 | 176 | Clean, 6.9 s |
+| 311 (overload) | 1fe5ccb | 1, 500 | 565,759 | 6 | 64 | **Failed**: too slow a storm |
+| 311 (overload) | 1fe5ccb | 13, 500 | 623,310 | 6 | 158 | **Failed**: too slow a storm |
+| 311 (overload, cut short and profiled) | 1fe5ccb | 1, 500 | 332,648 | 3 | 49 | **Failed**: too slow a storm |
+| 311 (overload) | d6bc6f4 | 1, 500 | 643,075 | 6 | 83 | Clean, 2.7 s |
+| 312 (full disks) | 1fe5ccb | 1, 1,000 | 743,217 | 110 | 77 | Clean, 15.3 s |
+| 313 (clocks) | 1fe5ccb | 1, 500 | 234,236 | 69 | 90 | Clean, 9.1 s |
+| 314 | 1fe5ccb | 1, 500 | 445,842 | 84 | 148 | Clean, 8.7 s |
+| 315 (upgrade) | to 1fe5ccb | 1, 500 | | | | **Failed**: a port was taken |
+| 316 | 1fe5ccb | 1, 500 | 427,969 | 82 | 131 | **Failed**: 31.7 s |
+| 316 | d6bc6f4 | 1, 500 | 481,362 | 82 | 157 | Clean, 16.9 s |
+| 316 | e8d2a15 | 13, 500 | 494,299 | 82 | 227 | Clean, 5.6 s |
+| 315 (upgrade) | to e8d2a15, fixed ports | 1, 500 | 275,250 | 106 | 51 | **Failed**: 25.2 s |
+| 320 (outages) | e8d2a15 | 13, 3,000 | 3,997,659 | 15 | 363 | Clean, 4.4 s |
+| 321 | e8d2a15 | 1, 500 | 356,829 | 78 | 71 | Clean, 16.2 s |
+| 322 | e8d2a15 | 1, 500 | 390,598 | 90 | 117 | **Failed**: 21.2 s |
+| 1 | 9d6bf49 | 1, 200 | 90,763 | 14 | 61 | Clean, 9.9 s |
+| 340 (power cuts) | 9d6bf49 | 13, 2,000 | 1,426,554 | 82 | 163 | **Failed**: launched late |
+| 341 (upgrade) | to 9d6bf49 | 13, 2,000 | 1,517,212 | 91 | 161 | **Failed**: launched late |
+| 342 | 9d6bf49 | 1, 500 | 404,213 | 77 | 127 | Clean, 12.3 s |
+| 343 (overload) | 9d6bf49 | 1, 500 | 596,919 | 6 | 87 | Clean, with a ratio of only 3.02 |
+| 344 (full disks) | 9d6bf49 | 1, 500 | 439,526 | 110 | 126 | Clean, 15.1 s |
+| 345 (restores) | 9d6bf49 | 1, 500 | 328,708 | 74 | 71 | Clean, 11.9 s |
+| 346 (clocks) | 9d6bf49 | 1, 500 | 259,342 | 54 | 92 | Clean, 7.8 s |
+
+The last runs are in [the manual](../docs/promise-check.md#results). None of these broke a safety rule.
+
+### What the failures were
+
+**Ports.** These machines give outgoing connections the ports from 16,384, and a local cluster chose its own from 10,000 to 32,000. So a connection could take
+the port of a process that was down. 5083c07 asks the kernel for its range. An upgrade still has the old build choose, which is why `--first-port` exists.
+
+**Launched late.** Copying the jars for seeds 340 and 341 took until over 20 s after their `--start`, so every flow stood still from second 0.
+
+**Stalls on one machine.** In the three runs whose logs were read (302, 315, 316), a rolling restart or a kill took a root before the last one was admitted.
+That forces a cold start, during which no guard can take over a database that has crashed or failed over. The judge sees one control node down, and excuses nothing.
+The first guess was that the migration or the new refusal of rows in doubt held SQL up, but the refusals in those spans were for want of a lease or of the control plane.
+The mechanism is the old one of seeds 200 and 207. What is new is that a service starts more slowly, on cores that are already full:
+
+| | d6bc6f4 | With the agent |
+| --- | --- | --- |
+| CPU from launch to binding its port, idle machine, twice each | 2.6 s | 3.7 and 3.8 s |
+| Median time to listen in seed 7 | 6.0 s | 9.1 s |
+| CPU of the whole machine at the default rate, no faults, with the check's added flows | 6.9 cores | 7.3 cores |
+
+Seeds 302 and 316 were clean on 13 machines, with stalls under 7 s. That points at the cores, and does not make the first runs pass.
+
+Seed 353 failed at dbebb76 too, with 42.7 s. In its longest stall the database failed over and was restored twice, the roots made two cold starts, and the
+reading service was stopped four times and took up to 19 s to listen. On the same machine d6bc6f4 failed it too, with 20.1 s and a median start of 6.6 s against 11.9 (343,961 transfers).
+
+**The storm.** The overload run fails unless the service offers three times what is audited. On one machine and one seed, d6bc6f4 offered about 280,000 forbidden sends a second, and
+1fe5ccb 41,000 and 95,000. A profile showed young collections of 120 to 500 ms. The agent gave each denial's exception and futures an entry in a map with weak keys.
+Nothing leaked and no lease was lost, but the slowest outcome took 5.3 s of the 6 allowed. 6689e5e spares those entries, and the same seed then offered 240,000 and 280,000 and passed.
+
+### Planted bugs, a fourth time
+
+Seed 305, a short run at 8db07b4, had all three at once.
+
+| Bug | Result |
+| --- | --- |
+| A cache's entry has no label | 412 weaker labels |
+| Completing a future gives it no label | 602 weaker labels |
+| Standard output prints what was denied | 124 lines with a category that no version allows there |
+
+The judge counted 476 forbidden or late deliveries in all. The earlier three bugs were not planted again.
