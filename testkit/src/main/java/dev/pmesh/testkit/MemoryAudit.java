@@ -1,5 +1,7 @@
 package dev.pmesh.testkit;
 
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.audit.AuditSink;
@@ -32,7 +34,10 @@ final class MemoryAudit implements AuditSink {
 
   @Override
   public CompletableFuture<AuditId> append(AuditEvent event) {
-    return disk.thenApply(ready -> store(event));
+    // In no zone, or the caller would gain the label of whatever code made the disk's future.
+    try (Scope none = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+      return disk.thenApply(ready -> store(event));
+    }
   }
 
   private synchronized AuditId store(AuditEvent event) {
