@@ -9,6 +9,8 @@ destinations:
   ads:      {kind: service, purposes: [ads]}
   edits:    {kind: topic, carrier: true}
   faiths:   {kind: table, carrier: true}
+  # The ranker prints what it is told, and standard output is an exit like any other.
+  "log:ranker": {kind: sink, purposes: [matchmaking]}
 
 sources:
   home-page:  []
