@@ -90,3 +90,9 @@ refusals are high on purpose, since most statements aim at a secret and some tab
 `jdbc/mutants` has 28 cases for today's rules. It has not yet run with its default of 200 seeds. With 25 seeds, and up to 110 for five cases, 20 were caught, two of them only by a
 wrong answer to a join or a locking read and one by a needless error. Not caught so far: `key-parameter`, `key-join`, `row-column-sources`, `schema-domain`, `migration-view` and
 `migration-key`. The runs of `key-negation` and `key-generated` were stopped before they ended.
+
+## A later run that did not finish
+
+After the stricter comparison of answers with omitted rows, a run on 18.6 failed 20 seeds, all after each thread's first database, and none when replayed. In each, both
+worlds gave the same rows, but one reader's zone had gained the secret. The likely cause is the test's audit: its future was made by a task that had been in a secret zone, and
+raised whoever wrote an omission. It now runs in no zone. The repeat was stopped for lack of time before it reached a second database, so that cause is not proven.
