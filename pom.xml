@@ -4,38 +4,39 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.pmesh</groupId>
   <artifactId>pmesh-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>Privacy labels that travel with data, and a check on every transfer.</description>
 
   <modules>
-    <module>policy</module>
-    <module>protocol</module>
-    <module>pki</module>
-    <module>agent</module>
-    <module>enforcer</module>
-    <module>audit</module>
-    <module>control</module>
-    <module>console</module>
+    <module>core/policy</module>
+    <module>core/protocol</module>
+    <module>core/enforcer</module>
+    <module>core/agent</module>
+    <module>adapters/grpc</module>
+    <module>adapters/http</module>
+    <module>adapters/kafka</module>
+    <module>adapters/exits</module>
+    <module>adapters/jdbc</module>
+    <module>adapters/sql</module>
+    <module>adapters/spring</module>
+    <module>servers/control</module>
+    <module>servers/audit</module>
+    <module>servers/console</module>
+    <module>servers/query</module>
+    <module>tools/cli</module>
+    <module>tools/cluster</module>
+    <module>tools/pki</module>
+    <module>tools/stores</module>
+    <module>evidence/tidewell</module>
+    <module>evidence/checker</module>
+    <module>evidence/promisecheck</module>
+    <module>evidence/simulation</module>
+    <module>evidence/benchmarks</module>
+    <module>examples/samples</module>
+    <module>examples/spring</module>
+    <module>packaging/bom</module>
     <module>testkit</module>
-    <module>local</module>
-    <module>grpc</module>
-    <module>http</module>
-    <module>exits</module>
-    <module>kafka</module>
-    <module>sql</module>
-    <module>jdbc</module>
-    <module>query</module>
-    <module>cluster</module>
-    <module>checker</module>
-    <module>simulation</module>
-    <module>tidewell</module>
-    <module>cli</module>
-    <module>promisecheck</module>
-    <module>examples</module>
-    <module>example-spring</module>
-    <module>benchmarks</module>
-    <module>bom</module>
   </modules>
 
   <properties>
@@ -54,6 +55,7 @@
     <log4j.version>2.25.5</log4j.version>
     <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
+    <spring-boot.version>4.2.0</spring-boot.version>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-(test-)?sources/.*</errorprone>
   </properties>
 
@@ -179,6 +181,11 @@
       <dependency>
         <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-jdbc</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-spring-boot-starter</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -580,7 +587,7 @@
     <profile>
       <id>release</id>
       <modules>
-        <module>dist</module>
+        <module>packaging/dist</module>
       </modules>
       <build>
         <plugins>

@@ -9,7 +9,7 @@ leak: a Caffeine cache, filled by one request, gave a member's faith to ads in t
 
 The agent must work in a JVM that is already running, since released programs have no `-javaagent`. That decided most of the rest.
 
-- **No new fields.** A loaded class cannot gain one, so labels live beside their holders, in weak tables.
+- **No new fields.** A loaded class cannot gain one, so labels live beside their holders, in weak tables. Futures [got one later](#a-field-after-all).
 - **Old frames keep old code.** A pool's worker never leaves `runWorker`, so advice there misses every pool made before the
   enforcer. Tasks are wrapped in `execute` instead. A pool that can tell, by a priority queue or `afterExecute`, gets the task
   itself, with a ticket beside it. A timer is caught in the queue methods that its loop calls.
@@ -103,3 +103,24 @@ The same comparison at dc3bfee, with that change and with the guards of exits, q
 The promise check's overload run found a cost that the main job hides. Each refusal for a full audit queue made an exception and a failed future,
 and each got an entry in a weak table. Young collections took 120 to 500 ms, and denials fell from about 280,000 a second to 41,000 to 95,000. The
 audit's exception has a fixed message and is no longer marked, and a failed future now holds its mark in a field.
+
+## A field after all
+
+A profile of ten services on one 8-core machine, at 2,500 requests a second, had 5.5% of their CPU in the agent. Nearly half was the weak table
+of marks: each future that code makes with `new` took a first identity hash, a weak reference and a lock, all cold in the cache.
+
+With `-javaagent`, the JDK's three future classes are not loaded yet when the agent's jar runs. So it adds one field to each. Byte Buddy is out
+of reach then, and appending a field needs only a walk of the constant pool. An agent that attaches keeps the table.
+
+| Build | Agent's share of the services' CPU, one figure a run | `submit`; a chain of four, ns |
+| --- | --- | --- |
+| Weak table | 5.5% | 451 to 492; 538 to 546 |
+| The field; no table look-up for a class that never had a mark; no set for a short chain | 3.6%; 3.7% | |
+| And no mark for the future inside each call of a gRPC server | 3.4%; 2.6% | 201 to 210; 308 to 315 |
+
+The services themselves changed between these builds, and the samples leave out what the agent adds to compiling and collecting. Services are about
+half of all CPU, so the aim of 1% is still missed. What is left is spread out: entering a callback's scope, thread-local look-ups, and the table of sockets.
+
+The start did not get cheaper. Reading advice only for classes that load was expected to save a tenth. The installing thread took 716 to 932 ms with it and 609 to 897
+without, seven runs each, and 589 to 955 before thread locals and other libraries were added. The profile is flat: a fifth loads classes, and two fifths weave.
+Writing the calls with bare ASM would cut most of it, at the price of our own handling of stack frames. That was not tried.

@@ -42,7 +42,7 @@ Three waits were our own. A warden read its newest audit segment through before 
 blocked its own next step for 3 s at a time on the check for rolled-back disks, which cost 6 s in one run of the promise check.
 And a pending commit kept retrying at a closed replica. None of the three has a test, since each only costs time.
 
-[Scale](../docs/scale.md#the-control-plane) has the results: under half the time at both sizes. Mass starts gained nothing.
+[Scale](scale-runs.md#the-control-plane) has the results: under half the time at both sizes. Mass starts gained nothing.
 
 ## Does a kill cost anything?
 
@@ -51,6 +51,6 @@ The one kill of 19 that doubled the p99 was 2 s into a run, and the calls measur
 five requests wait 12 to 25 ms, when the dead node's connections close. No safepoint falls there, and the JVMs load some dozens
 of classes, so I take it to be failure paths that run for the first time. I found nothing to remove, and changed nothing for it.
 
-On the main job at its peak I expected kills to vanish in Kafka's waits. They did not: [18 kills](../docs/scale.md#the-control-plane) cost 5,772 requests. The first
+On the main job at its peak I expected kills to vanish in Kafka's waits. They did not: [18 kills](scale-runs.md#the-control-plane) cost 5,772 requests. The first
 kill's two seconds lost 2,499. The other losses came 3 to 9 s after a kill and none in a kill's own second, which suggests that the restarting JVM took the
 services' cores. That is a guess: there was one run, with no profile and no run without kills beside it. Control nodes on cores of their own would tell.

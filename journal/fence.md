@@ -89,7 +89,7 @@ measured 1.1 s a change for it, and that was very likely this bug and not the de
 
 ## The term
 
-[docs/scale.md](../docs/scale.md#the-control-plane) has the three terms side by side, with 2,000 enforcers. A healthy fence
+[scale-runs.md](scale-runs.md#the-control-plane) has the three terms side by side, with 2,000 enforcers. A healthy fence
 does not depend on the term, and one that waits for a frozen holder takes just under a term. The wardens' CPU was 1.8, 1.0
 and 0.7 cores at 2, 5 and 10 s. No lease lapsed in the steady part of any, or when a root and a warden were killed.
 

@@ -23,6 +23,9 @@ ticker thread that the first rule of the fence forbids. The last is slower than 
 Both readings stay. One would not have met the goals either: they allow about 20 and 45 ns for the whole check, and the mask takes 20.
 What could go was reading the clock twice for one check. An entry did, and a hand-over did up to four times (9634382, fbbc3ac).
 
+A later goal of 50 ns for a check, where this clock takes 44, is missed for the same reason. Reading the wall clock only when `nanoTime` has moved by some
+microseconds would meet it in a benchmark's loop, and gain nothing in a service, whose checks are further apart. It was not built.
+
 ## Is the comparison fair?
 
 It was kind to us. Every engine had its label ready in its own form, as a sender does. A receiver gets bytes. Ours must be decoded, and hashed

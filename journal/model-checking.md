@@ -7,7 +7,7 @@ where Raft's own proof stops applying, because a root may come back with less th
 
 ## Choices
 
-Spin was chosen over TLA+ because Debian packages it, so CI needs no download. `spec/check` runs two models.
+Spin was chosen over TLA+ because Debian packages it, so CI needs no download. `evidence/spec/check` runs two models.
 Splitting them is sound because the only thing that `fence.pml` assumes, one log that loses no acknowledged
 entry, is what `roots.pml` checks.
 

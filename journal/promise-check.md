@@ -405,7 +405,42 @@ Every machine was a VM of 8 AMD EPYC cores. A name in brackets is the kind of fa
 | 345 (restores) | 9d6bf49 | 1, 500 | 328,708 | 74 | 71 | Clean, 11.9 s |
 | 346 (clocks) | 9d6bf49 | 1, 500 | 259,342 | 54 | 92 | Clean, 7.8 s |
 
-The last runs are in [the manual](../docs/promise-check.md#results). None of these broke a safety rule.
+None of these broke a safety rule.
+
+### The last runs with the agent
+
+Nine runs were made at commit dbebb76, and **one failed** the 20 s bound on stalls. None had a forbidden delivery, a broken fence, a weaker label or a
+missing audit record. Each machine was a VM of 8 AMD EPYC cores. Runs on 13 were judged with 100 ms of clock skew. Their clocks were set beforehand, and
+were within 20 ms of the admin's afterwards.
+
+| Seed | Where | Options | Transfers | Faults | Tightenings | Worst stall |
+| --- | --- | --- | --- | --- | --- | --- |
+| 350 | 13 machines, 8 power cuts, 5 partitions | `--seconds 170 --recovery 55 --faults processes` | 1,678,068 | 100 | 191 | 9.3 s |
+| 351 | 13 machines, upgraded from d6bc6f4 | `--seconds 200 --faults processes` | 1,648,926 | 108 | 160 | 6.3 s |
+| 353 | 13 machines | `--seconds 200 --rate 500 --cells 2` | 409,394 | 93 | 150 | 11.8 s |
+| 353 | One machine | The same | 259,747 | 90 | 86 | **42.7 s: failed** |
+| 352 | One machine | `--seconds 200 --rate 500 --roots 5` | 447,953 | 82 | 116 | 15.1 s |
+| 354 | One machine | `--seconds 200 --rate 500 --faults full_disks` | 429,187 | 109 | 119 | 10.8 s |
+| 355 | One machine | `--seconds 160 --rate 500 --cells 2 --faults restores` | 318,812 | 74 | 64 | 10.7 s |
+| 356 | One machine | `--seconds 90 --rate 500 --roots 5 --faults clocks` | 217,383 | 61 | 58 | 15.2 s |
+| 311 | One machine | `--seconds 85 --recovery 15 --rate 500 --roots 5 --faults overload` | 630,380 | 6 | 69 | 3.7 s |
+| All | | | 6,039,850 | 723 | 1,013 | |
+
+A fault counts once for each process that it hits. A stall counts only while all that the flow needs is up.
+
+In the failed run, SQL stood still through a series of database failures and restores. The cores were full, so a restarted service took a median of 12 s to listen,
+against 4 s on a machine of its own. Four runs on one machine shortly before failed the same bound. The [agent](../docs/agent.md) makes this more likely, since it adds
+about 1.2 s of CPU to a service's start.
+
+Seed 320 (`--seconds 260 --recovery 10 --rate 3000 --faults outages`) measured single failures on 13 machines at the earlier commit e8d2a15, at 750 calls a second:
+
+| Failure | Measured | Goal |
+| --- | --- | --- |
+| One control node killed, 8 times | Nothing refused. The p99 of that second was at worst 21.9 ms against 14.4. | Twice the usual |
+| An enforcer killed or frozen, 4 times | Acknowledged within 4.7 s | 6 s |
+| All control nodes killed, once | First allowed call 0.9 s after all listen, and 3.1 s after their start | 2 s: met only if counted from listening |
+
+In seed 311's two surges, 12.9 and 7.1 times as many forbidden sends were offered as were audited. Of 15,395 sampled refusals, 5 took over 0.1 s, and no lease was lost.
 
 ### What the failures were
 
@@ -445,3 +480,114 @@ Seed 305, a short run at 8db07b4, had all three at once.
 | Standard output prints what was denied | 124 lines with a category that no version allows there |
 
 The judge counted 476 forbidden or late deliveries in all. The earlier three bugs were not planted again.
+
+## After the journal and the keepers
+
+A model that wrote none of the product listed what the manual newly promised, and compared that with the check. It read the product's source to plant
+bugs, to start the earlier build and to explain failed runs. No limit or fault series changed. The load grew by five flows, three consumers and six small pools.
+
+| Newly promised, or unseen so far | What the check does |
+| --- | --- |
+| Acknowledged records survive a power cut of all brokers and the loss of one disk | That fault, on machines. A record that every consumer already had could vanish unseen, so an offset that is acknowledged twice now fails the run. |
+| A primary that is cut off is not read | Partitions between the copies alone, both ways and one way, while the clients reach all three |
+| Batches, column sources and standbys keep labels | A table that is written 16 or 200 rows at a time, and read by key on the primary and on each standby |
+| A row that a secret hid blocks permitted rows | Public rows are inserted in pairs. A count of one can only come from the secret, so it needs no record of the order of writes. |
+| Dead letters; compacted topics | A handler that reads more and then throws; tombstones, and writes that the topic's label does not cover |
+| gRPC on one event loop | Two of the four services use it |
+| Certificates are replaced in place | Every process's, every 20 s |
+| Two servers become three copies | The upgrade's last step |
+
+Routing among instances stays unseen, since each service has one.
+
+The upgrade used to run the check's own jar on the earlier build's, which cannot start keepers. Now only the class that makes the stores does.
+The price is that the admin and the certificates are the later build's from the start.
+
+### Bugs found in the product
+
+| Seed | Seen | Cause | Mended in |
+| --- | --- | --- | --- |
+| 401 | A root was not admitted for 6 s, a second lost its disk, and the roots rightly suspended | Its predecessor was killed during admission. A busy leader never gave up on it, and was still sending it a snapshot 21 s later. | bbba8838 |
+| 410 | `sql close` refused upgraded services for 25 s | The connections that look for the primary among three addresses lacked the guard's mark | 6b6c5d41 |
+| 415 | A broker failed a handshake with itself, in the second of a renewal | Inferred from the code: a new key could be loaded with the old certificate | 8a8433e7 |
+| 415 | That ended a transactional consumer, and 1,090 orders had no digest | Any fatal error that the adapter did not know counted as a rival | f81ccc41 |
+
+The first guess about seed 401 was that the check had spaced its disk losses too closely. The leader's log showed otherwise. The last three need a rare
+timing, so a clean repeat of a seed says little about their fixes.
+
+### Runs before the last
+
+One machine is a VM of 8 AMD EPYC cores. The 14 machines have 2 to 4 each. A name in brackets is the kind of faults, where it is not `all`.
+Runs of the check's own unfinished changes are named by the commit that has the same product.
+
+| Seed | Code | Machines, rate | Transfers | Faults | Tightenings | Verdict, and worst stall |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400 | fa2686c | 1, 500 | 371,787 | 100 | 114 | Clean |
+| 401 | fa2686c | 1, 500 | | | | **Failed**: the roots suspended |
+| 402 (power cuts) | fa2686c | 14, 2,000 | 1,369,014 | 91 | 194 | Clean, 13.0 s |
+| 403 (none) | 7d3130d | 1, 200 | 70,551 | 0 | 47 | Clean |
+| 404 (upgrade) | to 7d3130d | 1, 200 | 184,734 | 108 | 122 | Clean, 11.3 s |
+| 1 | 7d3130d | 1, 200 | 98,935 | 18 | 80 | Clean, 7.1 s |
+| 407 | 7d3130d | 1, 500 | 424,258 | 92 | 100 | **Failed**: 22.1 s |
+| 408 (full disks) | 7d3130d | 1, 500 | 422,101 | 114 | 115 | Clean, 7.3 s |
+| 409 (overload) | 7d3130d | 1, 500 | 684,642 | 6 | 93 | **Failed**: the check's own mistake |
+| 410 (upgrade) | to b8ecd4e3 | 14, 2,000 | 1,738,928 | 106 | 158 | Clean, 14.2 s |
+| 412 (restores) | b8ecd4e3 | 1, 500 | 317,302 | 73 | 53 | **Failed**: 34.5 s |
+| 409 (overload) | a22677c1 | 1, 500 | 691,510 | 6 | 92 | Clean, 2.6 s |
+| 413 | a22677c1 | 1, 500 | 355,886 | 90 | 82 | Clean, 15.5 s |
+| 414 | a22677c1 | 1, 500 | 183,954 | 92 | 64 | **Failed**: 60.6 s |
+| 415 (power cuts, partitions) | a22677c1 | 14, 2,000 | 1,743,351 | 98 | 186 | **Failed**: a consumer gave up |
+| 416 (clocks) | a22677c1 | 1, 500 | 225,883 | 59 | 69 | Clean, 10.9 s |
+| 417 (processes) | a22677c1 | 1, 500 | 447,568 | 92 | 95 | Clean, 13.9 s |
+| 418 | a22677c1 | 14, 2,000 | 2,034,422 | 112 | 161 | Clean, 10.1 s |
+| 401 | 423181fd | 1, 500 | 405,565 | 91 | 110 | Clean, 19.3 s |
+| 419 | 423181fd | 1, 500 | 323,575 | 95 | 99 | Clean, 17.2 s |
+
+None that was judged broke a safety rule.
+
+**Seed 409.** The new reader asks every copy as a standby, and recorded the driver's refusal of the primary as a failure. The overload run allows none.
+The reader now leaves out that one error, and the seed was run again.
+
+**Stalls on one machine.** The cores were full. In seed 407, 16 s were a start of the query engine that never listened, which the judge does not excuse.
+In seed 412 a service took 19 s to open its gRPC port and about 18 s more for HTTP, and a broker took 38 s to start. In seed 414 services took 13 to 37 s,
+and that VM had lost a sixth of its busy time to its host, so it was not used again. The added load makes all this more likely. None of it makes those runs pass.
+
+### Planted bugs, a fifth time
+
+| Bug | Result |
+| --- | --- |
+| The brokers' journal does not sync | Seed 405, 14 machines, one power cut of all brokers and an empty disk: 60,155 offsets given out twice, and 12,653 deliveries that never came |
+| The audit's `sync` does nothing | The same run, one power cut of all wardens: 60,635 records missing |
+| A batch takes its last record's label | Seed 406, a short run with the next bug too: 16,784 weaker labels, 849 forbidden deliveries |
+| A grantor is clear as soon as it has a version | Seed 411, a short run: 53 late deliveries |
+| The policy lists the secret as an opt-out, so hidden rows are left out | Seed 430, 35 s with no faults: 13 forbidden deliveries |
+
+### The last runs
+
+All are at ad11d7b9.
+
+| Seed | Where | Options | Transfers | Faults | Tightenings | Worst stall |
+| --- | --- | --- | --- | --- | --- | --- |
+| 415 | 14 machines, 4 power cuts, 5 partitions | `--seconds 170 --recovery 55 --faults processes` | 1,747,288 | 98 | 176 | 12.3 s |
+| 431 | 14 machines, 6 power cuts, 4 partitions | `--seconds 170 --recovery 55 --faults processes` | 1,155,589 | 98 | 200 | **55.9 s: failed** |
+| 410 | 14 machines, upgraded from d6bc6f4 | `--seconds 200 --faults processes` | 1,763,489 | 106 | 152 | 8.8 s |
+| 433 | 14 machines | `--seconds 200` | 1,892,433 | 92 | 176 | 7.5 s |
+| 432 | 14 machines | `--seconds 260 --recovery 10 --rate 3000 --faults outages` | 4,124,326 | 17 | 338 | 3.4 s |
+| 401 | One machine | `--seconds 200 --rate 500` | 436,662 | 90 | 121 | 13.1 s |
+| 424 | One machine | `--seconds 200 --rate 500` | 431,806 | 95 | 96 | 7.7 s |
+| 421 | One machine | `--seconds 200 --rate 500 --roots 5` | 357,083 | 93 | 104 | 17.0 s |
+| 422 | One machine | `--seconds 200 --rate 500 --cells 2` | 388,150 | 99 | 97 | 19.4 s |
+| 429 | One machine | `--seconds 200 --rate 500 --faults processes` | 387,701 | 96 | 63 | 15.6 s |
+| 428 | One machine, upgraded from d6bc6f4 | `--seconds 200 --rate 500 --faults processes` | 393,271 | 109 | 94 | 14.2 s |
+| 425 | One machine | `--seconds 200 --rate 500 --faults full_disks` | 366,150 | 112 | 59 | 6.2 s |
+| 426 | One machine | `--seconds 160 --rate 500 --cells 2 --faults restores` | 329,460 | 73 | 65 | 7.0 s |
+| 427 | One machine | `--seconds 90 --rate 500 --roots 5 --faults clocks` | 264,186 | 60 | 98 | 6.9 s |
+| 423 | One machine | `--seconds 85 --recovery 15 --rate 500 --roots 5 --faults overload` | 688,952 | 6 | 84 | 4.1 s |
+| 1 | One machine | `--seconds 45 --recovery 45 --settle 10 --rate 200 --roots 5` | 107,600 | 18 | 71 | 5.3 s |
+| All | | | 14,834,146 | 1,262 | 1,994 | |
+
+**Seed 431.** The four services' machines lost power 7 s after a renewal had returned. Each came back with the new key, the old certificate, and the new
+certificate still under its draft's name. `PemFiles` did not sync the folder after a rename, and writing the second draft had saved only the first rename.
+No service started again, so flows stood still to the end. 0615ed11 syncs the folder. There the same seed and cuts were clean: 1,634,514 transfers, 98 faults,
+135 tightenings and a worst stall of 9.7 s. A cut between the two renames would still leave a key and a certificate that do not fit.
+
+**Seed 432** ran twice. The first time, a time limit in the script that launched it ended the control nodes while the history was being read back, so it was never judged.

@@ -31,4 +31,4 @@ hazards again. One label for the whole library would close every scheduled task 
 code feeds refuses labelled data unless it is sealed. The operators that share a subscription are few, get their values from upstream, and
 are common for tokens and settings, so those carry a label. Their subscribers may be waiting before the value exists, and are raised when it comes.
 
-Not covered: a subject that is itself subscribed to another stream, and an emitter from `Flux.create` that code keeps for other requests.
+A subject that is subscribed to another stream, and an emitter that code keeps for other requests, got the same refusal later.

@@ -1,6 +1,6 @@
 # Going to scale: 30, 200 and 999 machines
 
-[docs/scale.md](../docs/scale.md) has the figures. This is how they came about, newest first.
+[scale-runs.md](scale-runs.md) has the figures. This is how they came about, newest first.
 
 ## From 30 to 999
 

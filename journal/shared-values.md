@@ -37,4 +37,4 @@ The first version took the JVM's meters for the application's, because the appli
 
 ## Thread locals
 
-They are not covered. Advice on `ThreadLocal.get` would run on every call of Netty, gRPC and the enforcer itself. Its cost was not measured.
+They came later: see [unknown holders](unknown-holders.md).

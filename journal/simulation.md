@@ -16,7 +16,7 @@ CPU and 14,000 steps a seed.
 - **The worst schedule at each acknowledgement.** Every enforcer then delivers all that it still can, so a window of
   milliseconds is enough. Even the removal of the 1% drift margin is caught.
 - **Some faults for each seed, and ambushes** that strike right after a step such as writing a founding's seed.
-- **No switches in production code.** `simulation/mutants` compiles one edited file in front of the class path.
+- **No switches in production code.** `evidence/simulation/mutants` compiles one edited file in front of the class path.
 
 ## Bugs found
 
@@ -51,7 +51,7 @@ Nothing was found in the lease code or the audit. After the fixes, seeds 1 to 10
 
 `roots.pml` contained bug 1 and passed, because it allowed five roots a single cold start and the bug needs four. With
 four allowed, the search had found nothing after 49M states. With bad disks left out, it fails after 8.3M states for
-five roots and 0.2M for four. `spec/check` now runs four roots with and without durable pledges, and three roots with
+five roots and 0.2M for four. `evidence/spec/check` now runs four roots with and without durable pledges, and three roots with
 four cold starts and a bad disk. Five roots with several cold starts are checked only by the simulation.
 
 ## Known gaps

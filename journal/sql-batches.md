@@ -23,7 +23,7 @@ Callers sort a batch's keys to avoid deadlocks, so the lock is worth its cost.
 **Repeated and absent keys need no analysis.** No entry can write two rows. So if the statement writes as many rows as there
 are entries, each wrote one of its own, and all counts are 1. Otherwise it fails itself, and the old pipeline runs. So does any
 error about data, which then is the entry's own. That needs a rollback, and so the caller's transactions keep the pipeline: a
-savepoint for each batch would fill the server's cache of subtransactions.
+savepoint for each batch would fill the server's cache of subtransactions. Large batches [got one later](sql-slow-paths.md).
 
 No label rule is new. The statement has the ceiling and the deadline of a single write, and `BatchTest` compares counts, rows and
 labels with the pipeline's. Plain JDBC could be given the same rewrite, and the baseline does not have it.

@@ -75,7 +75,7 @@ It also caught my own first fix for the constraints within two minutes: that set
 - **It would take 2 ms a statement.** It takes about 10 ms of CPU on a busy machine. Each runs in up to four databases, a write twice, and after each
   change of the schema every guard opens a TLS connection and looks its tables up again.
 
-## The long runs
+## The first long runs
 
 Both ran at once on the guard of 012ab3e, with ten threads each on a shared 32-core AMD EPYC, and took 20 minutes.
 
@@ -87,12 +87,22 @@ Both ran at once on the guard of 012ab3e, with ten threads each on a shared 32-c
 The one failure, seed 20308, is the row's place on disk from the table above. It did not recur when that seed ran alone. The shares of blocks and
 refusals are high on purpose, since most statements aim at a secret and some tables have functions that read one.
 
-`jdbc/mutants` has 28 cases for today's rules. It has not yet run with its default of 200 seeds. With 25 seeds, and up to 110 for five cases, 20 were caught, two of them only by a
-wrong answer to a join or a locking read and one by a needless error. Not caught so far: `key-parameter`, `key-join`, `row-column-sources`, `schema-domain`, `migration-view` and
-`migration-key`. The runs of `key-negation` and `key-generated` were stopped before they ended.
+## The clean runs
 
-## A later run that did not finish
+After the stricter comparison of answers with omitted rows, a run on 18.6 had failed 20 seeds, all after each thread's first database. In each, one reader's zone had gained the
+secret. The likely cause was the test's audit, whose future was made by a task that had been in a secret zone. With that mended, the same seeds as above ran on the guard of "Block permitted
+rows that a secret hid, and speed up the guard's slow paths". Each version had three machines of 8 cores, so each thread had about 48 seeds, and two databases.
 
-After the stricter comparison of answers with omitted rows, a run on 18.6 failed 20 seeds, all after each thread's first database, and none when replayed. In each, both
-worlds gave the same rows, but one reader's zone had gained the secret. The likely cause is the test's audit: its future was made by a task that had been in a secret zone, and
-raised whoever wrote an omission. It now runs in no zone. The repeat was stopped for lack of time before it reached a second database, so that cause is not proven.
+| PostgreSQL | Statements | Answered | Failed | Blocked | Refused | Open in both worlds | Of those, with omissions | Failed seeds |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 14.23 | 1,025,352 | 54.4% | 2.7% | 28.8% | 13.5% | 358,598 | 20,368 | 0 |
+| 18.6 | 1,026,928 | 53.5% | 2.7% | 28.9% | 14.3% | 351,576 | 20,127 | 0 |
+
+The oracle is stricter than before. Permitted rows must now be equal in both worlds also where other keys are secret, since [a secret that hides a row](rows-left-alone.md) blocks. In the seeds with equal
+secrets the policy calls the secret an opt-out. Without that, answers with omissions fell from 1.9% of all to 0.4%.
+
+**Two wrong turns.** My first copy of the class path had renamed the folder `test-classes`. The agent then took the test for part of the mesh, and gave its futures no labels, so two million clean statements said nothing
+about that cause. I noticed because `TwoWorldsTest` failed its floors where the copy passed. And that failure was itself a future: a worker that waited for its own change of policy took on the labels of all zones that it had left.
+
+`adapters/jdbc/mutants` ran all its 31 cases at 200 seeds on 18.6, and caught 27: 18 by seed 14, and the last at seed 153. Four of those showed only as a wrong answer or a needless error.
+It missed `key-parameter`, `key-join`, `key-generated` and `row-column-sources`. The case `row-copy` had to change: with only the first reading of a copy's inputs taken out, the second now [labels the rows](sql-slow-paths.md) rightly.

@@ -2,6 +2,7 @@ package dev.pmesh.testkit;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.pki.Authority;
@@ -159,6 +160,7 @@ public final class TestMesh implements AutoCloseable {
 
   @Override
   public void close() {
+    Custody.forgetKept();
     audit.restore();
     enforcers.forEach(Enforcer::close);
     control.close();

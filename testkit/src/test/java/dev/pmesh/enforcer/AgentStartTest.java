@@ -2,10 +2,14 @@ package dev.pmesh.enforcer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClass;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.pmesh.agent.AgentJar;
+import dev.pmesh.agent.SpareFields;
+import dev.pmesh.enforcer.exits.Exits;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,9 +18,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
+import org.junit.platform.launcher.core.LauncherFactory;
+import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
 
 /** How the agent gets into a JVM of its own. */
 @Timeout(120)
@@ -105,10 +114,58 @@ class AgentStartTest {
     assertThat(exit.output).contains("add -javaagent:");
   }
 
+  /** Other tests attach the agent, and so keep the marks of futures in a weak table. */
+  public static final class FuturesWithAField {
+    public static void main(String[] args) throws Exception {
+      for (Class<?> type : List.of(CompletableFuture.class, FutureTask.class, ForkJoinTask.class)) {
+        assertThat(type.getDeclaredField(SpareFields.NAME)).isNotNull();
+      }
+      var summary = new SummaryGeneratingListener();
+      LauncherFactory.create()
+          .execute(
+              LauncherDiscoveryRequestBuilder.request()
+                  .selectors(
+                      selectClass(SharedFuturesTest.class), selectClass(StockThreadsTest.class))
+                  .build(),
+              summary);
+      summary.getSummary().printFailuresTo(new PrintWriter(System.out, true, UTF_8));
+      System.exit(
+          summary.getSummary().getTestsSucceededCount() > 0
+                  && summary.getSummary().getTotalFailureCount() == 0
+              ? 0
+              : 1);
+    }
+  }
+
+  @Test
+  void theOptionGivesFuturesAFieldThatKeepsTheSameLabels() throws Exception {
+    assertSucceeds(java(AgentJar.option(), "-cp", CLASS_PATH, FuturesWithAField.class.getName()));
+  }
+
   @Test
   void theOptionServesAnApplicationInAClassLoaderOfItsOwn(@TempDir Path dir) throws Exception {
     String launcher = Files.writeString(dir.resolve("Launcher.java"), LAUNCHER).toString();
     assertSucceeds(
         java(NO_ATTACH, AgentJar.option(), "-cp", dir.toString(), launcher, CLASS_PATH, SERVICE));
+  }
+
+  /** Its first failure with a label makes the agent load classes of its own. */
+  public static final class Failing {
+    public static void main(String[] args) throws Exception {
+      MeshFixture mesh = new MeshFixture() {};
+      List<Exception> failures = new ArrayList<>();
+      try (Exits exits = Exits.guard(mesh.gate)) {
+        mesh.request(() -> failures.add(new Exception(mesh.readReligion())));
+        mesh.assertRaises(() -> assertThat(failures.get(0)).hasMessage("a faith"));
+      }
+      mesh.stop();
+    }
+  }
+
+  @Test
+  void suchAnApplicationsFailuresAreLabelledToo(@TempDir Path dir) throws Exception {
+    String launcher = Files.writeString(dir.resolve("Launcher.java"), LAUNCHER).toString();
+    String main = Failing.class.getName();
+    assertSucceeds(java(AgentJar.option(), "-cp", dir.toString(), launcher, CLASS_PATH, main));
   }
 }

@@ -7,9 +7,15 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Functions;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.eventbus.EventBus;
 import com.google.common.eventbus.Subscribe;
+import com.google.protobuf.Method;
+import java.io.StringWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.commons.lang3.mutable.MutableObject;
 import org.junit.jupiter.api.Test;
 import org.springframework.util.ConcurrentLruCache;
 import org.springframework.util.MimeTypeUtils;
@@ -30,6 +37,8 @@ class CachedValuesTest extends MeshFixture {
     String note = "";
     final List<Map<String, String>> lines = List.of(new HashMap<>(Map.of("gift", "none")));
   }
+
+  private static final class Notes extends ArrayList<String> {}
 
   @Test
   void anEventBusTakesNoLabelFromTheFirstEventOfAClass() throws Exception {
@@ -82,6 +91,16 @@ class CachedValuesTest extends MeshFixture {
     assertLabelsAChange(() -> new int[1], array -> array[0] = readReligion().length());
     assertLabelsAChange(Cart::new, cart -> cart.note += readReligion());
     assertLabelsAChange(Cart::new, cart -> cart.lines.get(0).put("gift", readReligion()));
+    assertLabelsAChange(StringWriter::new, text -> text.write(readReligion()));
+    assertLabelsAChange(
+        () -> ByteBuffer.allocate(9), bytes -> bytes.putInt(readReligion().length()));
+    assertLabelsAChange(Method::newBuilder, builder -> builder.setName(readReligion()));
+    assertLabelsAChange(Notes::new, notes -> notes.add(readReligion()));
+    assertLabelsAChange(ArrayListMultimap::create, map -> map.put("ann", readReligion()));
+    assertLabelsAChange(MutableObject<String>::new, box -> box.setValue(readReligion()));
+    assertLabelsAChange(
+        () -> Collections.unmodifiableList(Arrays.asList(new Cart())),
+        carts -> carts.get(0).note = readReligion());
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.RefusedException.Reason;
-import dev.pmesh.policy.Label;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,21 +41,6 @@ class InFlightTest extends MeshFixture {
       first.close();
       assertThat(first.renew()).isFalse();
       assertThat(mesh.applyAsync(NO_BASICS_FOR_ADS)).isNotDone();
-    }
-  }
-
-  @Test
-  void aHandleThatBeginsAgainIsCheckedAndWaitedForLikeANewOne() {
-    Zone zone = newZone();
-    try (Transfer transfer = gate.begin(zone, gate.target("ad-log"))) {
-      assertThat(transfer.tryAgain(zone, zone.label()).denial()).isNull();
-      CompletableFuture<Void> acknowledged = mesh.applyAsync(NO_BASICS_FOR_ADS);
-      assertThat(acknowledged).isNotDone();
-
-      assertBlocked(() -> Denial.requireNone(transfer.tryAgain(zone, zone.label()).denial()));
-      await().until(acknowledged::isDone);
-      assertThat(transfer.renew()).isFalse();
-      assertThat(transfer.tryAgain(zone, Label.PUBLIC).denial()).isNull();
     }
   }
 

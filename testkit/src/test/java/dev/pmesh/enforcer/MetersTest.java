@@ -2,6 +2,7 @@ package dev.pmesh.enforcer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.codahale.metrics.MetricRegistry;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -9,6 +10,7 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.client.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -47,6 +49,31 @@ class MetersTest extends MeshFixture {
     assertRaises(() -> assertThat(prometheus.scrape()).contains("A FAITH"));
     assertRaises(prometheus.getPrometheusRegistry()::scrape);
     assertRefused(RefusedException.Reason.NO_ZONE, prometheus::scrape);
+  }
+
+  @Test
+  void aComputedDescriptionKeepsItsLabel() throws Exception {
+    request(() -> Timer.builder("wait").description(faith()).register(simple));
+    assertRaises(simple::getMeters);
+  }
+
+  @Test
+  void dropwizardAndPrometheussSimpleClientKeepLabelsToo() throws Exception {
+    MetricRegistry dropwizard = new MetricRegistry();
+    Counter views = Counter.build("views", "of pages").labelNames("page").create();
+    request(
+        () -> {
+          readReligion();
+          dropwizard.counter("home").inc();
+          views.labels("home").inc();
+        });
+    assertDoesNotRaise(dropwizard::getCounters);
+    assertDoesNotRaise(views::collect);
+    request(() -> dropwizard.counter(faith()).inc());
+    request(() -> views.labels(faith()).inc());
+    assertRaises(dropwizard::getCounters);
+    assertRaises(views::collect);
+    assertRefused(RefusedException.Reason.NO_ZONE, dropwizard::getCounters);
   }
 
   @Test

@@ -3,8 +3,11 @@ package dev.pmesh.enforcer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Queues;
 import com.lmax.disruptor.dsl.Disruptor;
 import com.lmax.disruptor.util.DaemonThreadFactory;
+import io.grpc.Status;
 import io.reactivex.rxjava3.core.Flowable;
 import io.reactivex.rxjava3.core.Maybe;
 import io.reactivex.rxjava3.core.Observable;
@@ -12,7 +15,10 @@ import io.reactivex.rxjava3.core.Single;
 import io.reactivex.rxjava3.processors.PublishProcessor;
 import io.reactivex.rxjava3.subjects.BehaviorSubject;
 import io.reactivex.rxjava3.subjects.PublishSubject;
+import io.reactivex.rxjava3.subjects.ReplaySubject;
 import io.reactivex.rxjava3.subjects.SingleSubject;
+import java.io.PipedReader;
+import java.io.PipedWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +29,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Exchanger;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingDeque;
@@ -33,6 +40,7 @@ import java.util.concurrent.SubmissionPublisher;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jctools.queues.MpscArrayQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import reactor.core.publisher.Flux;
@@ -79,6 +87,11 @@ class SharedStreamsTest extends MeshFixture {
             Queue::peek,
             ArrayList::new,
             Object::toString,
+            queue -> {
+              List<String> seen = new ArrayList<>();
+              queue.removeIf(seen::add);
+              return seen;
+            },
             queue -> queue.stream().toList());
     for (Supplier<Queue<String>> kind : kinds) {
       for (Function<Queue<String>, Object> read : reads) {
@@ -112,6 +125,42 @@ class SharedStreamsTest extends MeshFixture {
     disruptor.start();
     assertJobsGetTheLabel(item -> disruptor.publishEvent((slot, sequence) -> slot[0] = item));
     disruptor.halt();
+  }
+
+  @Test
+  void anItemOfAGuardedClientsClassIsDataToo() throws Exception {
+    BlockingQueue<Status> queue = new LinkedBlockingQueue<>();
+    request(() -> queue.add(Status.NOT_FOUND.withDescription(readReligion())));
+    assertRaises(queue::take);
+  }
+
+  @Test
+  void aLibrarysQueueAPipeAndAnExchangerKeepLabelsToo() throws Exception {
+    Queue<String> queue = new MpscArrayQueue<>(4);
+    PipedReader in = new PipedReader();
+    PipedWriter out = new PipedWriter(in);
+    request(() -> queue.offer("weather"));
+    request(() -> out.write("w"));
+    assertDoesNotRaise(() -> assertThat(queue.poll()).startsWith(Character.toString(in.read())));
+    request(() -> queue.offer(readReligion()));
+    request(() -> out.write(readReligion()));
+    assertRaises(queue::poll);
+    assertRaises(in::read);
+
+    Exchanger<String> exchanger = new Exchanger<>();
+    Callable<String> give = () -> exchanger.exchange(readReligion());
+    new Thread(new FutureTask<>(newZone().wrap(give))).start();
+    assertRaises(() -> exchanger.exchange("weather"));
+  }
+
+  @Test
+  void guavasSynchronizedQueueKeepsLabels() throws Exception {
+    Queue<String> recent = Queues.synchronizedQueue(EvictingQueue.create(2));
+    request(() -> recent.add("weather"));
+    assertDoesNotRaise(recent::peek);
+    request(() -> recent.add(readReligion()));
+    assertRaises(() -> List.copyOf(recent));
+    assertRaises(recent::poll);
   }
 
   @Test
@@ -174,6 +223,49 @@ class SharedStreamsTest extends MeshFixture {
           });
       assertThat(jobs.take().label().covers(religion)).isTrue();
     }
+  }
+
+  @Test
+  void aSubjectThatIsSubscribedToAStreamTakesLabelledDataOnlyIfItIsSealed() throws Exception {
+    var subject = ReplaySubject.create();
+    request(
+        () -> {
+          String faith = readReligion();
+          assertThatThrownBy(() -> Observable.<Object>just(faith).subscribe(subject))
+              .hasStackTraceContaining("Sealed.of");
+          Observable.<Object>just(Sealed.of(faith)).subscribe(subject);
+        });
+    assertThat(subject.getValues()).singleElement().isInstanceOf(Sealed.class);
+  }
+
+  @Test
+  void aKeptEmitterTakesBareDataOnlyFromTheRequestThatSubscribed() throws Exception {
+    List<Consumer<Object>> emitters = new ArrayList<>();
+    List<Object> got = new ArrayList<>();
+    Runnable subscribe =
+        () -> {
+          var unused =
+              List.of(
+                  Flux.create(sink -> emitters.add(sink::next)).subscribe(got::add),
+                  Flux.push(sink -> emitters.add(sink::next)).subscribe(got::add),
+                  Mono.create(sink -> emitters.add(sink::success)).subscribe(got::add),
+                  Observable.create(out -> emitters.add(out::onNext)).subscribe(got::add));
+        };
+    request(subscribe::run);
+    request(
+        () -> {
+          String faith = readReligion();
+          for (Consumer<Object> kept : emitters) {
+            assertRefused(RefusedException.Reason.UNTRACEABLE, () -> kept.accept(faith));
+            kept.accept(Sealed.of(faith));
+          }
+          assertThat(got).hasSize(4).hasOnlyElementsOfType(Sealed.class);
+          emitters.clear();
+          got.clear();
+          subscribe.run();
+          emitters.forEach(own -> own.accept(faith));
+          assertThat(got).hasSize(4).containsOnly(faith);
+        });
   }
 
   @Test

@@ -37,6 +37,7 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -349,6 +350,19 @@ class StockThreadsTest extends MeshFixture {
     }
     over.countDown();
     late.get();
+  }
+
+  @Test
+  void whoeverDrainsAPoolGainsTheLabelsOfItsTasks() throws Exception {
+    ExecutorService busy = Executors.newSingleThreadExecutor();
+    Future<?> unused = busy.submit(() -> new CountDownLatch(1).await(1, TimeUnit.MINUTES));
+    request(
+        () -> {
+          String faith = readReligion();
+          busy.execute(() -> assertThat(faith).isNotEmpty());
+        });
+    assertRaises(busy::shutdownNow);
+    assertDoesNotRaise(pool::shutdownNow);
   }
 
   @Test

@@ -1,0 +1,220 @@
+package dev.pmesh.grpc;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.exits.Peer;
+import dev.pmesh.exits.Readers;
+import dev.pmesh.policy.Label;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiving side of a client's call. Metadata, messages and the status are each checked against
+ * this service and joined to the caller's zone before the application sees them, in that zone.
+ */
+final class ClientListener<R> extends ClientCall.Listener<Incoming> {
+  /** Codes that gRPC itself ends a call with, on either side, and so without a label. */
+  private static final Set<Status.Code> RUNTIME_CODES =
+      EnumSet.of(
+          Status.Code.CANCELLED,
+          Status.Code.UNKNOWN,
+          Status.Code.DEADLINE_EXCEEDED,
+          Status.Code.RESOURCE_EXHAUSTED,
+          Status.Code.UNIMPLEMENTED,
+          Status.Code.INTERNAL,
+          Status.Code.UNAVAILABLE,
+          Status.Code.UNAUTHENTICATED);
+
+  private final GuardedClientCall<?, R> call;
+  private final Attempts attempts;
+  private final MethodDescriptor<?, R> method;
+  private final ClientCall.Listener<R> application;
+  private final @Nullable Zone zone;
+
+  /** Null for a single response, which is asked for when the call starts. */
+  private final @Nullable Readers readers;
+
+  /** A single response's metadata, which shares the label of whatever comes next. */
+  private @Nullable Metadata heldHeaders;
+
+  private boolean accepted;
+
+  ClientListener(
+      GuardedClientCall<?, R> call,
+      Attempts attempts,
+      MethodDescriptor<?, R> method,
+      ClientCall.Listener<R> application,
+      @Nullable Zone zone) {
+    this.call = call;
+    this.attempts = attempts;
+    this.method = method;
+    this.application = application;
+    this.zone = zone;
+    this.readers =
+        zone == null || method.getType().serverSendsOneMessage() ? null : new Readers(zone);
+  }
+
+  /** A blocking stub asks for one more each time it gives out a message, on the reader's thread. */
+  void asked() {
+    if (readers != null) {
+      readers.follow();
+    }
+  }
+
+  Zone zone() {
+    return requireNonNull(zone);
+  }
+
+  @Override
+  public void onHeaders(Metadata headers) {
+    if (method.getType().serverSendsOneMessage()) {
+      heldHeaders = headers;
+    } else if (accept(() -> LabelHeader.RESPONSE.take(headers, attempts.peer(), name()))) {
+      try (Scope scope = enter()) {
+        application.onHeaders(headers);
+      }
+    }
+  }
+
+  @Override
+  public void onMessage(Incoming envelope) {
+    try (envelope) {
+      if (!accept(envelope)) {
+        return;
+      }
+      if (!envelope.hasMessage()) {
+        call.request(1);
+        return;
+      }
+      try (Scope scope = enter()) {
+        releaseHeaders();
+        application.onMessage(method.parseResponse(envelope.message(attempts.peer())));
+      }
+    }
+  }
+
+  @Override
+  public void onReady() {
+    try (Scope scope = enter()) {
+      application.onReady();
+    }
+  }
+
+  @Override
+  public void onClose(Status status, Metadata trailers) {
+    Denial denial = attempts.finish(status);
+    if (denial != null) {
+      closeWhenSettled(denial);
+      return;
+    }
+    Peer peer = attempts.peer();
+    FlowException reported = status.isOk() || peer.plain() ? null : Outcomes.read(trailers);
+    boolean noTrailers = trailers.keys().isEmpty();
+    if (reported != null) {
+      closeWith(reported);
+    } else if (noTrailers && heldHeaders == null && needsNoLabel(status)) {
+      close(status, trailers);
+    } else if (!peer.plain()
+        && !trailers.containsKey(LabelHeader.KEY)
+        && RUNTIME_CODES.contains(status.getCode())) {
+      Status bare = status.getCode().toStatus().withCause(status.getCause());
+      close(bare, new Metadata());
+    } else {
+      closeLabelled(peer, status, trailers);
+    }
+  }
+
+  /** True for a failure on this side, and for the bare OK that follows a single response. */
+  private boolean needsNoLabel(Status status) {
+    if (status.isOk()) {
+      return accepted
+          && method.getType().serverSendsOneMessage()
+          && status.getDescription() == null;
+    }
+    // A plain server may have failed after its first message, with a text and no trailers.
+    return !accepted || !attempts.peer().plain();
+  }
+
+  private void closeLabelled(Peer peer, Status status, Metadata trailers) {
+    Denial denial =
+        peer.receive(zone(), name(), () -> LabelHeader.TRAILERS.take(trailers, peer, name()));
+    if (denial != null) {
+      closeWhenSettled(denial);
+      return;
+    }
+    Outcomes.strip(trailers);
+    try (Scope scope = enter()) {
+      releaseHeaders();
+    } finally {
+      close(status, trailers);
+    }
+  }
+
+  /** Closes a call that never reached the network. */
+  void closeUnopened(Status status) {
+    Denial denial = attempts.denial();
+    if (denial != null) {
+      closeWhenSettled(denial);
+    } else {
+      call.onCallExecutor(() -> close(status, new Metadata()));
+    }
+  }
+
+  private void closeWhenSettled(Denial denial) {
+    Future<?> unused =
+        denial.settled().thenAccept(outcome -> call.onCallExecutor(() -> closeWith(outcome)));
+  }
+
+  private void closeWith(FlowException outcome) {
+    close(Outcomes.status(outcome), Outcomes.trailers(outcome));
+  }
+
+  private boolean accept(Supplier<@Nullable Label> sealed) {
+    if (attempts.denial() != null) {
+      return false;
+    }
+    Denial denial = attempts.peer().receive(zone(), name(), sealed);
+    if (denial != null) {
+      call.stop(denial);
+    }
+    accepted = denial == null;
+    return accepted;
+  }
+
+  private void releaseHeaders() {
+    Metadata headers = heldHeaders;
+    if (headers != null) {
+      heldHeaders = null;
+      application.onHeaders(headers);
+    }
+  }
+
+  private void close(Status status, Metadata trailers) {
+    try (Scope scope = enter()) {
+      application.onClose(status, trailers);
+    }
+  }
+
+  /** Call before the application sees anything. Gives null for a call that had no zone. */
+  private @Nullable Scope enter() {
+    if (readers != null) {
+      readers.arrived();
+    }
+    return zone == null ? null : zone.bind();
+  }
+
+  private String name() {
+    return method.getFullMethodName();
+  }
+}

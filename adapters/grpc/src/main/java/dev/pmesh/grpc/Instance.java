@@ -1,0 +1,124 @@
+package dev.pmesh.grpc;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.ClientStreamTracer;
+import io.grpc.LoadBalancer.PickResult;
+import io.grpc.LoadBalancer.Subchannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+
+/** One connection of a channel, and what its calls tell of the instance at the other end. */
+final class Instance extends ClientStreamTracer.Factory {
+  /** A new JVM loads classes and interprets, and is many times slower until it has compiled. */
+  private static final double RAMP_NANOS = SECONDS.toNanos(30);
+
+  /** Instances that connect this soon after the first were there all along. */
+  private static final long TOGETHER_NANOS = SECONDS.toNanos(5);
+
+  /** Enough to warm an instance, and to learn that one is well again. */
+  private static final double LEAST_WILLINGNESS = 0.03;
+
+  private static final long SHUNNED_NANOS = MILLISECONDS.toNanos(500);
+
+  /** An instance with this many calls open that answers none for so long may be frozen. */
+  private static final int SILENT_CALLS = 4;
+
+  private static final long SILENT_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Lets spares divide among them what the others pass on. */
+  private static final double LEAST_SHARE = 1e-9;
+
+  /** Or an instance that is to have nearly all calls would never count as behind its spares. */
+  private static final double MOST_RATIO = 16;
+
+  private final PickResult pick;
+  private final double share;
+  private final LongSupplier clock;
+  private final long readyNanos;
+  private final AtomicInteger open = new AtomicInteger();
+  private volatile long heardNanos;
+  private volatile long refusedNanos;
+
+  private final ClientStreamTracer tracer =
+      new ClientStreamTracer() {
+        @Override
+        public void streamClosed(Status status) {
+          open.decrementAndGet();
+          switch (status.getCode()) {
+            case UNAVAILABLE -> refusedNanos = clock.getAsLong();
+            case DEADLINE_EXCEEDED, CANCELLED -> {}
+            default -> heardNanos = clock.getAsLong();
+          }
+        }
+      };
+
+  Instance(Subchannel subchannel, double share, LongSupplier clock) {
+    this.pick = PickResult.withSubchannel(subchannel, this);
+    this.share = Math.max(LEAST_SHARE, share);
+    this.clock = clock;
+    this.readyNanos = clock.getAsLong();
+    this.refusedNanos = readyNanos - SHUNNED_NANOS;
+  }
+
+  @Override
+  public ClientStreamTracer newClientStreamTracer(
+      ClientStreamTracer.StreamInfo info, Metadata headers) {
+    if (open.getAndIncrement() == 0) {
+      heardNanos = clock.getAsLong();
+    }
+    return tracer;
+  }
+
+  PickResult pick() {
+    return pick;
+  }
+
+  double share() {
+    return share;
+  }
+
+  long readyNanos() {
+    return readyNanos;
+  }
+
+  /** Whether it has over twice as many calls open as the others, for its share. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isBehind(List<Instance> all) {
+    int own = open.get();
+    if (own < 2) {
+      return false;
+    }
+    int othersOpen = 0;
+    double othersShare = 0;
+    for (Instance other : all) {
+      if (other != this) {
+        othersOpen += other.open.get();
+        othersShare += other.share;
+      }
+    }
+    double ratio = Math.max(1.0 / all.size(), Math.min(MOST_RATIO, share / othersShare));
+    return own > 2 * ratio * (othersOpen + 1) + 1;
+  }
+
+  /** The chance that it takes its turn. Youth counts only beside an older instance. */
+  double willingness(long now, long oldestNanos) {
+    if (open.get() >= SILENT_CALLS && now - heardNanos > SILENT_NANOS) {
+      return 0;
+    }
+    if (now - refusedNanos < SHUNNED_NANOS) {
+      return LEAST_WILLINGNESS;
+    }
+    return readyNanos - oldestNanos < TOGETHER_NANOS
+        ? 1
+        : warmth(now - readyNanos) / warmth(now - oldestNanos);
+  }
+
+  private static double warmth(long ageNanos) {
+    return Math.min(1, LEAST_WILLINGNESS + ageNanos / RAMP_NANOS);
+  }
+}

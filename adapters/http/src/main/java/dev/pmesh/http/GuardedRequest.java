@@ -1,0 +1,261 @@
+package dev.pmesh.http;
+
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Sealed;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.exits.Peer;
+import dev.pmesh.policy.Label;
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.ReadListener;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletInputStream;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletRequestWrapper;
+import jakarta.servlet.http.HttpSession;
+import jakarta.servlet.http.HttpUpgradeHandler;
+import jakarta.servlet.http.Part;
+import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Enumeration;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The request that a servlet sees. It checks the body as it is read, and keeps asynchronous work
+ * guarded.
+ */
+final class GuardedRequest extends HttpServletRequestWrapper {
+  private final GuardedResponse response;
+  private final Reply reply;
+  private final boolean framed;
+  private final Label admitted;
+  private long checkedVersion = -1;
+  private @Nullable ServletInputStream body;
+  private @Nullable BufferedReader reader;
+
+  GuardedRequest(
+      HttpServletRequest container, GuardedResponse response, Reply reply, boolean framed) {
+    super(container);
+    this.response = response;
+    this.reply = reply;
+    this.framed = framed;
+    this.admitted = reply.zone().label();
+  }
+
+  static UnsupportedOperationException unsupported(String feature) {
+    return new UnsupportedOperationException("the mesh cannot guard " + feature);
+  }
+
+  @Override
+  public ServletInputStream getInputStream() throws IOException {
+    if (body == null) {
+      body =
+          framed
+              ? new Unframed(super.getInputStream())
+              : new CheckedInput(super.getInputStream(), this::checkAgain);
+    }
+    return body;
+  }
+
+  @Override
+  public BufferedReader getReader() throws IOException {
+    if (reader == null) {
+      String charset = Objects.requireNonNullElse(getCharacterEncoding(), "ISO-8859-1");
+      reader = new BufferedReader(new InputStreamReader(getInputStream(), charset));
+    }
+    return reader;
+  }
+
+  @Override
+  public @Nullable String getParameter(String name) {
+    return checked(super.getParameter(name));
+  }
+
+  @Override
+  public String @Nullable [] getParameterValues(String name) {
+    return checked(super.getParameterValues(name));
+  }
+
+  @Override
+  public Map<String, String[]> getParameterMap() {
+    return checked(super.getParameterMap());
+  }
+
+  @Override
+  public Enumeration<String> getParameterNames() {
+    return checked(super.getParameterNames());
+  }
+
+  @Override
+  public @Nullable Part getPart(String name) throws IOException, ServletException {
+    return checked(super.getPart(name));
+  }
+
+  @Override
+  public Collection<Part> getParts() throws IOException, ServletException {
+    return checked(super.getParts());
+  }
+
+  /** The container reads a form's body only when it is asked for a field. */
+  private <T extends @Nullable Object> T checked(T fields) {
+    checkAgain();
+    return fields;
+  }
+
+  /** A body without frames has the headers' label, and may still be coming after a tightening. */
+  private void checkAgain() {
+    Peer caller = reply.caller();
+    long version = caller.gate().policy().version();
+    if (version != checkedVersion) {
+      Denial.requireNone(caller.receive(reply.zone(), getMethod(), () -> admitted));
+      checkedVersion = version;
+    }
+  }
+
+  /** The request's own zone needs no record, as every reader has its label. */
+  @Override
+  public void setAttribute(String name, @Nullable Object value) {
+    Label label = Custody.ofResults();
+    if (value != null && !(value instanceof Sealed) && !reply.zone().label().covers(label)) {
+      reply.attributeLabels().merge(name, label, Label::join);
+    }
+    super.setAttribute(name, value);
+  }
+
+  @Override
+  public @Nullable Object getAttribute(String name) {
+    Object value = super.getAttribute(name);
+    if (value != null) {
+      gain(reply.attributeLabels().get(name));
+    }
+    return value;
+  }
+
+  @Override
+  public Enumeration<String> getAttributeNames() {
+    Enumeration<String> names = super.getAttributeNames();
+    reply.attributeLabels().values().forEach(this::gain);
+    return names;
+  }
+
+  private void gain(@Nullable Label ofAttribute) {
+    if (ofAttribute != null) {
+      Zone.find().orElse(reply.zone()).join(ofAttribute, "a request's attribute");
+    }
+  }
+
+  @Override
+  public HttpSession getSession() {
+    return new GuardedSession(super.getSession(), reply.caller().gate());
+  }
+
+  @Override
+  public @Nullable HttpSession getSession(boolean create) {
+    HttpSession session = super.getSession(create);
+    return session == null ? null : new GuardedSession(session, reply.caller().gate());
+  }
+
+  @Override
+  public AsyncContext startAsync() {
+    return startAsync(this, response);
+  }
+
+  @Override
+  public AsyncContext startAsync(ServletRequest outerRequest, ServletResponse outerResponse) {
+    AsyncContext context = super.startAsync(outerRequest, outerResponse);
+    context.addListener(new GuardedAsync.Failures(reply));
+    return new GuardedAsync(context, reply);
+  }
+
+  @Override
+  public AsyncContext getAsyncContext() {
+    return new GuardedAsync(super.getAsyncContext(), reply);
+  }
+
+  @Override
+  public <T extends HttpUpgradeHandler> T upgrade(Class<T> handler) {
+    throw unsupported("an upgraded connection");
+  }
+
+  /** A read throws a {@link FlowException} at the first frame that may not come in. */
+  private final class Unframed extends ServletInputStream {
+    private final InputStream in;
+    private final Frame.Reader frames = new Frame.Reader();
+    private final ByteBuffer raw = ByteBuffer.allocate(16 * 1024).limit(0);
+    private ByteBuffer data = ByteBuffer.allocate(0);
+    private @Nullable FlowException outcome;
+    private boolean complete;
+
+    Unframed(InputStream in) {
+      this.in = in;
+    }
+
+    @Override
+    public int read() throws IOException {
+      return fill() ? Byte.toUnsignedInt(data.get()) : -1;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      if (length == 0 || !fill()) {
+        return length == 0 ? 0 : -1;
+      }
+      int count = Math.min(length, data.remaining());
+      data.get(into, offset, count);
+      return count;
+    }
+
+    private boolean fill() throws IOException {
+      while (outcome == null && !complete && !data.hasRemaining()) {
+        Frame frame = nextFrame();
+        Denial denial = reply.caller().receive(reply.zone(), getMethod(), frame::label);
+        outcome = denial != null ? denial.await() : frame.outcome();
+        complete = frame.last();
+        data = ByteBuffer.wrap(frame.payload());
+      }
+      if (outcome != null) {
+        throw outcome;
+      }
+      // The reader may be in a sub-zone, which does not rise with the request's.
+      Zone.current().join(reply.zone().label(), reply.caller().name());
+      return !complete;
+    }
+
+    private Frame nextFrame() throws IOException {
+      Frame frame;
+      while ((frame = frames.next(raw)) == null) {
+        int count = in.read(raw.array());
+        if (count < 0) {
+          throw new EOFException("the body ended before its last frame");
+        }
+        raw.position(0).limit(count);
+      }
+      return frame;
+    }
+
+    @Override
+    public boolean isFinished() {
+      return complete;
+    }
+
+    @Override
+    public boolean isReady() {
+      return true;
+    }
+
+    @Override
+    public void setReadListener(ReadListener listener) {
+      throw unsupported("non-blocking input");
+    }
+  }
+}

@@ -1,0 +1,236 @@
+package dev.pmesh.http;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.Accepted;
+import dev.pmesh.exits.Peer;
+import dev.pmesh.http.MeshHeaders.Direction;
+import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.tls.Identity;
+import jakarta.servlet.DispatcherType;
+import jakarta.servlet.FilterChain;
+import jakarta.servlet.FilterRegistration;
+import jakarta.servlet.ServletConnection;
+import jakarta.servlet.ServletContext;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.http.HttpFilter;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A servlet filter that checks each request against this service, runs the rest of the chain in the
+ * request's zone, and checks the response against the caller. Callers are known by their client
+ * certificates. It must come first in the chain, for every kind of dispatch.
+ *
+ * <p>A blocked caller gets 403 with an audit id in {@code Pmesh-Blocked}, and a refused one gets
+ * 503 with the reason in {@code Pmesh-Refused}.
+ */
+public final class MeshFilter extends HttpFilter {
+  private static final Logger log = LoggerFactory.getLogger(MeshFilter.class);
+  private static final String CERTIFICATES = "jakarta.servlet.request.X509Certificate";
+  private static final String REPLY = Reply.class.getName();
+
+  private final transient Enforcer enforcer;
+  private final transient @Nullable Peer anonymous;
+
+  private transient volatile ErrorPage.Finder errorPages = ErrorPage.Finder.NONE;
+  private transient volatile Runnable leave = () -> {};
+
+  /** By connection, since Tomcat parses the certificates anew for each request that asks. */
+  private final transient Cache<String, Optional<Peer>> callers =
+      CacheBuilder.newBuilder().maximumSize(4096).expireAfterWrite(Duration.ofMinutes(1)).build();
+
+  /** A filter that turns away callers without a certificate of the mesh. */
+  public MeshFilter(Enforcer enforcer) {
+    this(enforcer, null);
+  }
+
+  private MeshFilter(Enforcer enforcer, @Nullable Peer anonymous) {
+    this.enforcer = enforcer;
+    this.anonymous = anonymous;
+  }
+
+  /**
+   * A filter for a service that faces the public. Callers without a certificate count as one plain
+   * peer, whose name must be both a source and a sink of the policy.
+   */
+  public static MeshFilter atEdge(Enforcer enforcer, String publicName) {
+    return new MeshFilter(enforcer, new Peer(enforcer.gate(), publicName, true));
+  }
+
+  /** Puts the filter in front of everything else in an application that is starting. */
+  public void register(ServletContext context) {
+    FilterRegistration.Dynamic registration = context.addFilter("pmesh", this);
+    registration.setAsyncSupported(true);
+    registration.addMappingForUrlPatterns(EnumSet.allOf(DispatcherType.class), false, "/*");
+  }
+
+  @Override
+  public void init() {
+    errorPages = TomcatErrorPages.of(getServletContext());
+    leave = Accepted.filterServlets();
+  }
+
+  @Override
+  public void destroy() {
+    leave.run();
+  }
+
+  @Override
+  protected void doFilter(
+      HttpServletRequest request, HttpServletResponse response, FilterChain chain)
+      throws IOException, ServletException {
+    if (!(request.getAttribute(REPLY) instanceof Reply reply)) {
+      admit(request, response, chain);
+    } else if (request.getDispatcherType() == DispatcherType.ASYNC) {
+      serve(request, response, reply, chain);
+    } else if (request.getDispatcherType() != DispatcherType.ERROR
+        || ErrorPage.isShownBy(request)) {
+      // A forward, an include or the filter's own dispatch to an error page.
+      chain.doFilter(request, response);
+      if (request.getDispatcherType() != DispatcherType.INCLUDE && !goesOn(request)) {
+        // After a forward, Tomcat closes its own response and passes the wrappers by.
+        finish(request, reply);
+      }
+    } else if (!reply.committed()) {
+      // The container's own dispatch to an error page, as after an asynchronous timeout.
+      guardAndServe(request, reply.container(), reply, chain);
+    }
+  }
+
+  private void admit(HttpServletRequest request, HttpServletResponse response, FilterChain chain)
+      throws IOException {
+    Peer caller = caller(request);
+    if (caller == null) {
+      response.setStatus(HttpServletResponse.SC_UNAUTHORIZED);
+      return;
+    }
+    MeshHeaders headers =
+        new MeshHeaders(
+            caller.name(), enforcer.service(), request.getMethod(), request.getRequestURI());
+    Zone zone = enforcer.gate().open(Label.PUBLIC, caller.name(), null);
+    Reply reply = new Reply(response, caller, zone, headers, errorPages);
+    String frames = caller.plain() ? null : request.getHeader(MeshHeaders.FRAMES);
+    // The audit gets the method only. A path may hold data.
+    Denial denial =
+        caller.receive(
+            zone,
+            request.getMethod(),
+            () ->
+                headers.open(
+                    Direction.REQUEST,
+                    Collections.list(request.getHeaders(MeshHeaders.LABEL)),
+                    frames));
+    if (denial != null) {
+      reply.stop(denial.await());
+      return;
+    }
+    request.setAttribute(REPLY, reply);
+    guardAndServe(request, response, reply, chain);
+  }
+
+  private static void guardAndServe(
+      HttpServletRequest request, HttpServletResponse response, Reply reply, FilterChain chain)
+      throws IOException {
+    boolean framed = !reply.caller().plain() && request.getHeader(MeshHeaders.FRAMES) != null;
+    GuardedResponse guarded = new GuardedResponse(response, reply);
+    serve(new GuardedRequest(request, guarded, reply, framed), guarded, reply, chain);
+  }
+
+  private static void serve(
+      HttpServletRequest request, HttpServletResponse response, Reply reply, FilterChain chain)
+      throws IOException {
+    try (Scope scope = reply.zone().bind()) {
+      try {
+        if (!reply.broken() && !reply.awaitsErrorPage()) {
+          chain.doFilter(request, response);
+        }
+        if (!goesOn(request)) {
+          finish(request, reply);
+        }
+      } catch (IOException | ServletException | RuntimeException | Error e) {
+        failed(request, reply, e);
+        if (!goesOn(request)) {
+          finish(request, reply);
+        } else if (!reply.broken()) {
+          request.getAsyncContext().complete();
+        }
+      }
+    }
+    if (!goesOn(request)) {
+      reply.zone().end();
+    }
+    if (reply.broken()) {
+      throw new IOException("the response was cut short, so its connection must be closed");
+    }
+  }
+
+  /** Whether the response outlasts this dispatch. An error page ends an asynchronous one too. */
+  private static boolean goesOn(HttpServletRequest request) {
+    return request.isAsyncStarted() && request.getDispatcherType() != DispatcherType.ERROR;
+  }
+
+  private static void finish(HttpServletRequest request, Reply reply) throws IOException {
+    ErrorPage page = reply.takeErrorPage();
+    if (page != null) {
+      try {
+        page.show(request, new GuardedResponse(reply.container(), reply));
+      } catch (IOException | ServletException | RuntimeException | Error e) {
+        failed(request, reply, e);
+      }
+    }
+    reply.finish();
+  }
+
+  /** The container would show the failure to the caller unchecked, and log it in no zone. */
+  private static void failed(HttpServletRequest request, Reply reply, Throwable failure)
+      throws IOException {
+    if (FlowException.behind(failure) == null) {
+      log.error("A {} request failed", request.getMethod(), failure);
+    }
+    reply.fail(failure);
+  }
+
+  private @Nullable Peer caller(HttpServletRequest request) {
+    ServletConnection connection = request.getServletConnection();
+    Optional<Peer> caller = callers.getIfPresent(connection.getConnectionId());
+    if (caller == null) {
+      // Without TLS of its own, a connection is a proxy's and may carry anyone's requests.
+      if (!connection.isSecure()
+          || !(request.getAttribute(CERTIFICATES) instanceof X509Certificate[] chain)) {
+        return anonymous;
+      }
+      caller = verify(chain);
+      callers.put(connection.getConnectionId(), caller);
+    }
+    return caller.orElse(null);
+  }
+
+  /** The container may trust other authorities too, which could issue any name. */
+  private Optional<Peer> verify(X509Certificate[] chain) {
+    try {
+      enforcer
+          .credentials()
+          .trustManager()
+          .checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+      return Optional.ofNullable(Peer.of(enforcer.gate(), Identity.of(chain[0])));
+    } catch (CertificateException foreign) {
+      return Optional.empty();
+    }
+  }
+}

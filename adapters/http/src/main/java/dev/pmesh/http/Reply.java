@@ -1,0 +1,351 @@
+package dev.pmesh.http;
+
+import com.google.common.base.Preconditions;
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.exits.Interruption;
+import dev.pmesh.exits.Peer;
+import dev.pmesh.http.MeshHeaders.Direction;
+import dev.pmesh.policy.Label;
+import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.WriteListener;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A servlet's response on its way out. It is held back until it is complete, flushed or a frame
+ * long, and only a check lets any of it reach the container. A write that is denied throws the
+ * {@link FlowException}, after the caller has been told.
+ */
+final class Reply extends ServletOutputStream {
+  private final HttpServletResponse container;
+  private final Peer caller;
+  private final Zone zone;
+  private final Map<String, Label> attributeLabels = new ConcurrentHashMap<>();
+  private final MeshHeaders headers;
+  private final Held held = new Held();
+
+  /** Covers every zone that has added to the response. */
+  private Label label = Label.PUBLIC;
+
+  private ErrorPage.Finder errorPages;
+  private @Nullable ErrorPage errorPage;
+  private @Nullable FlowException outcome;
+  private boolean committed;
+  private boolean abandoned;
+  private boolean framed;
+  private boolean closed;
+  private volatile boolean broken;
+
+  Reply(
+      HttpServletResponse container,
+      Peer caller,
+      Zone zone,
+      MeshHeaders headers,
+      ErrorPage.Finder errorPages) {
+    this.errorPages = errorPages;
+    this.container = container;
+    this.caller = caller;
+    this.zone = zone;
+    this.headers = headers;
+  }
+
+  /** The zone that this thread sends in. If it has none, the response ends with a refusal. */
+  Zone sendingZone() {
+    Zone from = Peer.sendingZone(zone);
+    if (from != null) {
+      return from;
+    }
+    FlowException refused = caller.gate().refuse(RefusedException.Reason.NO_ZONE).await();
+    stopIfOpen(refused);
+    throw refused;
+  }
+
+  private synchronized void stopIfOpen(FlowException denied) {
+    try {
+      if (!closed) {
+        stop(denied);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Records that this thread's zone adds to the response, and gives that zone. */
+  private Zone touch() {
+    Zone from = sendingZone();
+    label = label.join(from.label());
+    return from;
+  }
+
+  /**
+   * Headers go straight to the container, which has ways of its own to commit them. An enforcer
+   * would block such a response for its missing label, but a plain caller needs the check now.
+   */
+  synchronized void beforeHeader() {
+    Label before = label;
+    Zone from = touch();
+    Denial denial =
+        caller.plain() && !closed && !before.equals(label) ? caller.send(from, label) : null;
+    if (denial != null) {
+      stopIfOpen(denial.await());
+    }
+  }
+
+  @Override
+  public void write(int oneByte) throws IOException {
+    write(new byte[] {(byte) oneByte}, 0, 1);
+  }
+
+  @Override
+  public synchronized void write(byte[] bytes, int offset, int length) throws IOException {
+    if (outcome != null) {
+      throw outcome;
+    }
+    if (!isOpen()) {
+      return;
+    }
+    if (length > Frame.MAX_PAYLOAD && isAllThatWasDeclared(length)) {
+      send(bytes, offset, length, true);
+    }
+    for (int done = 0; done < length && !closed; ) {
+      if (held.size() == Frame.MAX_PAYLOAD) {
+        send(false);
+      }
+      int count = Math.min(length - done, Frame.MAX_PAYLOAD - held.size());
+      touch();
+      held.write(bytes, offset + done, count);
+      done += count;
+    }
+  }
+
+  /** Such a write completes the response, so it needs neither a copy nor frames. */
+  private boolean isAllThatWasDeclared(int length) {
+    return !committed
+        && held.size() == 0
+        && Integer.toString(length).equals(container.getHeader("Content-Length"));
+  }
+
+  @Override
+  public synchronized void flush() throws IOException {
+    if (isOpen()) {
+      send(false);
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (isOpen()) {
+      send(true);
+    }
+  }
+
+  private boolean isOpen() {
+    return !closed && errorPage == null;
+  }
+
+  /** If the application has a page for this error, drops what is written until that is taken. */
+  synchronized boolean awaitErrorPage(
+      int status, @Nullable String message, @Nullable Throwable cause) {
+    errorPage = errorPages.find(status, message, cause);
+    return awaitsErrorPage();
+  }
+
+  synchronized boolean awaitsErrorPage() {
+    return errorPage != null;
+  }
+
+  /** Gives the page to show now, if there is one. An error in that page gets none. */
+  synchronized @Nullable ErrorPage takeErrorPage() {
+    ErrorPage page = closed ? null : errorPage;
+    if (page != null) {
+      errorPages = ErrorPage.Finder.NONE;
+      container.setContentLengthLong(-1);
+    }
+    errorPage = null;
+    return page;
+  }
+
+  /** Like {@link #close}, where nobody is left to hear of a denial. */
+  void finish() throws IOException {
+    try {
+      close();
+    } catch (FlowException told) {
+      // The caller has it.
+    }
+  }
+
+  private void send(boolean last) throws IOException {
+    send(held.array(), 0, held.size(), last);
+  }
+
+  private void send(byte[] bytes, int offset, int length, boolean last) throws IOException {
+    Zone from = touch();
+    try {
+      if (caller.plain()) {
+        Interruption.handOver(caller, from, label, () -> pass(bytes, offset, length, last));
+      } else {
+        Denial.requireNone(caller.send(from, label));
+        pass(bytes, offset, length, last);
+      }
+    } catch (FlowException e) {
+      stop(e);
+      throw e;
+    }
+  }
+
+  private void pass(byte[] bytes, int offset, int length, boolean last) throws IOException {
+    if (!committed) {
+      commit(last, length);
+    }
+    closed = last;
+    ServletOutputStream out = container.getOutputStream();
+    if (framed) {
+      out.write(Frame.data(label, ByteBuffer.wrap(bytes, offset, length)));
+      if (last) {
+        out.write(Frame.end(label));
+      }
+    } else if (length > 0) {
+      // The container closes the stream at the declared length, and then rejects even no bytes.
+      out.write(bytes, offset, length);
+    }
+    held.reset();
+    if (last) {
+      out.close();
+    } else {
+      out.flush();
+    }
+  }
+
+  private void commit(boolean whole, int length) {
+    committed = true;
+    for (String copied : MeshHeaders.ALL) {
+      if (container.containsHeader(copied)) {
+        container.setHeader(copied, null);
+      }
+    }
+    boolean hasBody = !headers.bodiless(container.getStatus());
+    framed = hasBody && !whole && !caller.plain();
+    if (framed) {
+      container.setContentLengthLong(-1);
+      container.setHeader(MeshHeaders.FRAMES, MeshHeaders.FRAMES_VERSION);
+    } else if (hasBody && whole) {
+      container.setContentLengthLong(length);
+    }
+    if (!caller.plain()) {
+      container.setHeader(MeshHeaders.LABEL, headers.seal(Direction.RESPONSE, label, framed));
+    }
+  }
+
+  /** Ends the response with a block or refusal, in place of all that has not gone yet. */
+  synchronized void stop(FlowException denied) throws IOException {
+    outcome = denied;
+    closed = true;
+    if (!committed) {
+      committed = true;
+      boolean blocked = denied instanceof BlockedException;
+      container.reset();
+      container.setStatus(
+          blocked ? HttpServletResponse.SC_FORBIDDEN : HttpServletResponse.SC_SERVICE_UNAVAILABLE);
+      container.setHeader(blocked ? MeshHeaders.BLOCKED : MeshHeaders.REFUSED, Peer.token(denied));
+      container.setContentLengthLong(0);
+      container.getOutputStream().close();
+    } else if (framed) {
+      container.getOutputStream().write(Frame.stop(denied));
+      container.getOutputStream().close();
+    } else {
+      broken = true;
+    }
+  }
+
+  /** Ends the response of a servlet that threw. Even a bare 500 tells something, so is checked. */
+  synchronized void fail(Throwable failure) throws IOException {
+    if (closed) {
+      return;
+    }
+    FlowException passedOn = FlowException.behind(failure);
+    if (passedOn != null) {
+      stop(passedOn);
+    } else if (committed) {
+      closed = true;
+      broken = true;
+    } else {
+      abandon();
+      int status = HttpServletResponse.SC_INTERNAL_SERVER_ERROR;
+      container.setStatus(status);
+      if (!awaitErrorPage(status, failure.getMessage(), failure)) {
+        finish();
+      }
+    }
+  }
+
+  /** Drops the headers and body so far, unless some have gone. */
+  synchronized void abandon() {
+    abandoned = true;
+    if (!committed) {
+      container.reset();
+      held.reset();
+    }
+  }
+
+  /** Drops the body so far. */
+  synchronized void discard() {
+    Preconditions.checkState(!committed, "the response is committed");
+    held.reset();
+  }
+
+  /** Whether the only way left to tell the caller of a failure is to close the connection. */
+  boolean broken() {
+    return broken;
+  }
+
+  synchronized boolean abandoned() {
+    return abandoned;
+  }
+
+  synchronized boolean committed() {
+    return committed;
+  }
+
+  HttpServletResponse container() {
+    return container;
+  }
+
+  Peer caller() {
+    return caller;
+  }
+
+  /** Of the request's attributes that were set with more than its own label, as in a sub-zone. */
+  Map<String, Label> attributeLabels() {
+    return attributeLabels;
+  }
+
+  Zone zone() {
+    return zone;
+  }
+
+  @Override
+  public boolean isReady() {
+    return true;
+  }
+
+  @Override
+  public void setWriteListener(WriteListener listener) {
+    throw GuardedRequest.unsupported("non-blocking output");
+  }
+
+  private static final class Held extends ByteArrayOutputStream {
+    byte[] array() {
+      return buf;
+    }
+  }
+}

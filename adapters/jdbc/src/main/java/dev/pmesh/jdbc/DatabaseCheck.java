@@ -1,0 +1,118 @@
+package dev.pmesh.jdbc;
+
+import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Installation;
+import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.policy.Policy;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import javax.sql.DataSource;
+
+/**
+ * Looks for ways in which a database's labelled data could be read without an enforcer, or lost.
+ */
+public final class DatabaseCheck {
+  private static final String READERS = Queries.resource(DatabaseCheck.class, "readers.sql");
+
+  private static final String ANY_TABLE =
+      """
+      SELECT 1 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE nspname !~ '^(pg_|information_schema$)' LIMIT 1
+      """;
+
+  private static final String OPEN_DOORS =
+      """
+      SELECT format('line %s of pg_hba.conf admits clients by "%s", not by their certificate',
+        line_number, auth_method)
+      FROM pg_hba_file_rules WHERE auth_method IN ('trust', 'ident')
+      """;
+
+  private static final String SETTINGS =
+      """
+      SELECT format('the setting %s is %s, so %s', name, setting, harm)
+      FROM pg_settings JOIN (VALUES
+        ('ssl', '{on}', 'rows cross the network in the clear'),
+        ('fsync', '{on}', 'a crash can lose labels'),
+        ('synchronous_commit', '{on,remote_apply}', 'a crash or a failover can lose labels'),
+        ('log_min_messages', '{log,fatal,panic}', 'the server''s log can hold values'),
+        ('log_min_error_statement', '{panic}', 'the server''s log can hold values'),
+        ('log_error_verbosity', '{terse}', 'the server''s log can hold values'),
+        ('log_statement', '{none}', 'the server''s log can hold values'),
+        ('log_min_duration_statement', '{-1}', 'the server''s log can hold values'),
+        ('log_min_duration_sample', '{-1}', 'the server''s log can hold values'),
+        ('log_transaction_sample_rate', '{0}', 'the server''s log can hold values')
+      ) safe (name, settings, harm) USING (name)
+      WHERE setting <> ALL (settings::text[]) ORDER BY name
+      """;
+
+  private static final String IN_DOUBT =
+      """
+      SELECT 'it crashed with no proof that it lost nothing, so reads of rows are refused: '
+        || 'see ''pmesh sql vouch'''
+      FROM pmesh.tables WHERE doubt <> '-' LIMIT 1
+      """;
+
+  private DatabaseCheck() {}
+
+  private record Reader(String role, String how) {}
+
+  /**
+   * One sentence for each problem. Superusers are operators, and are not reported. A database with
+   * no tables need not be enrolled.
+   *
+   * @param operator a superuser's connection to the primary
+   */
+  public static List<String> problems(Connection operator, Policy policy) throws SQLException {
+    return problems(operator, policy, List.of());
+  }
+
+  /** The same, and also tries to read and write through some clients that have no guard. */
+  public static List<String> problems(Connection operator, Policy policy, List<DataSource> clients)
+      throws SQLException {
+    boolean empty =
+        !Installation.exists(Access.on(operator)) && Queries.run(operator, ANY_TABLE).isEmpty();
+    List<String> problems = new ArrayList<>(empty ? List.of() : readers(operator, policy, clients));
+    StandbyCheck.problem(operator).ifPresent(problems::add);
+    problems.addAll(Queries.run(operator, OPEN_DOORS));
+    problems.addAll(Queries.run(operator, SETTINGS));
+    return problems;
+  }
+
+  private static List<String> readers(Connection operator, Policy policy, List<DataSource> clients)
+      throws SQLException {
+    List<String> problems = new ArrayList<>();
+    try {
+      Installation.read(Access.on(operator));
+    } catch (SQLException e) {
+      if (!"55000".equals(e.getSQLState())) {
+        throw e;
+      }
+      return List.of(String.valueOf(e.getMessage()));
+    }
+    problems.addAll(Queries.run(operator, IN_DOUBT));
+    UnguardedClients unguarded = new UnguardedClients(operator);
+    List<String> services = new ArrayList<>();
+    for (Reader reader :
+        Queries.list(
+            operator,
+            READERS,
+            row -> new Reader(row.getString(1), row.getString(2)),
+            (Object) unguarded.tables().toArray(String[]::new))) {
+      if (Roles.belongs(reader.role, policy)) {
+        services.add(reader.role);
+      } else {
+        problems.add("the role " + reader.role + " is no service of the policy, yet " + reader.how);
+      }
+    }
+    Optional<String> open = unguarded.problemAs(services);
+    for (int i = 0; open.isEmpty() && i < clients.size(); i++) {
+      open = unguarded.problemThrough(clients.get(i));
+    }
+    open.ifPresent(problems::add);
+    problems.addAll(MisspeltSources.find(operator, policy));
+    return problems;
+  }
+}

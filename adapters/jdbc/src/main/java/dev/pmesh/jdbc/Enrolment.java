@@ -1,0 +1,174 @@
+package dev.pmesh.jdbc;
+
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Installation;
+import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.Queries.Work;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Prepares a database for guards. It rewrites no rows, and can be repeated for new tables. */
+public final class Enrolment {
+  private static final Logger log = LoggerFactory.getLogger(Enrolment.class);
+
+  /** Each table is locked until its transaction ends, and the server has room for few locks. */
+  private static final int TABLES_PER_TRANSACTION = 50;
+
+  private static final int CONNECTIONS = 4;
+  private static final Executor OWN_THREAD = task -> new Thread(task, "pmesh-enrol").start();
+
+  /** Flyway's and Liquibase's own tables. Operators write them with no label, and no guard may. */
+  static final String MIGRATION_HISTORIES =
+      "('flyway_schema_history', 'databasechangelog', 'databasechangeloglock')";
+
+  private static final String NEW_TABLES =
+      """
+      SELECT c.oid::regclass FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE relkind = 'r' AND nspname !~ '^(pg_|information_schema$|pmesh$)'
+        AND NOT EXISTS (SELECT FROM pmesh.tables WHERE rel = c.oid)
+        AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid OR inhparent = c.oid)
+        AND NOT EXISTS (SELECT FROM pg_depend
+          WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e')
+        AND relname NOT IN %s
+      ORDER BY c.oid
+      """
+          .formatted(MIGRATION_HISTORIES);
+
+  private static final String OPEN_SCHEMAS =
+      """
+      SELECT format('GRANT USAGE, CREATE ON SCHEMA %1$I TO pmesh_guard;'
+        || ' GRANT USAGE ON ALL SEQUENCES IN SCHEMA %1$I TO pmesh_guard', nspname)
+      FROM pg_namespace n
+      WHERE nspname = 'public' OR EXISTS (
+        SELECT FROM pmesh.tables JOIN pg_class c ON c.oid = rel WHERE relnamespace = n.oid)
+      """;
+
+  private Enrolment() {}
+
+  /**
+   * A table that was enrolled.
+   *
+   * @param hadRows if so, reads of those rows are blocked unless the policy has a source for it
+   */
+  public record Enrolled(String table, boolean hadRows) {}
+
+  /**
+   * Enrols every table that is not yet, except those that are partitioned, inherit, or have a row
+   * type that cannot gain a column. {@link UnusableTables} names them. The history tables of Flyway
+   * and Liquibase are left alone too.
+   *
+   * @param operator a superuser's connection in auto-commit mode
+   * @param name the control plane's name for this database, which no other database or shard has
+   */
+  @CanIgnoreReturnValue
+  public static List<Enrolled> enrol(Connection operator, String name) throws SQLException {
+    prepare(operator, name);
+    return finish(operator);
+  }
+
+  /**
+   * The same, on several connections if there are many tables.
+   *
+   * @param operators opens one more connection like {@code operator}
+   */
+  @CanIgnoreReturnValue
+  public static List<Enrolled> enrol(Connection operator, String name, Work<Connection> operators)
+      throws SQLException {
+    prepare(operator, name);
+    Queue<List<String>> waiting =
+        new ConcurrentLinkedQueue<>(
+            Lists.partition(Queries.run(operator, NEW_TABLES), TABLES_PER_TRANSACTION));
+    List<Enrolled> enrolled = new ArrayList<>();
+    Stream.generate(
+            () -> CompletableFuture.supplyAsync(() -> addAll(operators, waiting), OWN_THREAD))
+        .limit(waiting.size() > CONNECTIONS ? CONNECTIONS : 0)
+        .toList()
+        .forEach(share -> enrolled.addAll(share.join()));
+    enrolled.addAll(finish(operator));
+    return enrolled;
+  }
+
+  /**
+   * Stops at an error, and leaves the rest to {@link #finish}, which reports one that lasts. Two
+   * connections collide if their tables share a sequence, and a server may admit no further one.
+   */
+  private static List<Enrolled> addAll(Work<Connection> operators, Queue<List<String>> waiting) {
+    List<Enrolled> enrolled = new ArrayList<>();
+    try (Connection own = operators.run()) {
+      for (List<String> some = waiting.poll(); some != null; some = waiting.poll()) {
+        enrolled.addAll(add(own, some));
+      }
+    } catch (SQLException e) {
+      log.debug("Enrolment goes on with one connection less", e);
+    }
+    return enrolled;
+  }
+
+  /**
+   * Brings a database that an earlier release enrolled up to date, as {@link #enrol} also does. Its
+   * guards go on working until it is {@linkplain Closing closed}.
+   *
+   * @return whether there was anything to do
+   */
+  @CanIgnoreReturnValue
+  public static boolean migrate(Connection operator) throws SQLException {
+    return Scripts.migrate(operator);
+  }
+
+  private static void prepare(Connection operator, String name) throws SQLException {
+    if (!name.matches("[\\w.-]{1,100}")) {
+      throw new IllegalArgumentException(
+          "a database's name has 1 to 100 letters, digits, dots, hyphens and underscores");
+    }
+    if (Installation.exists(Access.on(operator))) {
+      migrate(operator);
+      Scripts.addFunctions(operator);
+    } else {
+      Scripts.install(operator, name);
+    }
+    String known = Installation.read(Access.on(operator)).name();
+    if (!known.equals(name)) {
+      throw new SQLException("the database is enrolled as " + known + ", not " + name, "55000");
+    }
+  }
+
+  private static List<Enrolled> finish(Connection operator) throws SQLException {
+    List<Enrolled> enrolled = add(operator, Queries.run(operator, NEW_TABLES));
+    for (String grant : Queries.run(operator, OPEN_SCHEMAS)) {
+      Queries.run(operator, grant);
+    }
+    return enrolled;
+  }
+
+  /**
+   * Enrols just these new tables, in schemas that {@link #enrol} has opened. Several connections
+   * may do so at once.
+   *
+   * @param tables names as SQL would write them
+   */
+  @CanIgnoreReturnValue
+  public static List<Enrolled> add(Connection operator, List<String> tables) throws SQLException {
+    List<Enrolled> enrolled = new ArrayList<>();
+    for (List<String> some : Lists.partition(tables, TABLES_PER_TRANSACTION)) {
+      enrolled.addAll(
+          Queries.list(
+              operator,
+              "SELECT pmesh.name_of(t), had_rows FROM unnest(?::text[]::regclass[]) t,"
+                  + " pmesh.enrol(t) had_rows WHERE had_rows IS NOT NULL",
+              row -> new Enrolled(row.getString(1), row.getBoolean(2)),
+              operator.createArrayOf("text", some.toArray())));
+    }
+    return enrolled;
+  }
+}

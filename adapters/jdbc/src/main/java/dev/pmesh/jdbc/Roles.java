@@ -1,0 +1,141 @@
+package dev.pmesh.jdbc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Installation;
+import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.policy.Kind;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.sql.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Who may log in to a database. Only the role {@code pmesh_guard} can read enrolled tables. The
+ * roles {@code service:NAME} are members of {@code pmesh_service}, which may switch to that role
+ * but does not inherit its rights.
+ */
+public final class Roles {
+  private static final String PREFIX = new Identity(Role.SERVICE, "").toString();
+  private static final int MAX_NAME_BYTES = 63;
+  private static final List<String> DUPLICATE = List.of("23505", "42710");
+  private static final String MEMBERS =
+      """
+      SELECT DISTINCT pg_get_userbyid(member) FROM pg_auth_members
+      WHERE roleid = ?::text::regrole AND member <> 'pmesh_service'::regrole
+      """;
+
+  private static final String GUARD = "pmesh_guard";
+  private static final String SERVICES = "pmesh_service";
+
+  private Roles() {}
+
+  /** Lets services in, through a connection in auto-commit mode. */
+  public static void admit(Connection operator, Collection<String> services) throws SQLException {
+    createGroups(operator);
+    Access access = Access.on(operator);
+    // The guards of format 1 do not switch roles.
+    boolean inheriting = Installation.exists(access) && Installation.servesFormatOne(access);
+    for (String group : inheriting ? List.of(SERVICES, GUARD) : List.of(SERVICES)) {
+      List<String> members = Queries.run(operator, MEMBERS, group);
+      for (String service : services) {
+        String role = PREFIX + service;
+        if (role.getBytes(UTF_8).length > MAX_NAME_BYTES) {
+          throw new SQLException("the role name " + role + " is over 63 bytes", "42622");
+        }
+        if (!members.contains(role)) {
+          unlessDone(operator, "CREATE ROLE " + Sql.quote(role) + " LOGIN");
+          unlessDone(operator, "GRANT " + group + " TO " + Sql.quote(role));
+        }
+      }
+    }
+  }
+
+  /**
+   * Admits the services that a policy names, and shuts out the ones that it no longer covers. A
+   * service that is covered only by a name with {@code *} must be {@linkplain #admit admitted}.
+   *
+   * @return the roles that were shut out
+   */
+  @CanIgnoreReturnValue
+  public static List<String> follow(Connection operator, Policy policy) throws SQLException {
+    admit(
+        operator,
+        policy.destinations(Kind.SERVICE).stream()
+            .filter(name -> !name.endsWith("*") && belongs(PREFIX + name, policy))
+            .toList());
+
+    List<String> strangers =
+        members(operator).stream().filter(role -> !belongs(role, policy)).toList();
+    for (String role : strangers) {
+      Queries.run(operator, "REVOKE " + GUARD + ", " + SERVICES + " FROM " + Sql.quote(role));
+      // A session keeps the role that it has switched to.
+      Queries.run(
+          operator,
+          "SELECT pg_terminate_backend(pid, 1000) FROM pg_stat_activity"
+              + " WHERE usename = ? AND pid <> pg_backend_pid()",
+          role);
+    }
+    return strangers;
+  }
+
+  /** Leaves the roles that inherit the guard's rights only the right to switch to it. */
+  static void stopInheritance(Connection operator) throws SQLException {
+    createGroups(operator);
+    for (String role : Queries.run(operator, MEMBERS, GUARD)) {
+      Queries.run(
+          operator,
+          "GRANT %1$s TO %3$s; REVOKE %2$s FROM %3$s".formatted(SERVICES, GUARD, Sql.quote(role)));
+    }
+  }
+
+  private static Set<String> members(Connection operator) throws SQLException {
+    Set<String> members = new TreeSet<>(Queries.run(operator, MEMBERS, SERVICES));
+    members.addAll(Queries.run(operator, MEMBERS, GUARD));
+    return members;
+  }
+
+  /** Lets admitted services use every table in {@code public} of a database that has no labels. */
+  public static void grantAll(Connection operator) throws SQLException {
+    createGroups(operator);
+    Queries.run(
+        operator,
+        "GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA public TO pmesh_service;"
+            + " GRANT USAGE ON ALL SEQUENCES IN SCHEMA public TO pmesh_service");
+  }
+
+  /** Whether a role is that of a service in the policy. Only its enforcer has its certificate. */
+  static boolean belongs(String role, Policy policy) {
+    return role.startsWith(PREFIX)
+        && policy.destination(role.substring(PREFIX.length())).kind() == Kind.SERVICE;
+  }
+
+  static void createGroups(Connection operator) throws SQLException {
+    unlessDone(operator, "CREATE ROLE pmesh_guard NOLOGIN BYPASSRLS");
+    unlessDone(operator, "CREATE ROLE pmesh_service NOLOGIN NOINHERIT");
+    unlessDone(operator, "GRANT pmesh_guard TO pmesh_service");
+    String bypasses = "SELECT 1 FROM pg_roles WHERE rolname = 'pmesh_guard' AND rolbypassrls";
+    if (Queries.run(operator, bypasses).isEmpty()) {
+      Queries.run(operator, "ALTER ROLE pmesh_guard BYPASSRLS");
+    }
+  }
+
+  /** Roles belong to the whole server, so the enrolment of another database may come first. */
+  private static void unlessDone(Connection operator, String sql) throws SQLException {
+    try {
+      Queries.run(operator, sql);
+    } catch (SQLException e) {
+      if (!DUPLICATE.contains(String.valueOf(e.getSQLState()))) {
+        throw e;
+      }
+    }
+  }
+}

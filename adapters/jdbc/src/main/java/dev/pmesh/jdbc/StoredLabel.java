@@ -1,0 +1,110 @@
+package dev.pmesh.jdbc;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.base.Splitter;
+import dev.pmesh.jdbc.internal.store.Recent;
+import dev.pmesh.policy.Label;
+import dev.pmesh.sql.syntax.LabelColumn;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * A label as rows hold it: its {@linkplain Label#parts parts} in Base64, with commas between. The
+ * database joins two as a union, and needs no knowledge of the encoding.
+ *
+ * @param predates whether it covers rows from before enrolment, whose label is the table's source
+ * @param damaged whether a part could not be read
+ */
+public record StoredLabel(Label label, boolean predates, boolean damaged) {
+  /** The column that enrolment adds to a table. */
+  public static final String COLUMN = LabelColumn.NAME;
+
+  /** The label of no rows at all. */
+  public static final StoredLabel EMPTY = new StoredLabel(Label.PUBLIC, false, false);
+
+  /** The database puts this, an empty part, before the parts that a later write adds. */
+  private static final String RISE = ",-,";
+
+  private static final int CACHE_BYTES = 1 << 20;
+  private static final int ENTRY_BYTES = 200;
+
+  private static final LoadingCache<String, StoredLabel> PARSED =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(CACHE_BYTES)
+          .<String, StoredLabel>weigher((text, label) -> ENTRY_BYTES + 2 * text.length())
+          .build(StoredLabel::decode);
+
+  private static final LoadingCache<Label, String> WRITTEN =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(CACHE_BYTES)
+          .<Label, String>weigher((label, text) -> ENTRY_BYTES + 2 * text.length())
+          .build(StoredLabel::encode);
+
+  private static final int SHORT = 200;
+
+  private static final Recent<String, StoredLabel> LAST_PARSED =
+      new Recent<>(PARSED::get, (text, label) -> text.length() <= SHORT);
+
+  private static final Recent<Label, String> LAST_WRITTEN =
+      new Recent<>(WRITTEN::get, (label, text) -> text.length() <= SHORT);
+
+  /** What to put in a row's {@link #COLUMN}. */
+  public static String text(Label label) {
+    return Objects.requireNonNull(LAST_WRITTEN.get(label));
+  }
+
+  public static StoredLabel parse(String text) {
+    return Objects.requireNonNull(LAST_PARSED.get(text));
+  }
+
+  /** What a row's label was at first, and then what each of its rises added. */
+  public static List<StoredLabel> steps(String text) {
+    return Splitter.on(RISE).splitToStream(text).map(StoredLabel::parse).toList();
+  }
+
+  /** A text with the same rises, each of which has been changed. */
+  static String changeSteps(String text, UnaryOperator<Label> change) {
+    return steps(text).stream()
+        .map(step -> text(change.apply(step.label)) + (step.predates ? ",*" : ""))
+        .collect(Collectors.joining(RISE));
+  }
+
+  public StoredLabel join(StoredLabel other) {
+    Label joined = other.label.join(label);
+    if (joined.equals(other.label) && !predates && !damaged) {
+      return other;
+    }
+    return new StoredLabel(joined, predates || other.predates, damaged || other.damaged);
+  }
+
+  private static String encode(Label label) {
+    Base64.Encoder base64 = Base64.getEncoder().withoutPadding();
+    return label.parts().stream()
+        .map(part -> base64.encodeToString(part.encode()))
+        .collect(Collectors.joining(","));
+  }
+
+  private static StoredLabel decode(String text) {
+    List<Label> parts = new ArrayList<>();
+    boolean predates = false;
+    for (String part : Splitter.on(',').split(text)) {
+      if (part.equals("*")) {
+        predates = true;
+      } else if (!part.equals("-")) {
+        try {
+          parts.add(Label.decode(Base64.getDecoder().decode(part)));
+        } catch (IllegalArgumentException e) {
+          return new StoredLabel(Label.PUBLIC, predates, true);
+        }
+      }
+    }
+    return new StoredLabel(Label.joinAll(parts), predates, false);
+  }
+}

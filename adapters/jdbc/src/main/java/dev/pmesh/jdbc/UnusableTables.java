@@ -1,0 +1,150 @@
+package dev.pmesh.jdbc;
+
+import com.google.common.collect.Lists;
+import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Call;
+import dev.pmesh.jdbc.internal.store.Installation;
+import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.Schema;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.sql.Analyzer;
+import dev.pmesh.sql.Relation;
+import dev.pmesh.sql.UntraceableException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
+
+/** Finds the tables and views that a guard would refuse, by the guard's own rules. */
+public final class UnusableTables {
+  private static final int TABLES_PER_QUERY = 500;
+
+  /** A partition is reported with its table. */
+  private static final String NAMES =
+      """
+      SELECT nspname, array_agg(relname::text) FROM pg_class c
+      JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND NOT relispartition
+        AND nspname !~ '^(pg_|information_schema$|pmesh$)'
+        AND NOT EXISTS (SELECT FROM pg_depend
+          WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e')
+        AND relname NOT IN %s
+      GROUP BY 1
+      """
+          .formatted(Enrolment.MIGRATION_HISTORIES);
+
+  private final Policy policy;
+  private final Map<List<String>, Table> tables = new HashMap<>();
+  private final TreeSet<String> found = new TreeSet<>();
+
+  private UnusableTables(Policy policy) {
+    this.policy = policy;
+  }
+
+  /**
+   * One sentence for each limit, with its cause. None if the database is not enrolled.
+   *
+   * @param operator a superuser's connection in auto-commit mode
+   */
+  public static List<String> find(Connection operator, Policy policy) throws SQLException {
+    Access access = Access.on(operator);
+    try {
+      Installation.read(access);
+    } catch (SQLException e) {
+      if (!"55000".equals(e.getSQLState())) {
+        throw e;
+      }
+      return List.of();
+    }
+    // Names are printed as a guard sees them.
+    String path = access.run("SHOW search_path").get(0);
+    access.run("SET search_path = pg_catalog");
+    try {
+      return new UnusableTables(policy).examine(operator, access);
+    } finally {
+      access.run("SELECT set_config('search_path', ?, false)", path);
+    }
+  }
+
+  private List<String> examine(Connection operator, Access access) throws SQLException {
+    Schema schema = new Schema(access.run("SELECT pmesh.at(NULL)").get(0), "");
+    for (Map.Entry<String, List<String>> names :
+        Queries.list(
+            operator,
+            NAMES,
+            row -> Map.entry(row.getString(1), List.of((String[]) row.getArray(2).getArray())))) {
+      for (List<String> some : Lists.partition(names.getValue(), TABLES_PER_QUERY)) {
+        for (Table table : schema.fetch(access, names.getKey(), some)) {
+          tables.put(List.of(names.getKey(), table.relation().name()), table);
+        }
+      }
+    }
+    tables.values().forEach(this::examine);
+    List<String> all = new ArrayList<>();
+    impure(schema.dependencies().ofDatabase(access))
+        .ifPresent(cause -> all.add("no table can be used: " + cause));
+    all.addAll(found);
+    return all;
+  }
+
+  private void examine(Table table) {
+    Relation relation = table.relation();
+    boolean view = relation.definition() != null;
+    Optional<String> unreadable =
+        Optional.ofNullable(relation.unreadable())
+            .or(() -> impure(table.calls(List.of())))
+            .or(() -> view ? untraceable(relation) : Optional.empty());
+    if (unreadable.isPresent()) {
+      found.add(table.name() + " cannot be used: " + unreadable.get());
+      return;
+    }
+    for (String column : table.extendedColumns()) {
+      found.add(table.name() + "." + column + " cannot be used: it has a type from an extension");
+    }
+    if (!view) {
+      Optional.ofNullable(relation.unwritable())
+          .or(() -> impure(table.calls()))
+          .ifPresent(cause -> found.add(table.name() + " cannot be written: " + cause));
+    }
+    if (table.deleteCascades()) {
+      found.add(table.name() + " takes no DELETE: a foreign key cascades from it");
+    }
+    if (table.updateCascades()) {
+      found.add(table.name() + " takes no UPDATE: a foreign key cascades from it");
+    }
+  }
+
+  private Optional<String> untraceable(Relation view) {
+    Analyzer analyzer =
+        new Analyzer(
+            (in, name) ->
+                table(Objects.requireNonNullElse(in, Relation.DEFAULT_SCHEMA), name)
+                    .map(Table::relation),
+            policy::isPure);
+    try {
+      return impure(
+          analyzer.analyze("SELECT FROM " + view.sqlName()).scans().stream()
+              .flatMap(
+                  scan ->
+                      table(scan.table().schema(), scan.table().name()).stream()
+                          .flatMap(table -> table.calls(scan.columns()).stream()))
+              .toList());
+    } catch (UntraceableException e) {
+      return Optional.ofNullable(e.getMessage());
+    }
+  }
+
+  private Optional<Table> table(String schema, String name) {
+    return Optional.ofNullable(tables.get(List.of(schema, name)));
+  }
+
+  private Optional<String> impure(List<Call> calls) {
+    return Call.refusal(calls, policy).map(Throwable::getMessage);
+  }
+}

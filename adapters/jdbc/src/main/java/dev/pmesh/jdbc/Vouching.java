@@ -1,0 +1,81 @@
+package dev.pmesh.jdbc;
+
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Control;
+import dev.pmesh.jdbc.internal.store.HighWater;
+import dev.pmesh.jdbc.internal.store.Installation;
+import dev.pmesh.jdbc.internal.store.RestoreToken;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.audit.AuditEvent;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * An operator's word on what no program can find out: that a server is its database's primary, and
+ * that none of its crashes hid a volume that was rolled back.
+ *
+ * <p>It has rows served again after a crash that nothing witnessed, and opens the database again
+ * after the control plane was restored. What a known restore put on rows stays.
+ */
+public final class Vouching {
+  private Vouching() {}
+
+  /** Whether a guard has found that the database crashed with no witness. */
+  public static boolean isDue(Connection operator) throws SQLException {
+    return !Access.on(operator)
+        .run("SELECT 1 FROM pmesh.tables WHERE doubt <> '-' LIMIT 1")
+        .isEmpty();
+  }
+
+  /**
+   * Vouches for a database.
+   *
+   * @param operator a superuser's connection to the primary, in auto-commit mode
+   * @param who takes the decision, for the audit
+   * @param audit makes a record durable, or throws
+   */
+  public static void vouch(
+      Connection operator, Registry registry, Policy policy, String who, Consumer<AuditEvent> audit)
+      throws SQLException {
+    state(operator, new Control(registry, () -> policy), who, audit, false);
+  }
+
+  /**
+   * As {@link #vouch}, for a database that was or may have been rolled back. Rows that were in
+   * doubt are read under their table's high-water label from then on.
+   */
+  public static void admitLoss(
+      Connection operator, Registry registry, Policy policy, String who, Consumer<AuditEvent> audit)
+      throws SQLException {
+    state(operator, new Control(registry, () -> policy), who, audit, true);
+  }
+
+  private static void state(
+      Connection operator,
+      Control control,
+      String who,
+      Consumer<AuditEvent> audit,
+      boolean rolledBack)
+      throws SQLException {
+    Access access = Access.on(operator);
+    String database = Installation.read(access).name();
+    new HighWater(control, database).requireMeanings(access);
+    audit.accept(
+        new AuditEvent(
+            AuditEvent.Kind.DECISION,
+            null,
+            who,
+            database,
+            rolledBack
+                ? "stated that the database may have been rolled back"
+                : "vouched that the database was not rolled back",
+            control.policy().get().version(),
+            "",
+            List.of(),
+            1));
+    new RestoreToken(control, database).vouch(access, rolledBack);
+  }
+}

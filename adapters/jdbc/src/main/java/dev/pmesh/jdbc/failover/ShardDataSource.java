@@ -1,0 +1,92 @@
+package dev.pmesh.jdbc.failover;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.jdbc.failover.PrimaryFinder.Server;
+import dev.pmesh.jdbc.internal.store.GuardRole;
+import dev.pmesh.jdbc.internal.store.Servers;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/**
+ * The driver's data source, for servers that fail over by themselves.
+ *
+ * <p>The driver alone tries one address after another, hangs on one that is frozen, and fails
+ * during a failover, whereupon a pool backs off. This waits for the new primary, and closes the
+ * connections to the old one. Change its settings only before the first connection.
+ */
+public final class ShardDataSource extends PGSimpleDataSource {
+  private static final long serialVersionUID = 1;
+  private static final int PATIENCE_SECONDS = 5;
+  private static final Duration RETRY = Duration.ofMillis(20);
+
+  private transient @Nullable Routes routes;
+
+  private record Routes(PrimaryFinder finder, Map<String, PGSimpleDataSource> asPrimary) {}
+
+  @Override
+  public Connection getConnection(@Nullable String user, @Nullable String password)
+      throws SQLException {
+    if (!"primary".equals(getTargetServerType())) {
+      return super.getConnection(user, password);
+    }
+    Routes known = routes(user, password);
+    int seconds = getLoginTimeout() > 0 ? getLoginTimeout() : PATIENCE_SECONDS;
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
+    for (boolean first = true; ; first = false) {
+      String primary = known.finder.await(deadline);
+      try {
+        return Objects.requireNonNull(known.asPrimary.get(primary)).getConnection(user, password);
+      } catch (SQLException e) {
+        if (!isUnavailable(e) || System.nanoTime() - deadline >= 0) {
+          throw e;
+        }
+        known.finder.doubt(primary);
+        Uninterruptibles.sleepUninterruptibly(first ? Duration.ZERO : RETRY);
+      }
+    }
+  }
+
+  /** Whether keepers choose the primary, so that this follows them with no help. */
+  public synchronized boolean followsKeepers() {
+    return routes != null && routes.finder.hasTerm();
+  }
+
+  /** Whether an error says that the server is gone, going or not there yet. */
+  static boolean isUnavailable(SQLException error) {
+    String state = String.valueOf(error.getSQLState());
+    return state.startsWith("08") || state.startsWith("57P");
+  }
+
+  private synchronized Routes routes(@Nullable String user, @Nullable String password) {
+    if (routes == null) {
+      Map<String, Server> servers = new LinkedHashMap<>();
+      Map<String, PGSimpleDataSource> asPrimary = new LinkedHashMap<>();
+      for (int i = 0; i < getServerNames().length; i++) {
+        PGSimpleDataSource any = Servers.copy(this, i, 1);
+        any.setTargetServerType("any");
+        any.setConnectTimeout(1);
+        any.setSocketTimeout(PATIENCE_SECONDS);
+        Server server =
+            new Server(
+                () -> GuardRole.markProbe(any.getConnection(user, password)),
+                WatchedSockets.watch());
+        PGSimpleDataSource primary = Servers.copy(this, i, 1);
+        primary.setHostRecheckSeconds(0);
+        primary.setSocketFactory(WatchedSockets.class.getName());
+        primary.setSocketFactoryArg(server.traffic().key);
+        String address = any.getServerNames()[0] + ":" + any.getPortNumbers()[0];
+        servers.put(address, server);
+        asPrimary.put(address, primary);
+      }
+      routes = new Routes(new PrimaryFinder(servers), asPrimary);
+    }
+    return routes;
+  }
+}

@@ -1,0 +1,88 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.policy.Label;
+import java.sql.BatchUpdateException;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Statements that take effect together or not at all. */
+final class Batch {
+  private final Session session;
+  private final Runner runner;
+  private final List<String> texts = new ArrayList<>();
+  private final List<Parameters> entries = new ArrayList<>();
+
+  /** Of the zones that added entries, whose text may hold their data. */
+  private Label added = Label.PUBLIC;
+
+  private @Nullable List<Outcome> returned;
+
+  Batch(Session session, Runner runner) {
+    this.session = session;
+    this.runner = runner;
+  }
+
+  void add(String sql, Parameters parameters) {
+    added = added.join(session.readers().gate().zone().label());
+    texts.add(sql);
+    entries.add(parameters);
+  }
+
+  /** Has each entry of a prepared statement run as this one, which returns its keys. */
+  void returnKeysBy(String sql) {
+    Collections.fill(texts, sql);
+    returned = new ArrayList<>();
+  }
+
+  List<Outcome> keys() {
+    return returned == null ? List.of() : returned;
+  }
+
+  long[] run() throws SQLException {
+    try {
+      return runAll();
+    } catch (BatchUpdateException e) {
+      throw e;
+    } catch (SQLException e) {
+      long[] counts = new long[entries.size()];
+      Arrays.fill(counts, Statement.EXECUTE_FAILED);
+      BatchUpdateException failed =
+          new BatchUpdateException(e.getMessage(), e.getSQLState(), e.getErrorCode(), counts, e);
+      failed.setNextException(e);
+      throw failed;
+    }
+  }
+
+  private long[] runAll() throws SQLException {
+    session.readers().gate().zone().join(added, "a batch's entry");
+    String first = texts.get(0);
+    if (texts.stream().allMatch(first::equals)) {
+      Optional<long[]> pipelined = session.pipeline(first, entries);
+      if (pipelined.isPresent()) {
+        return pipelined.get();
+      }
+    }
+    session.transaction().forgetIfOver();
+    return session.transaction().atomically(this::oneByOne, () -> session.commit("COMMIT"));
+  }
+
+  private long[] oneByOne() throws SQLException {
+    long[] counts = new long[entries.size()];
+    for (int i = 0; i < counts.length; i++) {
+      Outcome outcome = session.execute(texts.get(i), entries.get(i));
+      counts[i] = Math.max(0, outcome.count());
+      if (returned == null) {
+        runner.release();
+      } else {
+        returned.add(outcome);
+      }
+    }
+    return counts;
+  }
+}

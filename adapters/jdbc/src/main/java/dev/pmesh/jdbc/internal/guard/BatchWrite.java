@@ -1,0 +1,154 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.policy.Label;
+import dev.pmesh.sql.Sql;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a batch of a self-labelled plan without RETURNING. All entries get one label. */
+final class BatchWrite {
+  /**
+   * In the caller's transaction a {@link Combination} needs a savepoint. That costs two round trips
+   * and a place in the server's small cache of subtransactions, so only large batches get one.
+   */
+  private static final int LARGE = 200;
+
+  /** So many entries of up to 1 KB fit into one combination. */
+  private static final int PORTION = 4000;
+
+  private final Writes writes;
+  private final WritePlan plan;
+  private final Runner runner;
+  private final Transaction transaction;
+  private final Label label;
+
+  BatchWrite(Writes writes) throws SQLException {
+    this.writes = writes;
+    this.plan = writes.plan();
+    this.runner = writes.runner();
+    this.transaction = writes.session().transaction();
+    this.label = writes.prepareRowLocal();
+  }
+
+  long[] run(List<Parameters> entries) throws SQLException {
+    if (transaction.isAbsent() && committedAsOne(entries)) {
+      return ones(entries);
+    }
+    return transaction.atomically(
+        () -> {
+          transaction.wrote(plan.whole(), label);
+          if (!transaction.isCallers() || entries.size() < LARGE) {
+            return pipelined(entries);
+          }
+          List<long[]> counts = new ArrayList<>();
+          for (List<Parameters> portion : Lists.partition(entries, PORTION)) {
+            counts.add(writtenAsOne(portion) ? ones(portion) : pipelined(portion));
+          }
+          return Longs.concat(counts.toArray(long[][]::new));
+        });
+  }
+
+  /** Writes one row for each entry and commits, in one statement. If false, nothing has changed. */
+  private boolean committedAsOne(List<Parameters> entries) throws SQLException {
+    Entries arrays = plan.combination().entries(entries, runner.typesStrings());
+    try {
+      return arrays != null
+          && writes.autoCommitted(
+                  label, (deadline, ceiling) -> combined(arrays, entries.size(), deadline, ceiling))
+              != null;
+    } catch (SQLException e) {
+      if (!plan.combination().givesWayAfter(e)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** The same in the caller's transaction, which goes on either way. */
+  private boolean writtenAsOne(List<Parameters> entries) throws SQLException {
+    Entries arrays = plan.combination().entries(entries, runner.typesStrings());
+    return arrays != null
+        && runner.attempt(
+            () -> combined(arrays, entries.size(), Writes.NO_DEADLINE, null),
+            plan.combination()::givesWayAfter);
+  }
+
+  @CanIgnoreReturnValue
+  private Outcome combined(Entries arrays, int count, Double deadline, @Nullable String ceiling)
+      throws SQLException {
+    boolean tracked = transaction.isCallers();
+    Sql sql =
+        plan.combination().sql(runner, arrays, !deadline.isInfinite(), ceiling != null, tracked);
+    Object[] own = arrays.after(StoredLabel.text(label), deadline, ceiling, count);
+    ResultSet result = runner.run(sql, arrays.first(), own).getResultSet();
+    String written = Runner.text(result);
+    if (!plan.isBlind()) {
+      deliver(new RowLabels(plan.footprint()).addList(written));
+    }
+    if (tracked) {
+      writes.leaveToCaller(label, result.getString(2));
+    }
+    plan.combination().noteHit();
+    return Outcome.count(count);
+  }
+
+  private long[] pipelined(List<Parameters> entries) throws SQLException {
+    boolean tracked = transaction.isCallers();
+    List<String> written = new ArrayList<>();
+    List<String> keys = new ArrayList<>();
+    long[] counts =
+        runner.batch(
+            plan.batched(tracked),
+            entries,
+            row -> written.add(row.getString(1)) && tracked && keys.add(row.getString(2)),
+            StoredLabel.text(label));
+    if (!plan.isBlind()) {
+      deliverCounts(entries, counts, written);
+    }
+    if (written.isEmpty()) {
+      transaction.confirmAtCommit();
+    } else if (tracked) {
+      boolean whole = keys.stream().allMatch(key -> key.length() <= WrittenKeys.BATCH_LENGTH);
+      writes.leaveToCaller(label, whole ? String.join(",", keys) : null);
+    }
+    return counts;
+  }
+
+  private void deliverCounts(List<Parameters> entries, long[] counts, List<String> written)
+      throws SQLException {
+    RowLabels labels = new RowLabels(plan.footprint());
+    int next = 0;
+    for (int i = 0; i < counts.length; i++) {
+      String row = counts[i] == 1 ? written.get(next++) : null;
+      if (row == null || row.length() > WritePlan.BATCH_LABEL_LENGTH) {
+        row = runner.probe(plan.footprint(), entries.get(i));
+      }
+      labels.addList(row);
+    }
+    deliver(labels);
+    for (int i = 0; i < counts.length; i++) {
+      if (counts[i] == 0) {
+        writes.leftovers().label(labels, entries.get(i));
+      }
+    }
+  }
+
+  private void deliver(RowLabels labels) throws SQLException {
+    plan.table().covered(labels.get(plan.target()).label());
+    writes.clearance(labels).deliver();
+  }
+
+  private static long[] ones(List<Parameters> entries) {
+    long[] ones = new long[entries.size()];
+    Arrays.fill(ones, 1);
+    return ones;
+  }
+}

@@ -1,0 +1,166 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException.Reason;
+import dev.pmesh.enforcer.Target;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.Footprint.Sources;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Verdict;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The check of one result, which is made again when the policy or the reading zone changes. */
+final class Clearance {
+  private static final String NO_LABEL = "missing or damaged label";
+
+  private final Readers readers;
+  private final Footprint footprint;
+  private final RowLabels rows;
+  private final Label[] labels;
+  private Label label = Label.PUBLIC;
+  private long checkedVersion = -1;
+  private boolean current;
+  private @Nullable Zone joined;
+
+  Clearance(Readers readers, Footprint footprint, RowLabels rows) {
+    this.readers = readers;
+    this.footprint = footprint;
+    this.rows = rows;
+    this.labels = new Label[footprint.inputs().size() + 1];
+  }
+
+  /** Call before any part of the result becomes visible. It throws, or raises the current zone. */
+  Clearance deliver() throws SQLException {
+    current = false;
+    Zone zone = readers.gate().zone();
+    check(zone);
+    current = true;
+    if (zone != joined) {
+      List<Input> inputs = footprint.inputs();
+      for (int i = 0; i < inputs.size(); i++) {
+        zone.join(labels[i], inputs.get(i).table().name());
+      }
+      zone.join(label, footprint.origin());
+      joined = zone;
+    }
+    return this;
+  }
+
+  /**
+   * Call before each value of a row that was delivered. Only another zone needs a new check.
+   *
+   * @return whether it made one
+   */
+  boolean deliverAgain() throws SQLException {
+    boolean due = !current || readers.gate().zone() != joined;
+    if (due) {
+      deliver();
+    }
+    return due;
+  }
+
+  /** Checks without delivering, and gives the result's label. */
+  Label check(Zone zone) throws SQLException {
+    Policy policy = readers.gate().policy();
+    if (policy.version() != checkedVersion) {
+      judge(policy, footprint.sources(policy), zone);
+      checkedVersion = policy.version();
+      joined = null;
+    }
+    return label;
+  }
+
+  /** Whether the result would be allowed. Nothing is audited or counted. */
+  boolean wouldPass() throws SQLException {
+    Policy policy = readers.gate().policy();
+    Sources sources = footprint.sources(policy);
+    Label all = sources.views();
+    for (int i = 0; i < footprint.inputs().size(); i++) {
+      Label part = sources.fixed().get(i).join(rows.get(i).label());
+      if (!isWhole(rows.get(i), sources, i)
+          || footprint.inputs().get(i).store().under(policy).check(part) != Verdict.ALLOW) {
+        return false;
+      }
+      all = all.join(part);
+    }
+    return readers.allow(policy, all);
+  }
+
+  private void judge(Policy policy, Sources sources, Zone zone) {
+    Gate gate = readers.gate();
+    List<Input> inputs = footprint.inputs();
+    for (int i = 0; i < inputs.size(); i++) {
+      Input input = inputs.get(i);
+      String table = input.table().name();
+      if (!isWhole(rows.get(i), sources, i) || !isWhole(input.table().floor(), sources, i)) {
+        throw gate.reject(table, gate.self().name(), NO_LABEL, zone.id()).await();
+      }
+      labels[i] = sources.fixed().get(i).join(rows.get(i).label());
+      if (input.store().under(policy).check(labels[i]) != Verdict.ALLOW) {
+        gate.check(labels[i], input.store(), table, zone.id());
+      }
+    }
+    labels[inputs.size()] = sources.views();
+    label = inputs.size() == 1 ? labels[0].join(labels[1]) : Label.joinAll(Arrays.asList(labels));
+    for (Target reader : readers.targets()) {
+      if (reader.under(policy).check(label) != Verdict.ALLOW) {
+        gate.check(label, reader, culprit(policy, reader), zone.id());
+      }
+    }
+    for (int i = 0; i < inputs.size(); i++) {
+      requireNoDoubt(inputs.get(i).table(), sources, i);
+    }
+    for (Target reader : readers.targets()) {
+      countInto(reader);
+    }
+  }
+
+  /**
+   * After a crash with no witness, rows may have had a higher label than they show. To guess at it
+   * would block allowed flows and label their copies for good, so such a result has to wait.
+   */
+  private void requireNoDoubt(Table table, Sources sources, int input) {
+    if (table.isInDoubt()
+        && !(isWhole(table.doubt(), sources, input)
+            && labels[input].covers(table.doubt().label()))) {
+      throw readers.refuse(
+          Reason.IN_DOUBT,
+          "rows of " + table.name() + " wait for an operator: see 'pmesh sql vouch'");
+    }
+  }
+
+  /** Counts a flow from each input to a reader, or to a table that is written. Check first. */
+  void countInto(Target target) {
+    Origins origins = footprint.origins(readers.gate());
+    int inputs = labels.length - 1;
+    boolean seenWhole = inputs == 0;
+    for (int i = 0; i < inputs; i++) {
+      Label part = labels[i].join(labels[inputs]);
+      origins.count(i, target, part);
+      seenWhole = seenWhole || part.covers(label);
+    }
+    if (!seenWhole) {
+      origins.countWhole(target, label);
+    }
+  }
+
+  static boolean isWhole(StoredLabel stored, Sources sources, int input) {
+    return !stored.damaged() && (!stored.predates() || sources.sourced().get(input));
+  }
+
+  /** The first table that is forbidden by itself, for the audit. */
+  private String culprit(Policy policy, Target reader) {
+    for (int i = 0; i < footprint.inputs().size(); i++) {
+      if (reader.under(policy).check(labels[i]) == Verdict.BLOCK) {
+        return footprint.inputs().get(i).table().name();
+      }
+    }
+    return footprint.origin();
+  }
+}

@@ -1,0 +1,141 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import com.google.common.base.Ascii;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Target;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Verdict;
+import dev.pmesh.sql.Analysis.Kind;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Labels deadlocks, failures to serialize and locks that are not free. Each tells of all that its
+ * transaction has read, and of what others have written, locked or read there.
+ */
+final class Conflicts {
+  private final Session session;
+  private final Map<Table, Set<String>> columns = new HashMap<>();
+  private final Set<Table> views = new HashSet<>();
+  private final Set<Table> locked = new HashSet<>();
+  private boolean serializableByDefault;
+  private boolean begunSerializable;
+
+  Conflicts(Session session) {
+    this.session = session;
+  }
+
+  void setSerializableByDefault(boolean serializable) {
+    serializableByDefault = serializable;
+  }
+
+  /** Call with the text of each statement that controls a transaction. */
+  void noteControl(String statement) {
+    begunSerializable |= Ascii.toLowerCase(statement).contains("serializable");
+  }
+
+  /** Call once a transaction is over. */
+  void forget() {
+    begunSerializable = false;
+    if (!columns.isEmpty() || !views.isEmpty()) {
+      columns.clear();
+      views.clear();
+      locked.clear();
+    }
+  }
+
+  /** Call before a statement runs. */
+  void expect(Runner runner, Plans plans, Plan plan, Parameters parameters) throws SQLException {
+    // A statement with an unclassified column ends here, and so has no part in a later conflict.
+    plan.footprint().sources(session.readers().gate().policy());
+    if (!session.transaction().isAbsent()) {
+      remember(plan);
+    }
+    // The high-water label covers a write that reads no other row.
+    boolean covered = plan instanceof WritePlan write && write.isRowLocal();
+    if (!covered
+        && plan.analysis().kind() != Kind.EXPLAIN
+        && (plan.analysis().locking() || serializableByDefault || begunSerializable)) {
+      labelLocks(runner, plans, plan, parameters);
+    }
+  }
+
+  /**
+   * Checks a conflict's label, and joins it into the zone.
+   *
+   * @param plan null for a conflict at commit
+   */
+  void deliver(Plans plans, @Nullable Plan plan) throws SQLException {
+    if (plan != null) {
+      remember(plan);
+    }
+    Gate gate = session.readers().gate();
+    List<Input> inputs = new ArrayList<>();
+    columns.forEach(
+        (table, read) -> inputs.add(new Input(table, gate.target(table.name()), read, null, true)));
+    Footprint footprint = new Footprint(inputs, List.copyOf(views), plans.schema().stamp());
+    Access access = session.access();
+    RowLabels rows = new RowLabels(footprint).addList(access.run(footprint.probe().text()).get(0));
+    Clearance clearance = new Clearance(session.readers(), footprint, rows);
+    StoredLabel others = plans.locks().read(access, gate.policy(), columns.keySet(), locked);
+    if (others.damaged()) {
+      throw new SQLException("the label of a lock is damaged", "XX001");
+    }
+    // Not checked against the tables, which do not hold what those who lock them know.
+    Zone zone = gate.zone();
+    Label label = clearance.check(zone).join(others.label());
+    for (Target reader : session.readers().targets()) {
+      if (reader.under(gate.policy()).check(label) != Verdict.ALLOW) {
+        gate.check(label, reader, footprint.origin(), zone.id());
+      }
+      footprint.origins(gate).countWhole(reader, label);
+    }
+    clearance.deliver();
+    zone.join(label, footprint.origin());
+  }
+
+  private void remember(Plan plan) {
+    for (Input input : plan.footprint().inputs()) {
+      columns.computeIfAbsent(input.table(), table -> new HashSet<>()).addAll(input.columns());
+      if (plan.analysis().locking()) {
+        locked.add(input.table());
+      }
+    }
+    views.addAll(plan.footprint().views());
+    if (plan instanceof WritePlan write) {
+      columns.computeIfAbsent(write.table(), table -> new HashSet<>());
+      locked.add(write.table());
+    }
+  }
+
+  /** Which rows a statement locks depends on its zone, and on all that it reads. */
+  private void labelLocks(Runner runner, Plans plans, Plan plan, Parameters parameters)
+      throws SQLException {
+    Footprint footprint = plan.footprint();
+    List<Table> tables = footprint.inputs().stream().map(Input::table).distinct().toList();
+    Label label =
+        session.readers().gate().zone().label().join(session.checkAhead(plans, footprint));
+    // One table's own rows are under its high-water label, which a conflict carries anyway.
+    if (tables.size() > 1) {
+      RowLabels rows = session.transaction().ownWrites(footprint);
+      rows.addList(runner.probe(footprint, parameters));
+      for (int i = 0; i < footprint.inputs().size(); i++) {
+        label = label.join(rows.get(i).label());
+      }
+    }
+    List<Table> below = plans.locks().below(tables, label);
+    if (!below.isEmpty()) {
+      plans.locks().raise(session.access(), session.database(), below, label);
+    }
+  }
+}

@@ -1,0 +1,250 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.jdbc.GuardedConnection;
+import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.sql.Relation;
+import java.lang.reflect.Method;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLClientInfoException;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.Oid;
+import org.postgresql.core.TypeInfo;
+
+final class ConnectionFacade extends Facade {
+  private final Session session;
+  private final Connection physical;
+  private final Runner runner;
+  private @Nullable String timeZone;
+  private boolean timeZoneIsOver;
+  private int isolation;
+  private volatile boolean closedByCaller;
+
+  /** Takes the server's name for the level at which the connection's transactions start. */
+  ConnectionFacade(Session session, Connection physical, String isolation) {
+    this.session = session;
+    this.physical = physical;
+    this.runner = new Runner(physical);
+    noteIsolation(
+        switch (isolation) {
+          case "serializable" -> Connection.TRANSACTION_SERIALIZABLE;
+          case "repeatable read" -> Connection.TRANSACTION_REPEATABLE_READ;
+          case "read uncommitted" -> Connection.TRANSACTION_READ_UNCOMMITTED;
+          default -> Connection.TRANSACTION_READ_COMMITTED;
+        });
+  }
+
+  Connection proxy() {
+    return as(GuardedConnection.class);
+  }
+
+  @Override
+  @Nullable Object call(Object proxy, Method method, Object[] arguments) throws SQLException {
+    Connection self = (Connection) proxy;
+    Transaction transaction = session.transaction();
+    switch (method.getName()) {
+      case "createStatement" -> {
+        return statement(self, null, null, arguments, 0).as(Statement.class);
+      }
+      case "prepareStatement" -> {
+        Object keys = arguments.length == 2 ? arguments[1] : null;
+        return statement(self, (String) arguments[0], keys, arguments, 1)
+            .as(PreparedStatement.class);
+      }
+      case "commit" -> {
+        if (physical.getAutoCommit()) {
+          throw new SQLException("there is nothing to commit in auto-commit mode", "25P01");
+        }
+        commit();
+      }
+      case "rollback" -> {
+        if (arguments.length > 0) {
+          boolean failed = transaction.hasFailed();
+          forward(physical, method, arguments);
+          transaction.decision().undo(arguments[0], failed);
+        } else if (physical.getAutoCommit()) {
+          throw new SQLException("there is nothing to roll back in auto-commit mode", "25P01");
+        } else {
+          session.workFor(runner);
+          transaction.rollback();
+          endLoanIfOver();
+        }
+      }
+      case "setSavepoint" -> {
+        transaction.forgetIfOver();
+        session.awaitReplayIfIdle();
+        Object savepoint = Objects.requireNonNull(forward(physical, method, arguments));
+        transaction.decision().save(savepoint);
+        return savepoint;
+      }
+      case "releaseSavepoint" -> {
+        forward(physical, method, arguments);
+        transaction.decision().release(arguments[0]);
+      }
+      case "setAutoCommit" -> {
+        if (!arguments[0].equals(physical.getAutoCommit())) {
+          commit();
+          forward(physical, method, arguments);
+        }
+      }
+      case "setTransactionIsolation" -> {
+        forward(physical, method, arguments);
+        noteIsolation((Integer) arguments[0]);
+      }
+      // HikariCP asks its first connection, and never opens another if that one breaks meanwhile.
+      case "getTransactionIsolation" -> {
+        boolean known = session.transaction().isUntouched() || physical.isClosed();
+        return known && !closedByCaller ? isolation : physical.getTransactionIsolation();
+      }
+      case "close" -> {
+        closedByCaller = true;
+        transaction.close();
+      }
+      case "abort" -> {
+        closedByCaller = true;
+        transaction.noteAbort();
+        forward(physical, method, arguments);
+      }
+      // A pool asks these around every loan.
+      case "isClosed" -> {
+        return physical.isClosed();
+      }
+      case "beginRequest" -> physical.beginRequest();
+      case "endRequest" -> {
+        endLoan();
+        physical.endRequest();
+      }
+      case "setReader" -> session.setReader((String) arguments[0]);
+      case "setPermittedRowsOnly" -> session.setPermittedRowsOnly((Boolean) arguments[0]);
+      case "setTimeZone" -> setTimeZone((String) arguments[0]);
+      case "getMetaData" -> {
+        return Descriptions.database(physical.getMetaData(), session.visibleSchema(), self);
+      }
+      case "createArrayOf" -> {
+        // The driver looks on the search path, which lacks the default schema.
+        TypeInfo types = physical.unwrap(BaseConnection.class).getTypeInfo();
+        if (arguments[0] instanceof String name
+            && name.indexOf('.') < 0
+            && types.getPGArrayType(name) == Oid.UNSPECIFIED) {
+          arguments[0] = Relation.DEFAULT_SCHEMA + "." + name;
+        }
+        return Descriptions.value(forward(physical, method, arguments));
+      }
+      case "getSchema" -> {
+        return Relation.DEFAULT_SCHEMA;
+      }
+      case "setSchema" -> {
+        if (!Relation.DEFAULT_SCHEMA.equals(arguments[0])) {
+          throw unsupported("a default schema other than public");
+        }
+      }
+      // Other sessions and the server's log would show it.
+      case "setClientInfo" ->
+          throw new SQLClientInfoException(
+              "client info is refused, as other sessions would see it: set ApplicationName in the JDBC URL",
+              Map.of());
+      case "getClientInfo" -> {
+        return arguments.length == 0 ? new Properties() : null;
+      }
+      case "getTypeMap" -> {
+        return new HashMap<String, Class<?>>();
+      }
+      case "isValid",
+          "getAutoCommit",
+          "setReadOnly",
+          "isReadOnly",
+          "getCatalog",
+          "setCatalog",
+          "getHoldability",
+          "setHoldability",
+          "getNetworkTimeout",
+          "setNetworkTimeout",
+          "nativeSQL",
+          "createSQLXML" -> {
+        return forward(physical, method, arguments);
+      }
+      default -> throw unsupported("Connection." + method.getName());
+    }
+    return null;
+  }
+
+  @Override
+  void clearWarnings() throws SQLException {
+    endLoanIfOver();
+  }
+
+  private void commit() throws SQLException {
+    session.workFor(runner);
+    session.commit("COMMIT");
+  }
+
+  private void endLoanIfOver() throws SQLException {
+    boolean changed =
+        session.hasSettings()
+            || (timeZone != null && !timeZoneIsOver)
+            || !session.transaction().isUntouched();
+    if (changed && Loan.isEnding()) {
+      endLoan();
+    }
+  }
+
+  /** Leaves the next borrower nothing of this one's, which the pool does not know of. */
+  private void endLoan() throws SQLException {
+    session.setReader(null);
+    session.setPermittedRowsOnly(false);
+    timeZoneIsOver = timeZone != null;
+    session.transaction().rollback();
+  }
+
+  /** A statement whose result's type, concurrency and holdability may follow some arguments. */
+  private StatementFacade statement(
+      Connection self, @Nullable String sql, @Nullable Object keys, Object[] arguments, int from)
+      throws SQLException {
+    int given = arguments.length - from;
+    if (given >= 2 && !arguments[from + 1].equals(ResultSet.CONCUR_READ_ONLY)) {
+      throw unsupported("an updatable result set");
+    }
+    // Not before now, since the next borrower often asks for the same one.
+    if (timeZoneIsOver) {
+      session
+          .transaction()
+          .beforeItBegins(() -> Queries.run(physical, "RESET TimeZone; DISCARD PLANS"));
+      timeZone = null;
+      timeZoneIsOver = false;
+    }
+    return new StatementFacade(
+        session,
+        physical,
+        self,
+        sql,
+        keys,
+        given >= 2 ? (Integer) arguments[from] : ResultSet.TYPE_FORWARD_ONLY,
+        given == 3 ? (Integer) arguments[from + 2] : physical.getHoldability());
+  }
+
+  private void noteIsolation(int level) {
+    isolation = level;
+    boolean serializable = level == Connection.TRANSACTION_SERIALIZABLE;
+    session.transaction().conflicts().setSerializableByDefault(serializable);
+  }
+
+  private void setTimeZone(String name) throws SQLException {
+    timeZoneIsOver = false;
+    // They differ after a rollback, which undoes the setting.
+    String atServer = physical.unwrap(PGConnection.class).getParameterStatus("TimeZone");
+    if (!name.equals(atServer) || !name.equals(timeZone)) {
+      // Prepared statements hold their literals as the earlier time zone read them.
+      Queries.run(physical, "SELECT set_config('TimeZone', ?, false); DISCARD PLANS", name);
+      timeZone = name;
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Target;
+import dev.pmesh.enforcer.Transfer;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.HolderClock;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Keeps a commit in flight, and bounds it by the lease, if it writes to tables with purposes. */
+final class Deadline {
+  private Deadline() {}
+
+  interface Commit<T> {
+    /** Commits, unless the server's clock has reached the deadline, which may be infinite. */
+    T run(Double deadlineSeconds) throws SQLException;
+  }
+
+  /** Checks the written labels once more, and commits. */
+  static <T> T within(Session session, Map<Target, Label> written, Commit<T> commit)
+      throws SQLException {
+    Gate gate = session.readers().gate();
+    List<Transfer> transfers = new ArrayList<>(1);
+    long lingerNanos = 0;
+    try {
+      double seconds = Double.POSITIVE_INFINITY;
+      for (Map.Entry<Target, Label> table : written.entrySet()) {
+        // A late write to a carrier breaks no rule, since each read of it is checked.
+        if (!table.getKey().under(gate.policy()).carrier()) {
+          Transfer transfer = begin(gate, table.getKey(), table.getValue());
+          transfers.add(transfer);
+          seconds = Math.min(seconds, session.serverTime(transfer.deadlineNanos()));
+        }
+      }
+      return commit.run(seconds);
+    } catch (SQLException e) {
+      if (isOutcomeUnknown(e)) {
+        long now = HolderClock.nanos();
+        lingerNanos = transfers.stream().mapToLong(t -> t.deadlineNanos() - now).max().orElse(0);
+      }
+      throw e;
+    } finally {
+      if (lingerNanos > 0) {
+        CompletableFuture.delayedExecutor(lingerNanos, TimeUnit.NANOSECONDS)
+            .execute(() -> transfers.forEach(Transfer::close));
+      } else {
+        transfers.forEach(Transfer::close);
+      }
+    }
+  }
+
+  private static Transfer begin(Gate gate, Target table, Label label) {
+    Transfer transfer = gate.tryBegin(label, table, Zone.find().map(Zone::id).orElse(""));
+    Denial.requireNone(transfer.denial());
+    return transfer;
+  }
+
+  private static boolean isOutcomeUnknown(SQLException e) {
+    String state = String.valueOf(e.getSQLState());
+    return state.startsWith("08")
+        || state.startsWith("57P")
+        || state.equals(Queries.OUTCOME_UNKNOWN);
+  }
+}

@@ -1,0 +1,175 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Label;
+import dev.pmesh.sql.Script;
+import dev.pmesh.sql.syntax.Tokens;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a transaction's writes stand is its caller's decision, and can tell of all that the
+ * caller has read by then. This keeps track of the written rows, and of the label that they lack.
+ */
+final class Decision {
+  private final List<Written> written = new ArrayList<>();
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private final List<Zone> users = new ArrayList<>();
+
+  /** What was known when the last statement began that found the transaction in order. */
+  private Label beforeFailure = Label.PUBLIC;
+
+  /**
+   * Rows whose fate tells of more than their labels say.
+   *
+   * @param keys a JSON array of {@link WrittenKeys}, or null if some are not known
+   * @param undone whether a rollback to a savepoint has already taken the writes back
+   */
+  record Debt(Input table, Label label, @Nullable String keys, boolean undone) {}
+
+  private record Savepoint(Object name, int writes) {}
+
+  /** Rows of one table that one zone wrote under one label. */
+  private static final class Written {
+    final Input table;
+    final Label covered;
+    final Author author;
+    final StringBuilder keys = new StringBuilder();
+    boolean unknown;
+
+    /** The label under which a rollback to a savepoint undid them. */
+    @Nullable Label undone;
+
+    Written(Input table, Label covered, Author author) {
+      this.table = table;
+      this.covered = covered;
+      this.author = author;
+    }
+  }
+
+  /** Call before each statement of a transaction that has not failed. */
+  void noteStatement() {
+    Zone zone = Zone.find().orElse(null);
+    if (zone != null && (users.isEmpty() || users.get(users.size() - 1) != zone)) {
+      users.add(zone);
+    }
+    beforeFailure = zone != null ? zone.label() : known();
+  }
+
+  /**
+   * Call once a write's result has joined its zone.
+   *
+   * @param covered what every read of these rows carries
+   * @param keys with commas between, or null if they are not known
+   */
+  void wrote(Input table, Label covered, Zone zone, @Nullable String keys) {
+    Author author = new Author(zone, zone.label());
+    Written last = written.size() > lastSavepoint() ? written.get(written.size() - 1) : null;
+    if (last == null
+        || !last.table.equals(table)
+        || last.undone != null
+        || !last.covered.equals(covered)
+        || !last.author.equals(author)) {
+      last = new Written(table, covered, author);
+      written.add(last);
+    }
+    if (keys == null) {
+      last.unknown = true;
+    } else {
+      last.keys.append(last.keys.isEmpty() ? "" : ",").append(keys);
+    }
+  }
+
+  /** Call after SAVEPOINT, RELEASE or ROLLBACK TO has run. */
+  void noteControl(String statement, boolean hadFailed) {
+    Tokens tokens = Script.splitNative(statement).get(0);
+    String name = tokens.name(tokens.size() - 1);
+    if (tokens.is(0, "savepoint")) {
+      save(name);
+    } else if (tokens.is(0, "release")) {
+      release(name);
+    } else {
+      undo(name, hadFailed);
+    }
+  }
+
+  void save(Object name) {
+    savepoints.add(new Savepoint(name, written.size()));
+  }
+
+  void release(Object name) {
+    int at = find(name);
+    if (at >= 0) {
+      savepoints.subList(at, savepoints.size()).clear();
+    }
+  }
+
+  /** The undone rows get their labels when the transaction ends, whichever way it does. */
+  void undo(Object name, boolean hadFailed) {
+    int at = find(name);
+    Label known = known();
+    for (int i = at < 0 ? written.size() : savepoints.get(at).writes; i < written.size(); i++) {
+      written.get(i).undone = deciding(i, known, hadFailed);
+    }
+    if (at >= 0) {
+      savepoints.subList(at + 1, savepoints.size()).clear();
+    }
+  }
+
+  /** What ending the transaction now would owe. It is empty unless a label rose since a write. */
+  List<Debt> debts(boolean hasFailed) {
+    if (written.isEmpty()) {
+      return List.of();
+    }
+    List<Debt> debts = new ArrayList<>();
+    Label known = known();
+    for (int i = 0; i < written.size(); i++) {
+      Written rows = written.get(i);
+      Label label = deciding(i, known, hasFailed);
+      if (!rows.covered.covers(label)) {
+        String keys = rows.unknown ? null : rows.keys.toString();
+        debts.add(new Debt(rows.table, label, keys, rows.undone != null));
+      }
+    }
+    return debts;
+  }
+
+  void forget() {
+    written.clear();
+    savepoints.clear();
+    users.clear();
+  }
+
+  private Label deciding(int index, Label known, boolean hasFailed) {
+    Written rows = written.get(index);
+    if (rows.undone != null) {
+      return rows.undone;
+    }
+    // Once a statement has failed, nothing that is read later can save these rows.
+    if (hasFailed && index >= lastSavepoint()) {
+      return beforeFailure;
+    }
+    // The writer may have left the end to another zone, after it had read more.
+    Label writer = rows.author.zone().label();
+    return writer.equals(rows.author.label()) ? known : known.join(writer);
+  }
+
+  /** What the caller knows. Code in no zone acts for all the zones that used the transaction. */
+  private Label known() {
+    Zone zone = Zone.find().orElse(null);
+    return zone != null ? zone.label() : Label.joinAll(users.stream().map(Zone::label).toList());
+  }
+
+  private int lastSavepoint() {
+    return savepoints.isEmpty() ? 0 : savepoints.get(savepoints.size() - 1).writes;
+  }
+
+  private int find(Object name) {
+    int at = savepoints.size() - 1;
+    while (at >= 0 && !savepoints.get(at).name.equals(name)) {
+      at--;
+    }
+    return at;
+  }
+}

@@ -1,0 +1,92 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import com.google.common.base.Throwables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.sql.SQLException;
+import java.sql.SQLFeatureNotSupportedException;
+import java.sql.SQLWarning;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands in for one of the driver's objects. A facade names the calls that it passes on and refuses
+ * all others, so a method that JDBC gains later is not a way round the guard.
+ */
+abstract class Facade implements InvocationHandler {
+  private static final Object[] NO_ARGUMENTS = {};
+  private static final ClassLoader LOADER = Facade.class.getClassLoader();
+
+  abstract @Nullable Object call(Object proxy, Method method, Object[] arguments)
+      throws SQLException;
+
+  @Override
+  public final @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] given)
+      throws SQLException {
+    Object[] arguments = given == null ? NO_ARGUMENTS : given;
+    return switch (method.getName()) {
+      case "equals" -> proxy == arguments[0];
+      case "hashCode" -> System.identityHashCode(proxy);
+      case "toString" -> toString();
+      case "isWrapperFor" -> ((Class<?>) arguments[0]).isInstance(proxy);
+      case "unwrap" -> {
+        if (!((Class<?>) arguments[0]).isInstance(proxy)) {
+          throw unsupported("the driver's own " + ((Class<?>) arguments[0]).getSimpleName());
+        }
+        yield proxy;
+      }
+      case "enquoteLiteral", "enquoteNCharLiteral", "enquoteIdentifier", "isSimpleIdentifier" ->
+          byDefault(proxy, method, arguments);
+      case "getWarnings" -> warning();
+      case "clearWarnings" -> {
+        clearWarnings();
+        yield null;
+      }
+      default -> call(proxy, method, arguments);
+    };
+  }
+
+  /** For JDBC's own code, which asks no database. */
+  private static Object byDefault(Object proxy, Method method, Object[] arguments)
+      throws SQLException {
+    try {
+      return InvocationHandler.invokeDefault(proxy, method, arguments);
+    } catch (Throwable e) {
+      Throwables.throwIfInstanceOf(e, SQLException.class);
+      Throwables.throwIfUnchecked(e);
+      throw new SQLException(e);
+    }
+  }
+
+  /** Only the guard's own: the server's notices can quote rows. */
+  @Nullable SQLWarning warning() {
+    return null;
+  }
+
+  void clearWarnings() throws SQLException {}
+
+  final <T> T as(Class<T> type) {
+    return type.cast(Proxy.newProxyInstance(LOADER, new Class<?>[] {type}, this));
+  }
+
+  @CanIgnoreReturnValue
+  static @Nullable Object forward(Object target, Method method, Object... arguments)
+      throws SQLException {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException e) {
+      Throwables.throwIfInstanceOf(e.getTargetException(), SQLException.class);
+      Throwables.throwIfUnchecked(e.getTargetException());
+      throw new SQLException(e.getTargetException());
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("JDBC's methods are public", e);
+    }
+  }
+
+  /** Not with the usual code 0A000, on which HikariCP discards the connection. */
+  static SQLException unsupported(String what) {
+    return new SQLFeatureNotSupportedException(what + " is not available under the guard", "42000");
+  }
+}

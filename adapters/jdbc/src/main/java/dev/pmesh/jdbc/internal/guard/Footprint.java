@@ -1,0 +1,164 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import com.google.common.base.Suppliers;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.PerVersion;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.Sql;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** All that can influence a result, and how to ask the database for the labels of those rows. */
+final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
+  private static final int FEW = 4;
+
+  private final List<Input> inputs;
+  private final List<Table> views;
+  private final String origin;
+  private final KeyRange.Parameter[] keys;
+  private final Supplier<Sql> probe;
+  private final Supplier<Sql> highWaterProbe;
+  private volatile @Nullable Origins origins;
+
+  /**
+   * What one version of the policy says about a footprint.
+   *
+   * @param fixed for each input, the label that it has whichever rows are read
+   * @param sourced for each input, whether its table has a source
+   * @param views the label of the views that are read through
+   * @param columns the label of the columns that are read
+   * @param all the join of these
+   */
+  record Sources(List<Label> fixed, List<Boolean> sourced, Label views, Label columns, Label all) {}
+
+  Footprint(List<Input> inputs, List<Table> views, String stamp) {
+    this.inputs = List.copyOf(inputs);
+    this.views = List.copyOf(views);
+    List<String> names = inputs.stream().map(input -> input.table().name()).distinct().toList();
+    this.origin = describe(names);
+    this.keys =
+        inputs.stream()
+            .flatMap(input -> Stream.ofNullable(input.range()))
+            .flatMap(range -> range.parameters().stream())
+            .distinct()
+            .toArray(KeyRange.Parameter[]::new);
+    this.probe =
+        Suppliers.memoize(
+            () -> {
+              Sql labels = labelList(stamp, inputs.stream().map(Input::label).toList());
+              return Sql.builder().add("SELECT ").add(labels).build();
+            });
+    this.highWaterProbe =
+        Suppliers.memoize(
+            () ->
+                Sql.of(
+                    "SELECT id, high_water FROM pmesh.tables WHERE id IN (%s) AND %s IS NULL"
+                        .formatted(
+                            inputs.stream()
+                                .map(input -> "" + input.table().id())
+                                .collect(Collectors.joining(", ")),
+                            stampCheck(stamp))));
+  }
+
+  private static String describe(List<String> tables) {
+    if (tables.size() > FEW) {
+      return describe(tables.subList(0, FEW)) + " + " + (tables.size() - FEW) + " more";
+    }
+    return tables.isEmpty() ? "no table" : String.join(" + ", tables);
+  }
+
+  /** An expression that is null, and fails if the schema or the server is no longer that one. */
+  static String stampCheck(String stamp) {
+    return "pmesh.at('" + stamp + "')";
+  }
+
+  /** An expression that lists one label for each input, as {@link RowLabels} reads it. */
+  static Sql labelList(String stamp, List<Sql> labels) {
+    Sql.Builder list = Sql.builder().add("coalesce(" + stampCheck(stamp) + ", ");
+    // Concatenation is cheaper for a few, but its cost grows with the square.
+    if (!labels.isEmpty() && labels.size() <= FEW) {
+      return list.join(" || ';' || ", labels).add(", '')").build();
+    }
+    return list.add("array_to_string(ARRAY[")
+        .join(", ", labels)
+        .add("]::text[], ';', ''))")
+        .build();
+  }
+
+  List<Input> inputs() {
+    return inputs;
+  }
+
+  /** Whether the inputs' ranges hold for these values. */
+  boolean rangesHold(Parameters parameters, Runner runner) throws SQLException {
+    for (KeyRange.Parameter key : keys) {
+      if (!parameters.fits(key, runner)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  List<Table> views() {
+    return views;
+  }
+
+  /** A footprint serves one enforcer. A race makes two that count alike. */
+  Origins origins(Gate gate) {
+    Origins known = origins;
+    if (known == null) {
+      known = new Origins(gate, inputs, views);
+      origins = known;
+    }
+    return known;
+  }
+
+  /** Its tables in a few words, for the audit. */
+  String origin() {
+    return origin;
+  }
+
+  /** A query for the labels of all rows that matter. Run it after the statement. */
+  Sql probe() {
+    return probe.get();
+  }
+
+  /** A query for each table's id and high-water label, whatever the ranges. */
+  Sql highWaterProbe() {
+    return highWaterProbe.get();
+  }
+
+  Sources sources(Policy policy) throws SQLException {
+    return under(policy);
+  }
+
+  @Override
+  protected Sources lookUp(Policy policy) throws SQLException {
+    List<Label> fixed = new ArrayList<>();
+    List<Boolean> sourced = new ArrayList<>();
+    Label columns = Label.PUBLIC;
+    for (Input input : inputs) {
+      Table table = input.table();
+      Optional<Label> source = table.source(policy);
+      Label read = table.source(policy, input.columns());
+      fixed.add(read.join(source.orElse(Label.PUBLIC)).join(table.floor().label()));
+      sourced.add(source.isPresent());
+      columns = columns.join(read);
+    }
+    Label ofViews = Label.PUBLIC;
+    for (Table view : views) {
+      ofViews = ofViews.join(view.source(policy).orElse(Label.PUBLIC));
+      ofViews = ofViews.join(view.source(policy, view.relation().columnNames()));
+    }
+    return new Sources(fixed, sourced, ofViews, columns, Label.joinAll(fixed).join(ofViews));
+  }
+}

@@ -1,0 +1,138 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.Footprint.Sources;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.sql.Analysis.Kind;
+import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.Scan.Clause;
+import dev.pmesh.sql.Sql;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Labels the rows that a write leaves alone. After {@code DELETE ... WHERE faith <> 'quaker'}, they
+ * are the Quakers.
+ */
+record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
+  /** A column that is read only here has no say in which rows are written. */
+  private static final Set<Clause> CHOOSES_NOTHING = Set.of(Clause.SET, Clause.RETURNING);
+
+  /**
+   * Call before a write under a label. An update hides its rows from a reader of permitted rows who
+   * may not see that label. If all have one first key value, that is an opt-out, which the mode is
+   * for. Any other is a choice among the rows.
+   */
+  void expect(Label label) throws SQLException {
+    if (chooses() && plan.updates() && !hasOneSubject()) {
+      session.database().choices().raise(session.access(), plans.schema(), plan.table(), label);
+    }
+  }
+
+  /**
+   * Call after a write that may have left rows in its range alone. They take the label of what it
+   * read in order to choose. With no range that is every row, so the table takes it.
+   *
+   * @param rows the labels of the statement's inputs
+   */
+  void label(RowLabels rows, Parameters parameters) throws SQLException {
+    if (!chooses()) {
+      return;
+    }
+    Policy policy = session.readers().gate().policy();
+    Table table = plan.table();
+    Label grounds = grounds(policy, rows);
+    if (table.source(policy).orElse(Label.PUBLIC).join(table.floor().label()).covers(grounds)) {
+      return;
+    }
+    KeyRange range = range();
+    Transaction transaction = session.transaction();
+    // There is no transaction if a write of one key met no row, and committed by itself.
+    transaction.atomically(
+        () -> {
+          boolean raised =
+              range != null
+                  && Rechecks.pass(runner, table, () -> raise(range, parameters, grounds));
+          if (!raised) {
+            transaction.raiseFloorAtCommit(table, grounds);
+          }
+          return raised;
+        });
+  }
+
+  private void raise(KeyRange range, Parameters parameters, Label grounds) throws SQLException {
+    Sql label = Sql.of("?::text", -1);
+    String own = "r." + StoredLabel.COLUMN;
+    runner.run(
+        Sql.concat(
+            "UPDATE " + plan.table().relation().sqlName() + " r SET " + StoredLabel.COLUMN,
+            " = pmesh.joined(" + own + ", ",
+            label,
+            ") WHERE ",
+            range.predicate("r"),
+            " AND NOT pmesh.covers(" + own + ", ",
+            label,
+            ")"),
+        parameters,
+        StoredLabel.text(grounds));
+  }
+
+  /** An insert, and an upsert of given rows with no condition, write whatever the table holds. */
+  private boolean chooses() {
+    return plan.analysis().kind() != Kind.INSERT
+        || (plan.updates()
+            && (plan.write().conflictFilter() || plan.footprint().inputs().size() > 1));
+  }
+
+  private boolean hasOneSubject() {
+    KeyRange range = range();
+    return range != null && hasOneValue(range.bounds().get(0));
+  }
+
+  private static boolean hasOneValue(KeyRange.Bound bound) {
+    return bound.values() instanceof KeyRange.OneOf listed && listed.values().size() == 1;
+  }
+
+  /** A row's own label is left out, as it has no say in the fate of another. */
+  private Label grounds(Policy policy, RowLabels rows) throws SQLException {
+    Sources sources = plan.footprint().sources(policy);
+    Label grounds = sources.views().join(plan.table().source(policy, choosingColumns()));
+    for (int i = 0; i < plan.footprint().inputs().size(); i++) {
+      if (i != plan.target()) {
+        grounds = grounds.join(sources.fixed().get(i)).join(rows.get(i).label());
+      }
+    }
+    return grounds;
+  }
+
+  /** A column that has one value in the whole range chooses nothing in it. */
+  private List<String> choosingColumns() {
+    List<String> columns = new ArrayList<>();
+    plan.analysis()
+        .scans()
+        .get(plan.target())
+        .uses()
+        .forEach(
+            (column, clauses) -> {
+              if (!CHOOSES_NOTHING.containsAll(clauses)) {
+                columns.add(column);
+              }
+            });
+    KeyRange range = range();
+    if (range != null) {
+      range.bounds().stream()
+          .filter(Leftovers::hasOneValue)
+          .forEach(b -> columns.remove(b.column()));
+    }
+    return columns;
+  }
+
+  private @Nullable KeyRange range() {
+    return plan.footprint().inputs().get(plan.target()).range();
+  }
+}

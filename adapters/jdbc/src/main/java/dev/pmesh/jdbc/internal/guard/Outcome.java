@@ -1,0 +1,27 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import java.sql.ResultSet;
+import java.sql.SQLWarning;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a statement gave, already checked and joined into the zone.
+ *
+ * @param count the rows that it changed, or -1 for a query
+ */
+record Outcome(@Nullable Rows rows, long count, @Nullable SQLWarning warning) {
+  record Rows(ResultSet physical, Plan plan, Clearance clearance) {}
+
+  static Outcome count(long count) {
+    return new Outcome(null, count, null);
+  }
+
+  static Outcome of(Plan plan, ResultSet rows, Clearance clearance, long count) {
+    boolean none = plan instanceof WritePlan write && !write.write().returning();
+    return new Outcome(none ? null : new Rows(rows, plan, clearance), count, null);
+  }
+
+  Outcome warning(String text) {
+    return new Outcome(rows, count, new SQLWarning(text, "01000"));
+  }
+}

@@ -1,0 +1,251 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import com.google.common.io.ByteStreams;
+import com.google.common.io.CharStreams;
+import com.google.common.primitives.Longs;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Label;
+import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.KeyType;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.Reader;
+import java.lang.reflect.Method;
+import java.nio.charset.StandardCharsets;
+import java.sql.Array;
+import java.sql.Blob;
+import java.sql.Clob;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PGobject;
+
+/** The caller's parameters, kept so that they can be bound to several statements. */
+final class Parameters {
+  private static final int MAX_PARAMETERS = 65_535;
+
+  private @Nullable Value[] values;
+
+  private interface Binder {
+    void bind(PreparedStatement statement, int position) throws SQLException;
+  }
+
+  /**
+   * The label is that of the zone that set it, which need not be the one that executes, or null if
+   * none did.
+   */
+  private record Value(
+      Binder binder,
+      @Nullable Object plain,
+      @Nullable Object given,
+      @Nullable String type,
+      @Nullable String namedType,
+      @Nullable ArrayType arrayType,
+      @Nullable Label label) {}
+
+  Parameters() {
+    this(new Value[4]);
+  }
+
+  private Parameters(@Nullable Value[] values) {
+    this.values = values;
+  }
+
+  Parameters copy() {
+    return new Parameters(values.clone());
+  }
+
+  void clear() {
+    Arrays.fill(values, null);
+  }
+
+  /** Records a call of one of {@link PreparedStatement}'s setters. */
+  void set(Method setter, Object[] arguments) throws SQLException {
+    int number = (Integer) arguments[0];
+    if (number < 1 || number > MAX_PARAMETERS) {
+      throw new SQLException("there is no parameter " + number, "22023");
+    }
+    if (number > values.length) {
+      values = Arrays.copyOf(values, Math.max(number, 2 * values.length));
+    }
+    Binder binder = binder(setter, arguments);
+    Object plain =
+        setter.getName().equals("setNull") || isCutShort(arguments) ? null : arguments[1];
+    String type = ParameterTypes.of(setter.getName(), arguments);
+    values[number - 1] =
+        new Value(
+            binder,
+            plain,
+            arguments[1],
+            type,
+            ParameterTypes.named(setter.getName(), arguments),
+            ArrayType.of(setter.getName(), arguments),
+            zoneLabel());
+  }
+
+  /** Whether the driver is asked for a type or a scale that may not hold an integer whole. */
+  private static boolean isCutShort(Object[] arguments) {
+    if (arguments.length < 3 || !(arguments[2] instanceof Integer type)) {
+      return false;
+    }
+    return arguments.length > 3
+        || type == Types.TINYINT
+        || (type == Types.SMALLINT && !(arguments[1] instanceof Short))
+        || (type == Types.INTEGER && !(arguments[1] instanceof Integer));
+  }
+
+  private static @Nullable Label zoneLabel() {
+    Optional<Zone> zone = Zone.find();
+    return zone.isPresent() ? zone.get().label() : null;
+  }
+
+  boolean isSet(int number) {
+    return number <= values.length && values[number - 1] != null;
+  }
+
+  void bind(int number, PreparedStatement statement, int position) throws SQLException {
+    Value value = find(number);
+    if (value == null) {
+      throw new SQLException("no value for parameter " + number, "22023");
+    }
+    value.binder.bind(statement, position);
+  }
+
+  /** A parameter's value, if it is an integer or spells one. */
+  @Nullable Long integer(int number) {
+    Value value = find(number);
+    Object plain = value == null || value.type == null ? null : value.plain;
+    if (plain instanceof Long exact) {
+      return exact;
+    }
+    return plain instanceof Number || plain instanceof String
+        ? Longs.tryParse(plain.toString())
+        : null;
+  }
+
+  /** Null if a parameter is not set, or no array would give it the type that the driver does. */
+  @Nullable ArrayType arrayType(int number) {
+    Value value = find(number);
+    return value == null ? null : value.arrayType;
+  }
+
+  @Nullable Object plain(int number) {
+    Value value = find(number);
+    return value == null ? null : value.plain;
+  }
+
+  /** The types that values name themselves, which may be any in the database. */
+  List<String> namedTypes() {
+    List<String> names = List.of();
+    for (Value value : values) {
+      if (value != null && value.namedType != null && !names.contains(value.namedType)) {
+        names = Stream.concat(names.stream(), Stream.of(value.namedType)).toList();
+      }
+    }
+    return names;
+  }
+
+  /** Whether a parameter has a value that its key takes, so that its range holds. */
+  boolean fits(KeyRange.Parameter parameter, Runner runner) throws SQLException {
+    Value value = find(parameter.number());
+    if (value == null || value.type == null) {
+      return false;
+    }
+    KeyType key = parameter.type();
+    boolean fits =
+        key.takesType(value.type)
+            || value.type.equals(ParameterTypes.UNTYPED)
+            || (parameter.cast() && KeyType.TEXT.takesType(value.type))
+            || (value.arrayType == ArrayType.VARCHAR && !runner.typesStrings());
+    return fits && (!key.isTime() || isInFigures(key, value.given));
+  }
+
+  private static boolean isInFigures(KeyType key, @Nullable Object time) {
+    boolean text = time instanceof String || time instanceof PGobject || time instanceof Array;
+    return text ? key.takesText(String.valueOf(time)) : !(time instanceof Object[]);
+  }
+
+  private @Nullable Value find(int number) {
+    return number <= values.length ? values[number - 1] : null;
+  }
+
+  void joinInto(Zone zone, Readers readers) {
+    for (Value value : values) {
+      if (value == null) {
+        continue;
+      }
+      if (value.label == null) {
+        throw readers.refuse(
+            RefusedException.Reason.NO_ZONE,
+            "a parameter was set outside one; set it in the zone that its value comes from");
+      }
+      zone.join(value.label, "a statement's parameter");
+    }
+  }
+
+  boolean holdNoZonesData() {
+    return Arrays.stream(values).allMatch(value -> value == null || value.label == null);
+  }
+
+  /** Puts copies in place of mutable arguments. The usual setters are called without reflection. */
+  private static Binder binder(Method setter, Object[] arguments) throws SQLException {
+    Object value = arguments[1];
+    return switch (setter.getName()) {
+      case "setLong" -> (statement, position) -> statement.setLong(position, (Long) value);
+      case "setInt" -> (statement, position) -> statement.setInt(position, (Integer) value);
+      case "setString" -> (statement, position) -> statement.setString(position, (String) value);
+      case "setBytes" -> {
+        byte[] copy = value == null ? null : ((byte[]) value).clone();
+        arguments[1] = copy;
+        yield (statement, position) -> statement.setBytes(position, copy);
+      }
+      default -> reflective(setter, arguments);
+    };
+  }
+
+  private static Binder reflective(Method setter, Object[] arguments) throws SQLException {
+    Object value = arguments[1];
+    String name = setter.getName();
+    if (name.endsWith("lob") || value instanceof Blob || value instanceof Clob) {
+      throw Facade.unsupported("a large object");
+    }
+    if (value instanceof InputStream || value instanceof Reader) {
+      return drain(name, arguments);
+    }
+    // The driver reads a value at once, so callers reuse theirs between a batch's entries.
+    for (int i = 1; i < arguments.length; i++) {
+      arguments[i] = Snapshots.of(arguments[i]);
+    }
+    return (statement, position) -> {
+      arguments[0] = position;
+      Facade.forward(statement, setter, arguments);
+    };
+  }
+
+  private static Binder drain(String setter, Object[] arguments) throws SQLException {
+    boolean sized = arguments.length > 2 && !setter.equals("setObject");
+    long length = sized ? ((Number) arguments[2]).longValue() : Long.MAX_VALUE;
+    try {
+      String text;
+      if (arguments[1] instanceof InputStream stream) {
+        byte[] bytes = ByteStreams.limit(stream, length).readAllBytes();
+        if (setter.equals("setBinaryStream") || setter.equals("setObject")) {
+          return (statement, position) -> statement.setBytes(position, bytes);
+        }
+        text = new String(bytes, StandardCharsets.UTF_8);
+      } else {
+        text = CharStreams.toString((Reader) arguments[1]);
+      }
+      String cut = text.substring(0, (int) Math.min(length, text.length()));
+      return (statement, position) -> statement.setString(position, cut);
+    } catch (IOException e) {
+      throw new SQLException("cannot read parameter " + arguments[0], "58030", e);
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Call;
+import dev.pmesh.jdbc.internal.store.LockLabels;
+import dev.pmesh.jdbc.internal.store.Recent;
+import dev.pmesh.jdbc.internal.store.Schema;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.sql.Analysis;
+import dev.pmesh.sql.Analyzer;
+import dev.pmesh.sql.Column;
+import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.Relation;
+import dev.pmesh.sql.Rewrite;
+import dev.pmesh.sql.Scan;
+import dev.pmesh.sql.UntraceableException;
+import dev.pmesh.sql.Write;
+import dev.pmesh.sql.schema.SchemaQuery;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The statements analysed under one schema. A plan holds no decision, so it outlives policies. */
+final class Plans {
+  /** Put before a statement, it gives a plan that uses no key ranges. */
+  static final String UNKEYED = "/* pmesh: unkeyed */ ";
+
+  private static final Set<Analysis.Kind> CONTROL =
+      EnumSet.range(Analysis.Kind.BEGIN, Analysis.Kind.SAVEPOINT);
+
+  private static final int CACHE_BYTES = 16 << 20;
+  private static final int SHORT = 250;
+  private static final int BYTES_PER_PLAN = 2_000;
+  private static final int BYTES_PER_CHARACTER = 40;
+
+  private final Gate gate;
+  private final Schema schema;
+  private final String stamp;
+  private final LockLabels locks;
+  private final Cache<String, Entry> plans =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(CACHE_BYTES)
+          .<String, Entry>weigher(
+              (sql, plan) -> BYTES_PER_PLAN + BYTES_PER_CHARACTER * Math.min(sql.length(), 1 << 24))
+          .build();
+
+  private final Recent<String, Entry> recent =
+      new Recent<>(plans::getIfPresent, (sql, plan) -> sql.length() <= SHORT);
+
+  /** A plan, and the functions that a policy must name as pure for it to run. */
+  private record Entry(Plan plan, List<Call> calls) {}
+
+  Plans(Gate gate, Schema schema, String stamp) {
+    this.gate = gate;
+    this.schema = schema;
+    this.stamp = stamp;
+    this.locks = new LockLabels(schema);
+  }
+
+  static void loadAnalyzer() {
+    List<Column> columns = List.of(new Column("id", "bigint"));
+    Relation table = Relation.table(Relation.DEFAULT_SCHEMA, "t", columns, List.of("id"));
+    Analyzer analyzer = new Analyzer((in, name) -> Optional.of(table));
+    analyzer.analyze("SELECT id FROM t WHERE id = ?").render(Rewrite.NONE);
+    analyzer
+        .analyze("INSERT INTO t (id) VALUES (?) ON CONFLICT (id) DO UPDATE SET id = abs(t.id)")
+        .render(Rewrite.NONE);
+  }
+
+  Schema schema() {
+    return schema;
+  }
+
+  LockLabels locks() {
+    return locks;
+  }
+
+  String stamp() {
+    return stamp;
+  }
+
+  /** Null also if the policy no longer allows it, in which case {@link #analyze} says why. */
+  @Nullable Plan cached(String sql) {
+    Entry entry = recent.get(sql);
+    return entry == null || refusal(entry.calls).isPresent() ? null : entry.plan;
+  }
+
+  private Optional<UntraceableException> refusal(List<Call> calls) {
+    return calls.isEmpty() ? Optional.empty() : Call.refusal(calls, gate.policy());
+  }
+
+  /** Refuses calls that the policy does not allow. */
+  void requirePure(List<Call> calls) {
+    refusal(calls)
+        .ifPresent(
+            refused -> {
+              throw refused;
+            });
+  }
+
+  Plan analyze(String sql, Access access) throws SQLException {
+    Analysis analysis;
+    try {
+      analysis =
+          new Analyzer(new Lookups(schema, access), name -> gate.policy().isPure(name))
+              .analyze(sql);
+    } catch (Lookups.Failed e) {
+      throw e.cause;
+    } catch (UntraceableException e) {
+      Optional<SchemaQuery> query = Analyzer.aboutTheSchema(sql);
+      if (query.isEmpty()) {
+        throw e.isUnparsed() && parses(sql, access) ? e.ofValidSql() : e;
+      }
+      analysis = SchemaQueries.admit(query.get(), access);
+    }
+    if (analysis.skipsLocked()) {
+      // Its result shows which rows others have locked, and a lock has no label.
+      throw UntraceableException.unsupported(
+          "SKIP LOCKED", "wait for the lock, use NOWAIT, or give each worker its own keys");
+    }
+    if (sql.startsWith(UNKEYED)) {
+      analysis = analysis.withoutRanges();
+    }
+    List<Input> inputs = new ArrayList<>();
+    int target = -1;
+    for (Scan scan : analysis.scans()) {
+      boolean probed = !scan.target() || !onlyInserts(analysis);
+      target = scan.target() ? inputs.size() : target;
+      inputs.add(input(table(access, scan.table()), scan.columns(), scan.range(), probed));
+    }
+    List<Table> views = new ArrayList<>();
+    for (Relation view : analysis.views()) {
+      views.add(table(access, view));
+    }
+    Footprint footprint = new Footprint(inputs, views, stamp);
+    Write write = analysis.write();
+    Plan plan =
+        write == null
+            ? new ReadPlan(analysis, footprint, stamp)
+            : new WritePlan(analysis, footprint, stamp, whole(access, write.table()), target);
+    List<Call> calls = calls(plan, access);
+    requirePure(calls);
+    plans.put(sql, new Entry(plan, calls));
+    return plan;
+  }
+
+  /** Only the server knows all of its grammar. */
+  private static boolean parses(String sql, Access access) throws SQLException {
+    try {
+      access.run(Analyzer.syntaxCheck(sql));
+      return true;
+    } catch (SQLException e) {
+      if (!String.valueOf(e.getSQLState()).matches("42...|0A000")) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private List<Call> calls(Plan plan, Access access) throws SQLException {
+    if (CONTROL.contains(plan.analysis().kind())) {
+      return List.of();
+    }
+    Set<Call> calls = new LinkedHashSet<>(schema.dependencies().ofDatabase(access));
+    plan.footprint().inputs().forEach(input -> calls.addAll(input.table().calls(input.columns())));
+    plan.footprint().views().forEach(view -> calls.addAll(view.calls(List.of())));
+    if (plan instanceof WritePlan write) {
+      calls.addAll(write.table().calls());
+    }
+    for (String function : plan.analysis().pureFunctions()) {
+      calls.add(new Call(function, "the statement", null));
+      calls.addAll(schema.dependencies().ofSignature(access, function));
+    }
+    return List.copyOf(calls);
+  }
+
+  /** All rows and columns of a table. */
+  Input whole(Access access, Relation relation) throws SQLException {
+    return input(table(access, relation), relation.columnNames(), null, true);
+  }
+
+  private Input input(
+      Table table, Collection<String> columns, @Nullable KeyRange range, boolean probed) {
+    return new Input(table, gate.target(table.name()), columns, range, probed);
+  }
+
+  private static boolean onlyInserts(Analysis analysis) {
+    return analysis.kind() == Analysis.Kind.INSERT
+        && Objects.requireNonNull(analysis.write()).onConflict() == Write.OnConflict.FAIL;
+  }
+
+  private Table table(Access access, Relation relation) throws SQLException {
+    return schema
+        .find(access, relation.schema(), relation.name())
+        .orElseThrow(() -> new SQLException(relation.displayName() + " is gone", "42P01"));
+  }
+}

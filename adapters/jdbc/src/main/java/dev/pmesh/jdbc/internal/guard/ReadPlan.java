@@ -1,0 +1,207 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import com.google.common.base.Suppliers;
+import com.google.common.primitives.Longs;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.sql.Analysis;
+import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.KeyType;
+import dev.pmesh.sql.Rewrite;
+import dev.pmesh.sql.Scan;
+import dev.pmesh.sql.Sql;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Any statement that changes no rows of an enrolled table. */
+final class ReadPlan implements Plan {
+  private static final int UNKNOWN = -1;
+  private static final int MAX_MISSES = 8;
+  private static final long MAX_KEYS = Integer.MAX_VALUE;
+
+  private final Analysis analysis;
+  private final Footprint footprint;
+  private final Supplier<Sql> bare;
+  private final Supplier<Sql> streamed;
+  private final Supplier<Sql> probed;
+  private final Supplier<Sql> thenHighWater;
+  private final Supplier<Sql> labelled;
+  private final boolean ranged;
+  private final Supplier<Sql> withTombstoneQuery;
+
+  /** The distinct ranges, if each result row stands for one key of them; else none. */
+  private final List<KeyRange> ranges;
+
+  /** A mere hint, so races on it do no harm. */
+  private int misses;
+
+  /** Another: the last version of the policy that did not cover the high-water labels. */
+  private volatile long uncovered = -1;
+
+  ReadPlan(Analysis analysis, Footprint footprint, String stamp) {
+    this.analysis = analysis;
+    this.footprint = footprint;
+    this.bare = Suppliers.memoize(() -> analysis.render(Rewrite.NONE));
+    this.streamed =
+        Suppliers.memoize(() -> Sql.builder().add("/* " + stamp + " */ ").add(bare()).build());
+    this.probed = Suppliers.memoize(() -> thenProbe(bare()));
+    this.thenHighWater =
+        Suppliers.memoize(() -> Sql.concat(bare(), "; ", footprint.highWaterProbe()));
+    this.ranged = footprint.inputs().stream().anyMatch(input -> input.range() != null);
+    this.labelled = Suppliers.memoize(() -> analysis.render(labelColumn(stamp)));
+    this.withTombstoneQuery =
+        Suppliers.memoize(
+            () ->
+                Sql.builder()
+                    .add(labelled())
+                    .add("; ")
+                    .add(footprint.inputs().get(0).buried())
+                    .build());
+    boolean keyed =
+        analysis.keyJoined() && analysis.scans().stream().allMatch(ReadPlan::hasCountableKeys);
+    this.ranges =
+        keyed
+            ? analysis.scans().stream()
+                .map(scan -> Objects.requireNonNull(scan.range()))
+                .distinct()
+                .toList()
+            : List.of();
+  }
+
+  @Override
+  public Analysis analysis() {
+    return analysis;
+  }
+
+  @Override
+  public Footprint footprint() {
+    return footprint;
+  }
+
+  Sql bare() {
+    return bare.get();
+  }
+
+  /**
+   * The bare query, in a text that no other schema shares. The driver keeps a text's parameter
+   * types across DDL, so the query might else compare its key in another type than its probe does.
+   */
+  Sql streamed() {
+    return streamed.get();
+  }
+
+  Sql probed() {
+    return probed.get();
+  }
+
+  Sql thenHighWater() {
+    return thenHighWater.get();
+  }
+
+  /** Whether it has rows' labels to find, which a policy may make needless. */
+  boolean mayBeCoveredBy(Policy policy) {
+    return ranged && !analysis.lookup() && uncovered != policy.version();
+  }
+
+  void noteUncoveredBy(Policy policy) {
+    uncovered = policy.version();
+  }
+
+  /** The query with one more column, which lists the labels of the rows behind each result row. */
+  Sql labelled() {
+    return labelled.get();
+  }
+
+  /**
+   * For a {@linkplain Analysis#lookup lookup}: that query, and then one for its key's tombstone.
+   */
+  Sql withTombstoneQuery() {
+    return withTombstoneQuery.get();
+  }
+
+  /**
+   * The number of result rows which proves that no row in range is absent or was filtered out, so
+   * that the rows' own labels are all that matter. Negative if there is no such number.
+   */
+  long keys(Parameters parameters) {
+    if (analysis.lookup()) {
+      return 1;
+    }
+    long most = UNKNOWN;
+    for (KeyRange range : ranges) {
+      long keys = 1;
+      for (KeyRange.Bound bound : range.bounds()) {
+        keys *= count(bound.values(), parameters);
+        if (keys <= 0 || keys > MAX_KEYS) {
+          return UNKNOWN;
+        }
+      }
+      most = Math.max(most, keys);
+    }
+    return most;
+  }
+
+  boolean isKeyed() {
+    return !ranges.isEmpty();
+  }
+
+  /** Whether most recent results had a row for each key. */
+  boolean isDense() {
+    return misses <= MAX_MISSES / 2;
+  }
+
+  void noteResult(boolean dense) {
+    int next = dense ? misses - 1 : misses + 1;
+    if (next >= 0 && next <= MAX_MISSES) {
+      misses = next;
+    }
+  }
+
+  private Rewrite labelColumn(String stamp) {
+    List<Sql> labels =
+        analysis.scans().stream().map(s -> Sql.of(s.alias() + "." + StoredLabel.COLUMN)).toList();
+    return new Rewrite() {
+      @Override
+      public List<Sql> appended() {
+        return List.of(Footprint.labelList(stamp, labels));
+      }
+    };
+  }
+
+  private static boolean hasCountableKeys(Scan scan) {
+    KeyRange range = scan.range();
+    if (range == null || range.bounds().size() != scan.table().primaryKey().size()) {
+      return false;
+    }
+    // Only integers have a known number of values between two of them.
+    return range.bounds().stream()
+        .allMatch(
+            bound ->
+                bound.values() instanceof KeyRange.OneOf
+                    || scan.table().columns().stream()
+                        .filter(column -> column.name().equals(bound.column()))
+                        .allMatch(column -> KeyType.of(column) == KeyType.INTEGER));
+  }
+
+  private static long count(KeyRange.Values values, Parameters parameters) {
+    if (values instanceof KeyRange.OneOf listed) {
+      return listed.values().size();
+    }
+    if (values instanceof KeyRange.Between between) {
+      Long low = integer(between.low(), parameters);
+      Long high = integer(between.high(), parameters);
+      if (low != null && high != null && low <= high && high - low >= 0 && high - low < MAX_KEYS) {
+        return high - low - 1 + (between.lowIncluded() ? 1 : 0) + (between.highIncluded() ? 1 : 0);
+      }
+    }
+    return UNKNOWN;
+  }
+
+  private static @Nullable Long integer(Sql value, Parameters parameters) {
+    return value.text().equals("?")
+        ? parameters.integer(value.parameters().get(0))
+        : Longs.tryParse(value.text());
+  }
+}

@@ -1,0 +1,47 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Target;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Verdict;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Whom a connection's results reach: this service, and maybe one on whose behalf it asks. */
+record Readers(Gate gate, List<Target> targets) {
+  static Readers of(Gate gate, @Nullable String other) {
+    return new Readers(
+        gate, other == null ? List.of(gate.self()) : List.of(gate.self(), gate.target(other)));
+  }
+
+  /** Whether all of them may see a label. Nothing is audited. */
+  boolean allow(Policy policy, Label label) {
+    for (Target target : targets) {
+      if (target.under(policy).check(label) != Verdict.ALLOW) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean areCarriers(Policy policy) {
+    for (Target target : targets) {
+      if (!target.under(policy).carrier()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Counts a refusal, and gives it with its cure. */
+  RefusedException refuse(RefusedException.Reason reason, String cure) {
+    gate.refuse(reason).await();
+    return new RefusedException(reason, cure);
+  }
+
+  Target last() {
+    return targets.get(targets.size() - 1);
+  }
+}

@@ -1,0 +1,111 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.Footprint.Sources;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Runs queries, and finds the labels of their rows in the cheapest way that is complete. */
+record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameters) {
+
+  /** Fewer labels of rows cost no more to carry in a result than a second query does. */
+  private static final int MANY_LABELS = 200;
+
+  Outcome run() throws SQLException {
+    Footprint footprint = plan.footprint();
+    RowLabels labels = session.transaction().ownWrites(footprint);
+    long keys = plan.keys(parameters);
+    // Each portion of a locking read would give the newest rows, which no probe has seen.
+    boolean streamed =
+        runner.streams() && !plan.analysis().locking() && (keys < 0 || keys > runner.fetchSize);
+    ResultSet rows;
+    boolean carried = keys > 0 && !streamed && plan.isDense();
+    if ((!carried || keys * footprint.inputs().size() >= MANY_LABELS) && seemsCovered()) {
+      rows = withoutRowLabels(streamed, labels);
+    } else if (carried) {
+      rows = runner.query(plan.labelled(), false, parameters).getResultSet();
+      boolean dense = labels.addLists(rows, plan.width() + 1) == keys;
+      plan.noteResult(dense);
+      if (!dense) {
+        labels.addList(runner.probe(footprint, parameters));
+      }
+    } else if (plan.analysis().lookup()) {
+      Statement both = runner.query(plan.withTombstoneQuery(), false, parameters);
+      rows = both.getResultSet();
+      boolean found = labels.addLists(rows, plan.width() + 1) == 1;
+      plan.noteResult(found);
+      // A row has taken in the tombstone of its key.
+      if (!found) {
+        labels.addAll(0, Runner.trailing(both), 1);
+      }
+    } else if (streamed) {
+      // The first portion fixes the query's snapshot, so the probe comes after all its rows.
+      rows = runner.query(plan.streamed(), true, parameters).getResultSet();
+      labels.addList(runner.probe(footprint, parameters));
+    } else {
+      Statement both = runner.query(plan.probed(), false, parameters);
+      rows = both.getResultSet();
+      labels.addList(Runner.trailingProbe(both));
+      plan.noteResult(rows.last() && rows.getRow() == keys);
+      rows.beforeFirst();
+    }
+    return Outcome.of(
+        plan, rows, new Clearance(session.readers(), footprint, labels).deliver(), -1);
+  }
+
+  /**
+   * Whether the policy gives each table all that its rows are known to have. That is only a guess,
+   * as the guard's copy of a high-water label may be old. A snapshot may also be older than the
+   * rise that covers the transaction's own rows.
+   */
+  private boolean seemsCovered() throws SQLException {
+    Policy policy = session.readers().gate().policy();
+    if (!plan.mayBeCoveredBy(policy) || session.transaction().hasWritten()) {
+      return false;
+    }
+    List<Input> inputs = plan.footprint().inputs();
+    List<Label> fixed = plan.footprint().sources(policy).fixed();
+    for (int i = 0; i < inputs.size(); i++) {
+      if (!fixed.get(i).covers(inputs.get(i).table().highWater())) {
+        plan.noteUncoveredBy(policy);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Reads the high-water labels after the query, and the rows' only if these could add to them. */
+  private ResultSet withoutRowLabels(boolean streamed, RowLabels labels) throws SQLException {
+    Footprint footprint = plan.footprint();
+    Statement query =
+        runner.query(streamed ? plan.streamed() : plan.thenHighWater(), streamed, parameters);
+    ResultSet rows = query.getResultSet();
+    ResultSet found =
+        streamed
+            ? runner.run(footprint.highWaterProbe(), parameters).getResultSet()
+            : Runner.trailing(query);
+    Map<Integer, StoredLabel> highWater = new HashMap<>();
+    while (found.next()) {
+      highWater.put(found.getInt(1), StoredLabel.parse(found.getString(2)));
+    }
+    Policy policy = session.readers().gate().policy();
+    Sources sources = footprint.sources(policy);
+    for (int i = 0; i < footprint.inputs().size(); i++) {
+      StoredLabel most = highWater.get(footprint.inputs().get(i).table().id());
+      if (most == null
+          || !Clearance.isWhole(most, sources, i)
+          || !sources.fixed().get(i).covers(most.label())) {
+        plan.noteUncoveredBy(policy);
+        labels.addList(runner.probe(footprint, parameters));
+        break;
+      }
+    }
+    return rows;
+  }
+}

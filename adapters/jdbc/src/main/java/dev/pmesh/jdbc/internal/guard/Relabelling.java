@@ -1,0 +1,130 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.Decision.Debt;
+import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Verdict;
+import dev.pmesh.sql.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+
+/** Gives the rows of a transaction the label of the {@link Decision} that ends it. */
+record Relabelling(Session session, List<Debt> debts) {
+  private static final int TRIES = 5;
+
+  private record Rise(Table table, Label label) {}
+
+  /** In the transaction, so that the labels and the rows take effect together. */
+  void beforeCommit() throws SQLException {
+    for (Debt debt : debts) {
+      if (!debt.undone()) {
+        if (!isAllowed(debt)) {
+          check(debt);
+        }
+        session.transaction().created(debt.table().store(), debt.label());
+        if (debt.keys() == null) {
+          throw new SQLException(
+              "a batch's keys in "
+                  + debt.table().table().name()
+                  + " are too long to take the label that the zone gained since:"
+                  + " read first, and write last",
+              "54000");
+        }
+      }
+    }
+    for (Rise rise : apply(session.runner(), payable())) {
+      session.transaction().raiseFloorAtCommit(rise.table, rise.label);
+    }
+  }
+
+  /** In a transaction of its own. Gives whether it was needed. */
+  @CanIgnoreReturnValue
+  boolean afterRollback() throws SQLException {
+    for (int tries = 1; ; tries++) {
+      try {
+        Map<Rise, StringJoiner> rises = payable();
+        if (!rises.isEmpty()) {
+          session.access().call(idle -> Queries.inTransaction(idle, () -> alone(idle, rises)));
+        }
+        return true;
+      } catch (FlowException noCommitEither) {
+        // A commit would have been turned down as well, so the rollback tells nothing.
+        return false;
+      } catch (SQLException e) {
+        if (tries == TRIES || !"40P01".equals(e.getSQLState())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private boolean alone(Connection idle, Map<Rise, StringJoiner> rises) throws SQLException {
+    Runner runner = new Runner(idle);
+    runner.timeoutSeconds = session.runner().timeoutSeconds;
+    Queries.run(idle, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE");
+    for (Rise rise : apply(runner, rises)) {
+      Queries.run(idle, Transaction.RAISE_FLOOR, rise.table.id(), StoredLabel.text(rise.label));
+    }
+    return true;
+  }
+
+  /**
+   * The rows to raise, once the high-water labels cover them. What a table may not hold could not
+   * have been committed there, so its absence says nothing.
+   */
+  private Map<Rise, StringJoiner> payable() throws SQLException {
+    Map<Rise, StringJoiner> rises = new LinkedHashMap<>();
+    for (Debt debt : debts) {
+      Input table = debt.table();
+      if (debt.keys() != null && isAllowed(debt)) {
+        check(debt);
+        session.raiseHighWater(table.table(), debt.label());
+        rises
+            .computeIfAbsent(
+                new Rise(table.table(), debt.label()), rise -> new StringJoiner(",", "[", "]"))
+            .add(debt.keys());
+      }
+    }
+    return rises;
+  }
+
+  private boolean isAllowed(Debt debt) {
+    Policy policy = session.readers().gate().policy();
+    return debt.table().store().under(policy).check(debt.label()) == Verdict.ALLOW;
+  }
+
+  /** Blocks the flow into the table, or counts it. */
+  private void check(Debt debt) {
+    Gate gate = session.readers().gate();
+    String zone = Zone.find().map(Zone::id).orElse("");
+    gate.check(debt.label(), debt.table().store(), gate.self().name(), zone);
+  }
+
+  /** Gives the rises that the rows could not take, and so the whole table must. */
+  private static List<Rise> apply(Runner runner, Map<Rise, StringJoiner> rises)
+      throws SQLException {
+    List<Rise> left = new ArrayList<>();
+    for (Map.Entry<Rise, StringJoiner> keys : rises.entrySet()) {
+      Rise rise = keys.getKey();
+      Sql raise = new WrittenKeys(rise.table).raise();
+      String label = StoredLabel.text(rise.label);
+      if (!Rechecks.pass(
+          runner, rise.table, () -> runner.runOwn(raise, label, keys.getValue().toString()))) {
+        left.add(rise);
+      }
+    }
+    return left;
+  }
+}

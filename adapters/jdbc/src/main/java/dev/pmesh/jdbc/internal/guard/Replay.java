@@ -1,0 +1,84 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.Schema;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a connection to a standby back until it shows every commit that the primary has
+ * acknowledged.
+ *
+ * <p>A position in the log proves that only if both have the same log. A standby whose primary was
+ * rolled back is ahead of it, on a history of its own. So the standby must also have a random token
+ * that this run of the primary committed.
+ */
+final class Replay {
+  private static final long POLL_NANOS = 500_000;
+  private static final String POSITION =
+      "SELECT coalesce(pmesh.at(?), pmesh.position_for(?)::text, ''),"
+          + " (SELECT id || '/' || token FROM pmesh.tokens ORDER BY id DESC LIMIT 1)";
+  private static final String REACHED = "SELECT 1 WHERE pg_last_wal_replay_lsn() >= ?::pg_lsn";
+  private static final String HAS_TOKEN =
+      "SELECT 1 FROM pmesh.tokens, string_to_array(?, '/') given"
+          + " WHERE id = given[1]::bigint AND token = given[2]::uuid";
+
+  private final Connection physical;
+  private final Transaction transaction;
+  private @Nullable String name;
+
+  /** The run of the primary whose history the standby is known to share. */
+  private String followed = "";
+
+  private record Position(String lsn, String token) {}
+
+  Replay(Connection physical, Transaction transaction) {
+    this.physical = physical;
+    this.transaction = transaction;
+  }
+
+  /**
+   * Call before each query, and before whatever begins a transaction. The wait stays outside that
+   * transaction, whose snapshot would otherwise be from before it.
+   */
+  void await(Access primary, Schema schema) throws SQLException {
+    transaction.beforeItBegins(() -> catchUp(primary, schema));
+  }
+
+  private boolean catchUp(Access primary, Schema schema) throws SQLException {
+    if (name == null) {
+      name = Queries.run(physical, "SHOW cluster_name").get(0);
+    }
+    Position position =
+        primary
+            .list(
+                POSITION,
+                row -> new Position(row.getString(1), row.getString(2)),
+                schema.stamp(),
+                name)
+            .get(0);
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(primary.timeoutSeconds());
+    while (position.lsn.isEmpty() || Queries.run(physical, REACHED, position.lsn).isEmpty()) {
+      if (position.lsn.isEmpty() || System.nanoTime() - deadline >= 0) {
+        throw new SQLException("the standby " + name + " is behind the primary", "57P03");
+      }
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+    String run = schema.stamp().substring(schema.stamp().indexOf('/'));
+    if (!run.equals(followed)) {
+      List<String> found = Queries.run(physical, HAS_TOKEN, position.token);
+      if (found.isEmpty()) {
+        throw new SQLException(
+            "the standby " + name + " has diverged from the primary: rebuild it from that",
+            "57P03");
+      }
+      followed = run;
+    }
+    return true;
+  }
+}

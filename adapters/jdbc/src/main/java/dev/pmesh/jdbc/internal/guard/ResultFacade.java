@@ -1,0 +1,172 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.sql.Analysis;
+import java.lang.reflect.Method;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A result's rows, without the guard's own column. Each move is a delivery, so a tightening stops a
+ * result that was already fetched.
+ */
+final class ResultFacade extends Facade {
+  private final Session session;
+  private final Runner runner;
+  private final StatementFacade owner;
+  private final Statement statement;
+  private final Outcome.Rows rows;
+  private final ResultSet physical;
+  private final int width;
+  private final boolean aboutTheSchema;
+
+  /** Null for a query of no table that ran in no zone, whose result is anybody's. */
+  private final @Nullable Author author;
+
+  private @Nullable SQLWarning warning;
+
+  /** What a call of {@code next} found that was then refused. Trying again must skip no row. */
+  private @Nullable Boolean undelivered;
+
+  ResultFacade(
+      Session session,
+      Runner runner,
+      StatementFacade owner,
+      Statement statement,
+      Outcome.Rows rows,
+      @Nullable Author author) {
+    this.owner = owner;
+    this.author = author;
+    this.warning = owner.warning();
+    this.runner = runner;
+    this.session = session;
+    this.statement = statement;
+    this.rows = rows;
+    this.physical = rows.physical();
+    this.width = rows.plan().width();
+    this.aboutTheSchema = rows.plan().analysis().kind() == Analysis.Kind.SCHEMA_QUERY;
+  }
+
+  @Override
+  @Nullable Object call(Object proxy, Method method, Object[] arguments) throws SQLException {
+    String name = method.getName();
+    switch (name) {
+      case "next",
+          "previous",
+          "first",
+          "last",
+          "absolute",
+          "relative",
+          "beforeFirst",
+          "afterLast",
+          "isBeforeFirst",
+          "isAfterLast",
+          "isFirst",
+          "isLast",
+          "getRow" -> {
+        return move(method, arguments);
+      }
+      case "close" -> {
+        physical.close();
+        owner.completed();
+        return null;
+      }
+      case "getType" -> {
+        return statement.getResultSetType();
+      }
+      case "getHoldability" -> {
+        return statement.getResultSetHoldability();
+      }
+      case "isClosed",
+          "wasNull",
+          "getConcurrency",
+          "getFetchSize",
+          "setFetchSize",
+          "getFetchDirection",
+          "setFetchDirection" -> {
+        return forward(physical, method, arguments);
+      }
+      case "findColumn" -> {
+        return column(arguments[0]);
+      }
+      case "getMetaData" -> {
+        return Descriptions.columns(physical.getMetaData(), width);
+      }
+      case "getStatement" -> {
+        return statement;
+      }
+      default -> {
+        if (!name.startsWith("get") || arguments.length == 0) {
+          throw unsupported("ResultSet." + name);
+        }
+        int column = column(arguments[0]);
+        if (author != null && rows.clearance().deliverAgain()) {
+          author.passResult(session.readers().gate());
+        }
+        Object value = Getters.get(physical, column, method, arguments);
+        return aboutTheSchema
+            ? session.visibleSchema().onPublicPath(physical, column, value)
+            : value;
+      }
+    }
+  }
+
+  private @Nullable Object move(Method method, Object[] arguments) throws SQLException {
+    Object moved;
+    runner.fetching.lazySet(true);
+    try {
+      if (method.getName().equals("next")) {
+        undelivered = undelivered != null ? undelivered : (Boolean) physical.next();
+        moved = undelivered;
+      } else {
+        moved = forward(physical, method, arguments);
+      }
+    } catch (SQLException e) {
+      if (author != null) {
+        author.passResult(session.readers().gate());
+      }
+      throw session.explain(e, rows.plan());
+    } finally {
+      runner.fetching.lazySet(false);
+    }
+    // After the move, which may have waited for the server.
+    if (author != null) {
+      deliver();
+      author.passResult(session.readers().gate());
+    }
+    undelivered = null;
+    return moved;
+  }
+
+  private void deliver() throws SQLException {
+    try {
+      rows.clearance().deliver();
+    } catch (BlockedException e) {
+      if (session.transaction().hasWritten() && !session.transaction().isUntouched()) {
+        session.transaction().reject();
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  @Nullable SQLWarning warning() {
+    return warning;
+  }
+
+  @Override
+  void clearWarnings() {
+    warning = null;
+  }
+
+  private int column(Object key) throws SQLException {
+    int column = key instanceof String label ? physical.findColumn(label) : (Integer) key;
+    if (column > width) {
+      throw new SQLException("the result has no column " + key, "42703");
+    }
+    return column;
+  }
+}

@@ -1,0 +1,218 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.Queries.RowMapper;
+import dev.pmesh.sql.Sql;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.PGStatement;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.jdbc.PreferQueryMode;
+
+/** Runs the driver's statements on behalf of one of the caller's, with that one's settings. */
+final class Runner {
+  private static final Parameters NONE = new Parameters();
+
+  private final Connection physical;
+  private final List<Statement> open = new ArrayList<>(2);
+  private volatile @Nullable Statement running;
+  final AtomicBoolean fetching = new AtomicBoolean();
+  int fetchSize;
+  int maxRows;
+  int timeoutSeconds;
+
+  /** Whether the caller's results must scroll or outlive a commit, which no portion does. */
+  boolean whole;
+
+  /** Whether the server must parse each statement anew, however often it has run. */
+  boolean unprepared;
+
+  Runner(Connection physical) {
+    this.physical = physical;
+  }
+
+  /** Runs a statement whose whole result is fetched, and can be rewound. */
+  PreparedStatement run(Sql sql, Parameters parameters, @Nullable Object... own)
+      throws SQLException {
+    return execute(buffered(sql), sql, parameters, own);
+  }
+
+  /** Runs one of the guard's statements, which the caller's timeout and cancellation also end. */
+  void runOwn(Sql sql, Object... own) throws SQLException {
+    try (PreparedStatement statement = physical.prepareStatement(sql.text())) {
+      execute(statement, sql, NONE, own);
+    }
+  }
+
+  interface Update {
+    void run() throws SQLException;
+  }
+
+  /** Runs an update in a transaction. If false, it had a bearable error and changed nothing. */
+  boolean attempt(Update update, Predicate<SQLException> bearable) throws SQLException {
+    runOwn(Sql.of("SAVEPOINT pmesh_attempt"));
+    boolean passed = true;
+    try {
+      update.run();
+    } catch (SQLException e) {
+      if (!bearable.test(e)) {
+        throw e;
+      }
+      runOwn(Sql.of("ROLLBACK TO pmesh_attempt"));
+      passed = false;
+    }
+    runOwn(Sql.of("RELEASE pmesh_attempt"));
+    return passed;
+  }
+
+  /** Runs the caller's query, with the caller's limit on rows. */
+  PreparedStatement query(Sql sql, boolean streamed, Parameters parameters, Object... own)
+      throws SQLException {
+    PreparedStatement statement =
+        streamed ? keep(physical.prepareStatement(sql.text())) : buffered(sql);
+    statement.setFetchSize(streamed ? fetchSize : 0);
+    statement.setMaxRows(maxRows);
+    return execute(statement, sql, parameters, own);
+  }
+
+  /** Whether the caller wants rows in portions, which the driver does only in a transaction. */
+  boolean streams() throws SQLException {
+    return fetchSize > 0 && !whole && !physical.getAutoCommit();
+  }
+
+  /** Whether the driver sends strings as {@code varchar}, and does not leave their type open. */
+  boolean typesStrings() throws SQLException {
+    BaseConnection driver = physical.unwrap(BaseConnection.class);
+    return driver.getStringVarcharFlag() && driver.getPreferQueryMode() != PreferQueryMode.SIMPLE;
+  }
+
+  /** The list of labels that a footprint's probe gives. */
+  String probe(Footprint footprint, Parameters parameters) throws SQLException {
+    try (PreparedStatement probe = physical.prepareStatement(footprint.probe().text())) {
+      return text(execute(probe, footprint.probe(), parameters).getResultSet());
+    }
+  }
+
+  /** The list of labels from a probe that followed a statement, whose own rows stay open. */
+  static String trailingProbe(Statement statement) throws SQLException {
+    return text(trailing(statement));
+  }
+
+  static ResultSet trailing(Statement statement) throws SQLException {
+    statement.getMoreResults(Statement.KEEP_CURRENT_RESULT);
+    return statement.getResultSet();
+  }
+
+  static String text(ResultSet single) throws SQLException {
+    single.next();
+    return single.getString(1);
+  }
+
+  /**
+   * Runs a statement once for each entry.
+   *
+   * @param returned is given each row that is returned
+   */
+  long[] batch(Sql sql, List<Parameters> entries, RowMapper<?> returned, Object... own)
+      throws SQLException {
+    // Unless it is to keep the rows, the driver counts none for a statement that returns some.
+    try (PreparedStatement statement =
+        physical.prepareStatement(sql.text(), Statement.RETURN_GENERATED_KEYS)) {
+      for (Parameters entry : entries) {
+        bind(statement, sql, entry, own);
+        statement.addBatch();
+      }
+      watch(statement);
+      long[] counts = statement.executeLargeBatch();
+      for (ResultSet rows = statement.getGeneratedKeys(); rows.next(); ) {
+        returned.map(rows);
+      }
+      return counts;
+    }
+  }
+
+  /** A statement to ask about its columns and parameters, with the values known so far. */
+  PreparedStatement describe(Sql sql, Parameters parameters) throws SQLException {
+    PreparedStatement statement = keep(physical.prepareStatement(sql.text()));
+    for (int i = 0; i < sql.parameters().size(); i++) {
+      if (parameters.isSet(sql.parameters().get(i))) {
+        parameters.bind(sql.parameters().get(i), statement, i + 1);
+      }
+    }
+    return statement;
+  }
+
+  void cancel() throws SQLException {
+    Statement statement = running;
+    if (fetching.get()) {
+      // The driver's statement counts as idle while its result waits for more rows.
+      physical.unwrap(PGConnection.class).cancelQuery();
+    } else if (statement != null) {
+      statement.cancel();
+    }
+  }
+
+  /** Closes the last execution's statements and results. */
+  void release() throws SQLException {
+    for (Statement statement : open) {
+      statement.close();
+    }
+    open.clear();
+  }
+
+  private PreparedStatement buffered(Sql sql) throws SQLException {
+    return keep(
+        physical.prepareStatement(
+            sql.text(), ResultSet.TYPE_SCROLL_INSENSITIVE, ResultSet.CONCUR_READ_ONLY));
+  }
+
+  private PreparedStatement keep(PreparedStatement statement) {
+    open.add(statement);
+    return statement;
+  }
+
+  @CanIgnoreReturnValue
+  private PreparedStatement execute(
+      PreparedStatement statement, Sql sql, Parameters parameters, @Nullable Object... own)
+      throws SQLException {
+    bind(statement, sql, parameters, own);
+    watch(statement);
+    statement.execute();
+    Queries.requireReplicated(statement.getWarnings());
+    return statement;
+  }
+
+  private void watch(Statement statement) throws SQLException {
+    statement.setQueryTimeout(timeoutSeconds);
+    if (unprepared) {
+      statement.unwrap(PGStatement.class).setPrepareThreshold(0);
+    }
+    running = statement;
+  }
+
+  private static void bind(
+      PreparedStatement statement, Sql sql, Parameters parameters, @Nullable Object[] own)
+      throws SQLException {
+    List<Integer> numbers = sql.parameters();
+    for (int i = 0; i < numbers.size(); i++) {
+      int number = numbers.get(i);
+      if (number > 0) {
+        parameters.bind(number, statement, i + 1);
+      } else if (own[-number - 1] instanceof String text) {
+        statement.setString(i + 1, text);
+      } else {
+        statement.setObject(i + 1, own[-number - 1]);
+      }
+    }
+  }
+}

@@ -1,0 +1,371 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Database;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.sql.Analysis.Kind;
+import dev.pmesh.sql.UntraceableException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
+
+/** One guarded connection: it plans statements, runs them, and labels their errors. */
+final class Session {
+  private static final int TRIES = 6;
+
+  private final Guard guard;
+  private final Gate gate;
+  private final Connection physical;
+  private final Transaction transaction;
+  private final @Nullable Replay replay;
+  private Runner runner;
+  private @Nullable Kind kind;
+  private Readers readers;
+  private boolean permittedRowsOnly;
+
+  interface Step<T> {
+    T run(Plans plans, Plan plan) throws SQLException;
+  }
+
+  Session(Guard guard, Connection physical) throws SQLException {
+    this.guard = guard;
+    this.gate = guard.gate();
+    this.physical = physical;
+    this.transaction = new Transaction(this, physical);
+    this.replay = guard.isStandby() ? new Replay(physical, transaction) : null;
+    this.runner = new Runner(physical);
+    this.readers = Readers.of(gate, null);
+  }
+
+  Readers readers() {
+    return readers;
+  }
+
+  void setReader(@Nullable String destination) {
+    readers = Readers.of(gate, destination);
+  }
+
+  void setPermittedRowsOnly(boolean only) {
+    permittedRowsOnly = only;
+  }
+
+  boolean hasSettings() {
+    return permittedRowsOnly || readers.targets().size() > 1;
+  }
+
+  /** Call before each call of the caller's. Its timeout then holds for the guard's own work too. */
+  void workFor(Runner caller) {
+    runner = caller;
+    kind = null;
+  }
+
+  Runner runner() {
+    return runner;
+  }
+
+  VisibleSchema visibleSchema() throws SQLException {
+    return new VisibleSchema(physical.unwrap(BaseConnection.class));
+  }
+
+  Transaction transaction() {
+    return transaction;
+  }
+
+  Database database() {
+    return guard.database();
+  }
+
+  /** For the guard's own statements: this connection if it is free for them, or else a spare. */
+  Access access() throws SQLException {
+    boolean free =
+        !guard.isStandby()
+            && !physical.isClosed()
+            && transaction.isAbsent()
+            && !physical.isReadOnly();
+    return (free ? Access.on(physical) : database().spare()).within(runner.timeoutSeconds);
+  }
+
+  /** For the guard's own statements that belong to the present transaction. */
+  Access own() {
+    return Access.on(physical);
+  }
+
+  /** Call before turning a statement down unsent: only the server can tell that a plan is stale. */
+  void requireFresh(Plans plans) throws SQLException {
+    access().run("SELECT pmesh.at(?)", plans.schema().stamp());
+  }
+
+  /** Has a table's high-water label cover a label, at the end of a transaction that wrote to it. */
+  void raiseHighWater(Table table, Label label) throws SQLException {
+    for (int tries = 1; !table.highWater().covers(label); tries++) {
+      Plans plans = guard.plans();
+      try {
+        database().raise(access(), plans.schema(), table, label);
+      } catch (SQLException e) {
+        Stop stop = recover(e, plans);
+        if (tries == TRIES) {
+          throw stop.giveUp();
+        }
+      }
+    }
+  }
+
+  /** Call before anything but a query that may begin a transaction. */
+  void awaitReplayIfIdle() throws SQLException {
+    if (transaction.isUntouched()) {
+      awaitReplay(guard.plans());
+    }
+  }
+
+  private void awaitReplay(Plans plans) throws SQLException {
+    if (replay != null) {
+      replay.await(access(), plans.schema());
+    }
+  }
+
+  /** Whether this is a query of no table by code in no zone, as pools and frameworks make. */
+  boolean needsNoZone(Plan plan) {
+    return plan.isQueryOfNoTable() && Zone.find().isEmpty();
+  }
+
+  /**
+   * Call when a statement has thrown. As in PostgreSQL, its transaction fails with it. Only a query
+   * that the enforcer turned down before anything was written leaves nothing half done.
+   */
+  void reject(Exception cause) throws SQLException {
+    boolean query = kind == Kind.SELECT || kind == Kind.EXPLAIN || kind == Kind.SCHEMA_QUERY;
+    boolean harmless = query && cause instanceof FlowException && !transaction.hasWritten();
+    if (!harmless && kind != Kind.COMMIT && kind != Kind.ROLLBACK) {
+      transaction.reject();
+    }
+  }
+
+  double serverTime(long deadlineNanos) throws SQLException {
+    return database().clock().at(deadlineNanos, physical);
+  }
+
+  Outcome execute(String sql, Parameters parameters) throws SQLException {
+    return planned(
+        sql,
+        (plans, plan) ->
+            switch (plan.analysis().kind()) {
+              case COMMIT -> commit(((ReadPlan) plan).bare().text());
+              case ROLLBACK -> {
+                transaction.rollback();
+                yield Outcome.count(0);
+              }
+              case BEGIN, SAVEPOINT -> control((ReadPlan) plan);
+              default -> {
+                requireListedTypes(plans, parameters);
+                boolean keyed = plan.footprint().rangesHold(parameters, runner);
+                yield touchData(plans, keyed ? plan : plan(plans, Plans.UNKEYED + sql), parameters);
+              }
+            });
+  }
+
+  private Outcome control(ReadPlan plan) throws SQLException {
+    boolean failed = transaction.hasFailed();
+    awaitReplayIfIdle();
+    transaction.conflicts().noteControl(plan.bare().text());
+    runner.runOwn(plan.bare());
+    if (plan.analysis().kind() == Kind.SAVEPOINT) {
+      transaction.decision().noteControl(plan.bare().text(), failed);
+    }
+    return Outcome.count(0);
+  }
+
+  /** Runs a batch as one pipeline, unless each entry needs its own round trips. */
+  Optional<long[]> pipeline(String sql, List<Parameters> entries) throws SQLException {
+    return planned(
+        sql,
+        (plans, keyed) -> {
+          Plan plan = keyed;
+          for (Parameters entry : entries) {
+            requireListedTypes(plans, entry);
+            if (!plan.footprint().rangesHold(entry, runner)) {
+              plan = plan(plans, Plans.UNKEYED + sql);
+            }
+          }
+          if (!(plan instanceof WritePlan write) || !write.isSelfLabelled() || plan.width() > 0) {
+            return Optional.empty();
+          }
+          Zone zone = gate.zone();
+          entries.forEach(entry -> entry.joinInto(zone, readers));
+          runner.unprepared = plan.analysis().readsClock();
+          requirePrimary();
+          database().requireCurrent(plans.schema());
+          transaction.conflicts().expect(runner, plans, plan, entries.get(0));
+          return Optional.of(new BatchWrite(new Writes(this, runner, plans, write)).run(entries));
+        });
+  }
+
+  Outcome commit(String statement) throws SQLException {
+    try {
+      return transaction.commit(statement);
+    } catch (SQLException e) {
+      throw explain(e, null);
+    }
+  }
+
+  /** An error from a statement that cannot be run again. */
+  SQLException explain(SQLException error, @Nullable Plan plan) throws SQLException {
+    Plans plans = guard.plans();
+    try {
+      return label(error, plans, plan);
+    } catch (SQLException stopped) {
+      return recover(stopped, plans).giveUp();
+    }
+  }
+
+  /** Runs a step on a statement's plan, and again if the guard stops it and nothing is lost so. */
+  <T> T planned(String sql, Step<T> step) throws SQLException {
+    for (int tries = 1; ; tries++) {
+      transaction.forgetIfOver();
+      boolean repeatable = transaction.isUntouched();
+      if (!transaction.hasFailed() && !transaction.isAbsent()) {
+        transaction.decision().noteStatement();
+      }
+      Plans plans = guard.plans();
+      SQLException error;
+      try {
+        Plan plan = plan(plans, sql);
+        kind = plan.analysis().kind();
+        try {
+          return step.run(plans, plan);
+        } catch (SQLException e) {
+          error = label(e, plans, plan);
+        }
+      } catch (SQLException e) {
+        Stop stop = recover(e, plans);
+        if (!repeatable) {
+          transaction.fail();
+          throw stop.giveUp();
+        }
+        transaction.rollback();
+        if (tries == TRIES) {
+          throw stop == Stop.STALE ? disown() : stop.giveUp();
+        }
+        continue;
+      }
+      throw error;
+    }
+  }
+
+  private Outcome touchData(Plans plans, Plan plan, Parameters parameters) throws SQLException {
+    runner.unprepared = plan.analysis().readsClock();
+    if (needsNoZone(plan) && parameters.holdNoZonesData()) {
+      awaitReplayIfIdle();
+      ResultSet rows = runner.query(((ReadPlan) plan).probed(), false, parameters).getResultSet();
+      Footprint none = plan.footprint();
+      return Outcome.of(plan, rows, new Clearance(readers, none, new RowLabels(none)), -1);
+    }
+    parameters.joinInto(gate.zone(), readers);
+    database().requireCurrent(plans.schema());
+    if (plan instanceof WritePlan write) {
+      requirePrimary();
+      transaction.conflicts().expect(runner, plans, plan, parameters);
+      return new Writes(this, runner, plans, write).run(parameters);
+    }
+    ReadPlan read = (ReadPlan) plan;
+    if (runner.fetchSize > 0 || permittedRowsOnly || !read.isKeyed()) {
+      gate.zone().join(checkAhead(plans, read.footprint()), read.footprint().origin());
+    } else {
+      read.footprint().sources(gate.policy());
+    }
+    awaitReplay(plans);
+    if (!guard.isStandby()) {
+      transaction.conflicts().expect(runner, plans, plan, parameters);
+    }
+    if (plan.analysis().created() != null) {
+      requirePrimary();
+      return new TableCreation(this, runner, plans, read, parameters).run();
+    }
+    return permittedRowsOnly && plan.analysis().kind() == Kind.SELECT
+        ? new PermittedRows(this, runner, read, parameters).run(plans.stamp())
+        : new Reads(this, runner, read, parameters).run();
+  }
+
+  /** A statement that is forbidden whichever rows it meets need not run. Gives its least label. */
+  @CanIgnoreReturnValue
+  Label checkAhead(Plans plans, Footprint footprint) throws SQLException {
+    Policy policy = gate.policy();
+    Label least = footprint.sources(policy).all();
+    if (!readers.allow(policy, least)) {
+      requireFresh(plans);
+      new Clearance(readers, footprint, new RowLabels(footprint)).check(gate.zone());
+    }
+    return least;
+  }
+
+  private Plan plan(Plans plans, String sql) throws SQLException {
+    Plan cached = plans.cached(sql);
+    try {
+      return cached != null ? cached : plans.analyze(sql, access());
+    } catch (UntraceableException e) {
+      throw refused(plans, e);
+    }
+  }
+
+  /** Call before the server reads these values, which runs the checks of their types. */
+  void requireListedTypes(Plans plans, Parameters parameters) throws SQLException {
+    List<String> types = parameters.namedTypes();
+    try {
+      for (int i = 0; i < types.size(); i++) {
+        plans.requirePure(plans.schema().dependencies().ofTypeNamed(access(), types.get(i)));
+      }
+    } catch (UntraceableException e) {
+      throw refused(plans, e);
+    }
+  }
+
+  private SQLException refused(Plans plans, UntraceableException cause) throws SQLException {
+    requireFresh(plans);
+    var unusedButCounted = gate.refuse(RefusedException.Reason.UNTRACEABLE);
+    return new SQLException(cause.getMessage(), cause.sqlState());
+  }
+
+  /** Gives the error for the caller, or throws one of the guard's own stops. */
+  private SQLException label(SQLException error, Plans plans, @Nullable Plan plan)
+      throws SQLException {
+    if (Stop.of(error) != null) {
+      throw error;
+    }
+    return new Errors(this, plans).labelled(error, plan);
+  }
+
+  /** Removes the cause of a stop. Any other error is thrown. */
+  private Stop recover(SQLException error, Plans plans) throws SQLException {
+    Stop stop = Stop.of(error);
+    if (stop == null) {
+      throw error;
+    }
+    if (stop == Stop.STALE) {
+      database().refresh(plans.schema());
+    } else if (stop == Stop.LATE) {
+      database().clock().forget();
+    }
+    return stop;
+  }
+
+  private SQLException disown() throws SQLException {
+    physical.close();
+    return new SQLException("this connection no longer leads to the verified server", "08006");
+  }
+
+  private void requirePrimary() throws SQLException {
+    if (guard.isStandby()) {
+      throw new SQLException("a standby takes no writes", "25006");
+    }
+  }
+}

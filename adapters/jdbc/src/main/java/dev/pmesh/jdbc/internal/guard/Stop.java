@@ -1,0 +1,45 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.jdbc.internal.store.Database;
+import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
+import org.jspecify.annotations.Nullable;
+
+/** Why the guard stopped a statement that may well succeed if it is run again. */
+enum Stop {
+  STALE(Database.STALE, "the schema or the server changed"),
+  LATE("PM002", "the lease on the policy ran out before the commit"),
+  ABOVE_CEILING("PM003", "a row's label was higher than expected"),
+  INPUT_ROSE("PM004", "the label of an input rose meanwhile");
+
+  private final String state;
+  private final String text;
+
+  Stop(String state, String text) {
+    this.state = state;
+    this.text = text;
+  }
+
+  static @Nullable Stop of(SQLException e) {
+    for (Stop stop : values()) {
+      if (stop.state.equals(e.getSQLState())) {
+        return stop;
+      }
+    }
+    return null;
+  }
+
+  /** An expression with which the server stops a statement for this reason. */
+  String call() {
+    return "pmesh.fail('" + state + "')";
+  }
+
+  SQLException exception() {
+    return new SQLException(text, state);
+  }
+
+  /** For the caller, with the code on which frameworks retry a transaction. */
+  SQLException giveUp() {
+    return new SQLTransactionRollbackException(text + ": run the transaction again", "40001");
+  }
+}

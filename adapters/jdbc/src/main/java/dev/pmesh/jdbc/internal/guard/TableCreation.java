@@ -1,0 +1,73 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Target;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Verdict;
+import dev.pmesh.sql.Relation;
+import dev.pmesh.sql.Sql;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** CREATE TABLE AS. The new table is enrolled at once, under the label of the whole query. */
+record TableCreation(
+    Session session, Runner runner, Plans plans, ReadPlan plan, Parameters parameters) {
+
+  Outcome run() throws SQLException {
+    if (!session.transaction().isAbsent()) {
+      throw Facade.unsupported("CREATE TABLE AS inside a transaction");
+    }
+    Relation created = Objects.requireNonNull(plan.analysis().created());
+    Gate gate = session.readers().gate();
+    Target table = gate.target(created.displayName());
+    Clearance inputs = clearance(runner.probe(plan.footprint(), parameters));
+    Label before = inputs.check(gate.zone());
+    Label label = gate.send(table).join(before);
+    if (table.under(gate.policy()).check(label) != Verdict.ALLOW) {
+      gate.check(label, table, plan.footprint().origin(), gate.zone().id());
+    }
+    inputs.countInto(table);
+    String text = StoredLabel.text(label);
+    return session
+        .transaction()
+        .atomically(
+            () -> {
+              Statement both = runner.run(plan.thenProbe(statement(created)), parameters, text);
+              long count = both.getLargeUpdateCount();
+              Clearance after = clearance(Runner.trailingProbe(both));
+              if (!label.covers(after.check(gate.zone()))) {
+                throw Stop.INPUT_ROSE.exception();
+              }
+              Sql adopt = Sql.of("SELECT pmesh.adopt(?::text::regclass, ?::text)", -1, -2);
+              String key =
+                  Runner.text(
+                      runner.run(adopt, parameters, created.sqlName(), text).getResultSet());
+              session.database().highWater(plans.schema()).raise(session.own(), Map.of(key, label));
+              session.transaction().created(table, label);
+              after.deliver();
+              return Outcome.count(count);
+            });
+  }
+
+  private Sql statement(Relation created) {
+    String columns =
+        created.columnNames().stream().map(Sql::quote).collect(Collectors.joining(", "));
+    // The label goes by name and not by position, as a function may give more columns than it says.
+    return Sql.builder()
+        .add("CREATE TABLE " + created.sqlName() + (columns.isEmpty() ? "" : " (" + columns + ")"))
+        .add(Sql.of(" AS SELECT q.*, ?::text COLLATE \"C\" AS " + StoredLabel.COLUMN, -1))
+        .add(" FROM (")
+        .add(plan.bare())
+        .add(") q")
+        .build();
+  }
+
+  private Clearance clearance(String labels) {
+    Footprint footprint = plan.footprint();
+    return new Clearance(session.readers(), footprint, new RowLabels(footprint).addList(labels));
+  }
+}

@@ -1,0 +1,137 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.store.Slot;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.sql.Column;
+import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.KeyType;
+import dev.pmesh.sql.Relation;
+import dev.pmesh.sql.Sql;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The SQL that leaves, takes in and finds a table's tombstones. They are filed by the first key
+ * column, so that ranges find them, and then by a hash of the whole key.
+ */
+record Tombstones(Table table) {
+  /** Leaves a tombstone for the row under an alias, and gives that row's last label. */
+  Sql bury(String alias, Sql writer) {
+    return bury(alias, Sql.of(label(alias)), writer);
+  }
+
+  /**
+   * Raises or leaves the tombstone of a key under an alias, which no row has. A new one stands for
+   * a row that was never seen without that label, so it closes no read of permitted rows.
+   */
+  Sql raise(String alias, Sql writer) {
+    return bury(alias, writer, writer);
+  }
+
+  private Sql bury(String alias, Sql own, Sql writer) {
+    return Sql.concat(
+        "pmesh.bury(" + table.id() + ", ", place(alias), ", ", own, ", ", writer, ")");
+  }
+
+  /** The label of a row that has just got its key, once it has taken in that key's tombstone. */
+  Sql revive(String alias, Sql ceiling) {
+    return Sql.concat(
+        "CASE WHEN pmesh.never_deleted(" + table.id() + ") THEN " + label(alias),
+        " ELSE pmesh.revive(" + table.id() + ", ",
+        place(alias),
+        ", " + alias + ".ctid, " + label(alias) + ", ",
+        ceiling,
+        ") END");
+  }
+
+  /** The slot and the hash of the row under an alias, with a comma between. */
+  private Sql place(String alias) {
+    List<Sql> key =
+        relation().primaryKey().stream().map(c -> Sql.of(alias + "." + Sql.quote(c))).toList();
+    return key.isEmpty()
+        ? Sql.of("0, NULL")
+        : Sql.concat(table.slot().of(key.get(0)), ", ", hash(key));
+  }
+
+  /** The tombstones in a range, or all, as {@code g}: a query from its FROM on. */
+  Sql in(@Nullable KeyRange range) {
+    Sql all = Sql.of(" FROM pmesh.tombstones g WHERE tbl = " + table.id());
+    if (range == null) {
+      return all;
+    }
+    Sql slots = Sql.concat(all, slots(range.bounds().get(0).values()));
+    if (!range.isSingleRow(relation())) {
+      return slots;
+    }
+    if (slotIsWholeKey()) {
+      return Sql.concat(slots, " AND key = 0");
+    }
+    List<Sql> key =
+        range.bounds().stream().map(b -> ((KeyRange.OneOf) b.values()).values().get(0)).toList();
+    return Sql.concat(slots, " AND key IN (0, ", hash(key), ")");
+  }
+
+  /** Whether no two keys share a slot, so that a key has one tombstone at most. */
+  boolean slotIsWholeKey() {
+    return relation().primaryKey().size() == 1 && table.slot() != Slot.SHARED;
+  }
+
+  private Sql slots(KeyRange.Values keys) {
+    Slot slot = table.slot();
+    KeyRange.Values slots = keys;
+    if (keys instanceof KeyRange.OneOf listed) {
+      slots = new KeyRange.OneOf(listed.values().stream().map(slot::of).toList());
+    } else if (keys instanceof KeyRange.AnyOf any) {
+      slots = new KeyRange.AnyOf(slot.ofEach(any.array()));
+    } else if (slot != Slot.INTEGER) {
+      return Sql.of("");
+    }
+    Sql inRange = new KeyRange(List.of(new KeyRange.Bound("slot", slots))).predicate("g");
+    return Sql.concat(" AND ", inRange);
+  }
+
+  /** Never 0, which stands for the whole slot. Equal keys hash alike however they are written. */
+  private Sql hash(List<Sql> key) {
+    if (slotIsWholeKey()) {
+      return Sql.of("0");
+    }
+    List<Sql> typed =
+        IntStream.range(0, key.size())
+            .mapToObj(i -> Sql.concat("(", key.get(i), ")::" + hashedType(i)))
+            .toList();
+    return Sql.builder()
+        .add("(hash_record_extended(ROW(")
+        .join(", ", typed)
+        .add("), 0) | 1)")
+        .build();
+  }
+
+  /**
+   * A key column's type without its length, to which a cast would cut a value. Other types may have
+   * no hash. No statement looks for one key of theirs, so their text will do.
+   */
+  private String hashedType(int position) {
+    String name = relation().primaryKey().get(position);
+    Column column = relation().columns().get(relation().columnNames().indexOf(name));
+    KeyType type = KeyType.of(column);
+    if (type == null) {
+      return "text";
+    }
+    return switch (type) {
+      case INTEGER -> "bigint";
+      case CHAR -> "bpchar";
+      case ENUM -> column.type();
+      default -> column.type().replaceAll("\\(.*\\)", "");
+    };
+  }
+
+  private Relation relation() {
+    return table.relation();
+  }
+
+  private static String label(String alias) {
+    return alias + "." + StoredLabel.COLUMN;
+  }
+}

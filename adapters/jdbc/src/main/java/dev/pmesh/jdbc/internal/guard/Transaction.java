@@ -1,0 +1,289 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.enforcer.Target;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.Decision.Debt;
+import dev.pmesh.jdbc.internal.store.GuardRole;
+import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.Queries.Work;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Label;
+import dev.pmesh.sql.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
+
+/** A connection's transaction, and what it has written. */
+final class Transaction {
+  /**
+   * Makes a commit wait for the standby although it changed no row. PostgreSQL waits only after a
+   * write to its log, and what this transaction found may be a commit whose own wait was cut short.
+   */
+  static final String CONFIRM =
+      "SELECT pg_logical_emit_message(true, 'pmesh', ''::text)"
+          + " WHERE current_setting('synchronous_standby_names') <> ''";
+
+  static final String RAISE_FLOOR = "SELECT pmesh.raise_floor(?, ?)";
+
+  private final Session session;
+  private final Connection physical;
+  private final BaseConnection driver;
+  private final Conflicts conflicts;
+  private final Decision decision = new Decision();
+  private final Map<Target, Label> labels = new HashMap<>();
+  private final Map<Target, Input> tables = new HashMap<>();
+  private final Map<Table, Label> floors = new HashMap<>();
+  private boolean guards;
+  private boolean unconfirmed;
+  private volatile boolean aborted;
+
+  Transaction(Session session, Connection physical) throws SQLException {
+    this.session = session;
+    this.physical = physical;
+    this.driver = physical.unwrap(BaseConnection.class);
+    this.conflicts = new Conflicts(session);
+  }
+
+  Conflicts conflicts() {
+    return conflicts;
+  }
+
+  Decision decision() {
+    return decision;
+  }
+
+  /** Whether it is for the caller to end it, and not for the guard. */
+  boolean isCallers() throws SQLException {
+    return !guards && !isAbsent();
+  }
+
+  boolean hasFailed() {
+    return driver.getTransactionState() == TransactionState.FAILED;
+  }
+
+  boolean hasWritten() {
+    return !labels.isEmpty();
+  }
+
+  /** Whether a statement would commit by itself. */
+  boolean isAbsent() throws SQLException {
+    return isUntouched() && physical.getAutoCommit();
+  }
+
+  /** Whether rolling back would lose nothing. */
+  boolean isUntouched() {
+    return driver.getTransactionState() == TransactionState.IDLE;
+  }
+
+  /** Call before each statement. */
+  void forgetIfOver() {
+    if (isUntouched()) {
+      conflicts.forget();
+      labels.clear();
+      tables.clear();
+      floors.clear();
+      decision.forget();
+      unconfirmed = false;
+    }
+  }
+
+  /** Does work outside the transaction, if that has not begun. Otherwise it is a part of it. */
+  void beforeItBegins(Work<?> work) throws SQLException {
+    boolean due = isUntouched() && !physical.getAutoCommit();
+    if (due) {
+      physical.setAutoCommit(true);
+    }
+    try {
+      work.run();
+    } finally {
+      if (due && !physical.isClosed()) {
+        physical.setAutoCommit(false);
+      }
+    }
+  }
+
+  /** Call after a write that changed no row. */
+  void confirmAtCommit() {
+    unconfirmed = true;
+  }
+
+  /** No sooner, since it ends the stamp that the transaction's other statements carry. */
+  void raiseFloorAtCommit(Table table, Label label) {
+    floors.merge(table, label, Label::join);
+  }
+
+  void wrote(Input table, Label label) {
+    created(table.store(), label);
+    tables.put(table.store(), table);
+  }
+
+  void created(Target table, Label label) {
+    labels.merge(table, label, Label::join);
+  }
+
+  /**
+   * The labels to which a probe's answer is added. A snapshot shows this transaction's own rows,
+   * but may be older than the rise of the high-water label that covers them.
+   */
+  RowLabels ownWrites(Footprint footprint) {
+    RowLabels own = new RowLabels(footprint);
+    for (int i = 0; !labels.isEmpty() && i < footprint.inputs().size(); i++) {
+      Input input = footprint.inputs().get(i);
+      Label written = labels.get(input.store());
+      if (written != null && input.probed() && input.range() == null) {
+        own.add(i, new StoredLabel(written, false, false));
+      }
+    }
+    return own;
+  }
+
+  /** The tables on which a deferred constraint could fail. */
+  Collection<Input> tables() {
+    return tables.values();
+  }
+
+  /**
+   * Runs work whose effect must not be committed if it throws: in a transaction of its own, or else
+   * in the caller's, which then fails as it would on any error.
+   */
+  <T> T atomically(Work<T> work) throws SQLException {
+    return atomically(work, () -> commit("COMMIT"));
+  }
+
+  <T> T atomically(Work<T> work, Work<?> commit) throws SQLException {
+    if (isAbsent()) {
+      guards = true;
+      try {
+        return Queries.inTransaction(physical, work, commit);
+      } finally {
+        guards = false;
+      }
+    }
+    boolean done = false;
+    try {
+      T result = work.run();
+      done = true;
+      return result;
+    } finally {
+      if (!done) {
+        fail();
+      }
+    }
+  }
+
+  /** Leaves the caller only the choice between rolling back wholly and to a savepoint. */
+  void fail() throws SQLException {
+    if (driver.getTransactionState() == TransactionState.OPEN) {
+      reject();
+      // A driver that saves before each statement has now undone only that one.
+      if (driver.getTransactionState() == TransactionState.OPEN) {
+        physical.close();
+      }
+    }
+  }
+
+  /** Has the server do what it would have done, had it turned a statement down itself. */
+  void reject() throws SQLException {
+    if (!physical.isClosed() && !isAbsent() && !hasFailed()) {
+      try {
+        Queries.run(physical, "SELECT pmesh.fail('25P02')");
+      } catch (SQLException intended) {
+        // The caller gets the error that led here.
+      }
+    }
+  }
+
+  /** Commits, or else rolls back and throws. */
+  Outcome commit(String statement) throws SQLException {
+    if (isUntouched()) {
+      return Outcome.count(0);
+    }
+    List<Debt> debts = decision.debts(hasFailed());
+    try {
+      if (hasFailed()) {
+        throw new SQLException("the transaction had failed, and was rolled back", "25P02");
+      }
+      if (!debts.isEmpty()) {
+        new Relabelling(session, debts).beforeCommit();
+      }
+      for (Map.Entry<Table, Label> floor : floors.entrySet()) {
+        session.access().run(RAISE_FLOOR, floor.getKey().id(), StoredLabel.text(floor.getValue()));
+      }
+      String confirm = unconfirmed ? CONFIRM + "; " : "";
+      return Deadline.within(
+          session,
+          labels,
+          deadline -> {
+            session
+                .runner()
+                .runOwn(
+                    deadline.isInfinite()
+                        ? Sql.of(confirm + statement)
+                        : Sql.of(confirm + "SELECT pmesh.before(?); " + statement, -1),
+                    deadline);
+            return Outcome.count(0);
+          });
+    } catch (SQLException | RuntimeException e) {
+      try {
+        undo(debts);
+      } catch (SQLException alsoFailed) {
+        e.addSuppressed(alsoFailed);
+      }
+      throw e;
+    } finally {
+      decision.forget();
+    }
+  }
+
+  void rollback() throws SQLException {
+    undo(decision.debts(hasFailed()));
+  }
+
+  /** The caller has cut the connection, from any thread. */
+  void noteAbort() {
+    aborted = true;
+  }
+
+  /** Closes the connection, which is a rollback. */
+  void close() throws SQLException {
+    try {
+      List<Debt> debts = decision.debts(hasFailed());
+      if (!debts.isEmpty()) {
+        undo(debts);
+      }
+    } finally {
+      GuardRole.close(physical);
+    }
+  }
+
+  private void undo(List<Debt> debts) throws SQLException {
+    decision.forget();
+    boolean broken = physical.isClosed();
+    if (!isUntouched() && !broken) {
+      Queries.run(physical, "ROLLBACK");
+    }
+    // A connection that broke by itself left nothing to decide.
+    if (debts.isEmpty() || (broken && !aborted)) {
+      return;
+    }
+    Relabelling relabelling = new Relabelling(session, debts);
+    try {
+      if (broken) {
+        relabelling.afterRollback();
+      } else {
+        beforeItBegins(relabelling::afterRollback);
+      }
+    } catch (SQLException e) {
+      // A pool skips its other resets after an error, so it must not lend this connection again.
+      physical.close();
+      throw new SQLException(
+          "rolled back, but the rows did not take the zone's label: SQLSTATE " + e.getSQLState(),
+          "08007");
+    }
+  }
+}

@@ -1,0 +1,293 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import com.google.common.base.Suppliers;
+import dev.pmesh.enforcer.PerVersion;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.sql.Analysis;
+import dev.pmesh.sql.Analysis.Kind;
+import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.Rewrite;
+import dev.pmesh.sql.Scan;
+import dev.pmesh.sql.Sql;
+import dev.pmesh.sql.UntraceableException;
+import dev.pmesh.sql.Write;
+import dev.pmesh.sql.Write.OnConflict;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An INSERT, UPDATE or DELETE, rewritten to keep labels and tombstones in the same statement. It
+ * takes three parameters of the guard's: the label to write, a deadline, and a ceiling on the
+ * labels that it may meet.
+ */
+final class WritePlan implements Plan {
+  /** The longest label that a batch's result has room for. */
+  static final int BATCH_LABEL_LENGTH = 62;
+
+  private static final Sql LABEL = Sql.of("?::text", -1);
+  private static final Sql DEADLINE = Sql.of("?::float8", -2);
+  private static final Sql EXCLUDED = Sql.of("excluded." + StoredLabel.COLUMN);
+  private static final Sql CEILING = Sql.of("?::text", -3);
+
+  private final Analysis analysis;
+  private final Write write;
+  private final Footprint footprint;
+  private final String stamp;
+  private final Input whole;
+  private final int target;
+  private final boolean rowLocal;
+  private final boolean fixedCount;
+  private final boolean selfLabelled;
+  private final List<Supplier<Sql>> labelled;
+  private final Supplier<Sql> batched;
+  private final Supplier<Sql> probed;
+  private final Supplier<Sql> tracked;
+  private final Supplier<Sql> batchedAndTracked;
+  private final Supplier<Combination> combination;
+  private volatile boolean risingInputs;
+  private final PerVersion<Label, SQLException> written =
+      new PerVersion<>() {
+        @Override
+        protected Label lookUp(Policy policy) throws SQLException {
+          return table().source(policy, write.columns());
+        }
+      };
+
+  /**
+   * Plans a write.
+   *
+   * @param whole all of the table that is written
+   * @param target the input that is that table, or -1
+   */
+  WritePlan(Analysis analysis, Footprint footprint, String stamp, Input whole, int target) {
+    this.analysis = analysis;
+    this.write = Objects.requireNonNull(analysis.write());
+    this.footprint = footprint;
+    this.stamp = stamp;
+    this.whole = whole;
+    this.target = target;
+    boolean inserts = analysis.kind() == Kind.INSERT;
+    boolean mayConflict = inserts && write.onConflict() != OnConflict.FAIL;
+    if (target < 0 && (!inserts || mayConflict || write.returning())) {
+      throw UntraceableException.unsupported("this write");
+    }
+    if (deletes() ? table().deleteCascades() : updates() && table().updateCascades()) {
+      throw UntraceableException.unsupported("a write that cascades from " + table().name());
+    }
+    rowLocal =
+        analysis.scans().stream().allMatch(Scan::target)
+            && analysis.views().isEmpty()
+            && (!mayConflict || write.conflictOnKey());
+    fixedCount = inserts && write.onConflict() != OnConflict.DO_NOTHING && !write.conflictFilter();
+    KeyRange range = target < 0 ? null : footprint.inputs().get(target).range();
+    boolean oneRow = range != null && range.isSingleRow(write.table());
+    selfLabelled = rowLocal && !write.changesKey() && (fixedCount || oneRow);
+    labelled =
+        IntStream.range(0, 4)
+            .<Supplier<Sql>>mapToObj(
+                i -> Suppliers.memoize(() -> render(i >= 2, i % 2 == 1, "", Rewrite.NONE)))
+            .toList();
+    // The driver pipelines a batch only if its results have a fixed size, as this type has.
+    batched = Suppliers.memoize(() -> render(false, false, "::name", Rewrite.NONE));
+    combination = Suppliers.memoize(() -> new Combination(this));
+    probed = Suppliers.memoize(() -> counted(labelled(false, false), ""));
+    String keys = ", string_agg(" + WrittenKeys.COLUMN + ", ',')";
+    tracked = Suppliers.memoize(() -> selfLabelled ? track(false) : counted(track(false), keys));
+    batchedAndTracked = Suppliers.memoize(() -> track(true));
+  }
+
+  private Sql counted(Sql statement, String more) {
+    return thenProbe(
+        write.returning()
+            ? statement
+            : Sql.concat("WITH w AS (", statement, ") SELECT count(*)" + more + " FROM w"));
+  }
+
+  private Sql track(boolean batch) {
+    WrittenKeys keys = new WrittenKeys(table());
+    boolean moves = write.changesKey() || (updates() && keys.byPlace());
+    return render(
+        false,
+        false,
+        (batch ? "::name, " : ", ") + keys.returned(write.alias(), moves, batch),
+        Rewrite.NONE,
+        label -> moves ? keys.noteFormer(write.alias(), label) : label);
+  }
+
+  @Override
+  public Analysis analysis() {
+    return analysis;
+  }
+
+  @Override
+  public Footprint footprint() {
+    return footprint;
+  }
+
+  Input whole() {
+    return whole;
+  }
+
+  Table table() {
+    return whole.table();
+  }
+
+  Write write() {
+    return write;
+  }
+
+  int target() {
+    return target;
+  }
+
+  /** Refuses to write a column that the policy has yet to classify. */
+  void requireClassified(Policy policy) throws SQLException {
+    written.under(policy);
+  }
+
+  /** Whether each row's new content depends on no other row. */
+  boolean isRowLocal() {
+    return rowLocal;
+  }
+
+  /** Whether the rows that it writes, if any, are the only ones that its result depends on. */
+  boolean isSelfLabelled() {
+    return selfLabelled;
+  }
+
+  @Override
+  public boolean isBlind() {
+    return selfLabelled && fixedCount && !write.returning();
+  }
+
+  /**
+   * Returns each written row's label, after the caller's columns. Only a statement that commits by
+   * itself needs a deadline or a ceiling, and the server pays for each even if it is null.
+   */
+  Sql labelled(boolean deadline, boolean ceiling) {
+    return labelled.get((deadline ? 2 : 0) + (ceiling ? 1 : 0)).get();
+  }
+
+  /** Like {@link #labelled}, with labels cut short one past {@link #BATCH_LABEL_LENGTH}. */
+  Sql batched(boolean tracked) {
+    return (tracked ? batchedAndTracked : batched).get();
+  }
+
+  /**
+   * Like {@link #labelled} if it is self-labelled, else {@link #probed}, with {@link WrittenKeys}.
+   */
+  Sql tracked() {
+    return tracked.get();
+  }
+
+  /** Gives the count, or the rows if the caller asked for any, and then the probe's result. */
+  Sql probed() {
+    return probed.get();
+  }
+
+  /** Whether an input's label has ever risen during a run, so that runs should list their keys. */
+  boolean hasRisingInputs() {
+    return risingInputs;
+  }
+
+  void noteRisingInputs() {
+    risingInputs = canCatchUp();
+  }
+
+  /** Whether its rows can be raised afterwards. Without a key, that would change their names. */
+  boolean canCatchUp() {
+    return !new WrittenKeys(table()).byPlace();
+  }
+
+  Combination combination() {
+    return combination.get();
+  }
+
+  boolean deletes() {
+    return analysis.kind() == Kind.DELETE;
+  }
+
+  boolean updates() {
+    return analysis.kind() == Kind.UPDATE || write.onConflict() == OnConflict.DO_UPDATE;
+  }
+
+  /** The statement, with the parameters and the entries that {@code source} gives. */
+  Sql render(boolean late, boolean capped, String cast, Rewrite source) {
+    return render(late, capped, cast, source, UnaryOperator.identity());
+  }
+
+  private Sql render(
+      boolean late, boolean capped, String cast, Rewrite source, UnaryOperator<Sql> set) {
+    String own = write.alias() + "." + StoredLabel.COLUMN;
+    Sql given = analysis.kind() == Kind.INSERT ? EXCLUDED : LABEL;
+    String join = analysis.kind() == Kind.INSERT ? "pmesh.upserted(" : "pmesh.joined(";
+    Sql raised = Sql.concat(join + own + ", ", given, ")");
+    Sql buried = new Tombstones(table()).bury(write.alias(), given);
+    Sql label = deletes() ? buried : revived(own, capped ? CEILING : Sql.of("NULL"));
+    Sql result =
+        Sql.concat(
+            "coalesce(" + Footprint.stampCheck(stamp) + ", ",
+            stops(late, capped, own),
+            label,
+            ")" + cast);
+    return analysis.render(
+        new Rewrite() {
+          @Override
+          public Sql parameter(int number) {
+            return source.parameter(number);
+          }
+
+          @Override
+          public @Nullable Sql entries() {
+            return source.entries();
+          }
+
+          @Override
+          public List<Assignment> inserted() {
+            return List.of(new Assignment(StoredLabel.COLUMN, LABEL));
+          }
+
+          @Override
+          public List<Assignment> updated() {
+            return List.of(
+                new Assignment(
+                    StoredLabel.COLUMN, set.apply(write.changesKey() ? buried : raised)));
+          }
+
+          @Override
+          public List<Sql> appended() {
+            return List.of(result);
+          }
+        });
+  }
+
+  /** Arguments for {@code coalesce}, each with its comma, that are null or stop the statement. */
+  static Sql stops(boolean late, boolean capped, String label) {
+    return Sql.concat(
+        late ? Sql.concat("pmesh.before(", DEADLINE, "), ") : "",
+        capped ? Sql.concat("pmesh.within(" + label + ", ", CEILING, "), ") : "");
+  }
+
+  /** The row's label, after it has taken in the tombstone of a key that is new to it. */
+  private Sql revived(String own, Sql ceiling) {
+    boolean keyless = write.table().primaryKey().isEmpty();
+    if (keyless || (analysis.kind() == Kind.UPDATE && !write.changesKey())) {
+      return Sql.of(own);
+    }
+    Sql revived = new Tombstones(table()).revive(write.alias(), ceiling);
+    if (write.onConflict() != OnConflict.DO_UPDATE || write.changesKey()) {
+      return revived;
+    }
+    // An upsert leaves its lock on the rows that it updates, and those have no tombstone to take.
+    return Sql.concat(
+        "CASE WHEN " + write.alias() + ".xmax = 0 THEN ", revived, " ELSE " + own + " END");
+  }
+}

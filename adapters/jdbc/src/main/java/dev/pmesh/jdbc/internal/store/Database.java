@@ -1,0 +1,243 @@
+package dev.pmesh.jdbc.internal.store;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.policy.Label;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One database as all the connections of one guard see it. */
+public final class Database implements AutoCloseable {
+  /** The code with which a statement is stopped if its schema is out of date. */
+  public static final String STALE = "PM001";
+
+  private static final Logger log = LoggerFactory.getLogger(Database.class);
+  private static final int TICK_SECONDS = 5;
+  private static final int MAX_TICKS_SKIPPED = 10;
+
+  private final Control control;
+  private final Takeovers takeovers;
+  private final Servers servers;
+  private final SpareConnection spare;
+  private final SpareConnection forTokens;
+  private final ChoiceLabels choices = new ChoiceLabels();
+  private final ServerClock clock = new ServerClock();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-token").build());
+  private final Future<?> ticks;
+  private volatile @Nullable Known known;
+  private volatile boolean written;
+  private int ticksSinceWrite = Integer.MAX_VALUE / 2;
+  private int ticksToSkip;
+
+  /**
+   * A verified primary, and its schema.
+   *
+   * @param number what its slot of the {@link Takeovers} held before it was last verified
+   * @param lease null unless keepers chose it
+   */
+  private record Known(
+      Schema schema, String run, int slot, long number, @Nullable ReadLease lease) {
+    Known with(Schema next, long nextNumber) {
+      return new Known(next, run, slot, nextNumber, lease);
+    }
+  }
+
+  public Database(DataSource primary, Gate gate) {
+    this.control = Control.of(gate);
+    this.takeovers = Takeovers.of(gate.registry());
+    this.servers = new Servers(primary);
+    this.spare = new SpareConnection(servers);
+    this.forTokens = new SpareConnection(servers);
+    long first = ThreadLocalRandom.current().nextLong(1000L * TICK_SECONDS);
+    this.ticks =
+        timer.scheduleWithFixedDelay(
+            this::tick, first, 1000L * TICK_SECONDS, TimeUnit.MILLISECONDS);
+  }
+
+  /** For callers whose own connection is in a transaction, or on a standby. */
+  public Access spare() {
+    return spare;
+  }
+
+  public Servers servers() {
+    return servers;
+  }
+
+  public ChoiceLabels choices() {
+    return choices;
+  }
+
+  public ServerClock clock() {
+    return clock;
+  }
+
+  /** The schema as last seen. A statement finds out from its stamp if that is out of date. */
+  public Schema schema() throws SQLException {
+    Known now = known;
+    return now != null ? now.schema : refresh(null);
+  }
+
+  /** Looks at the primary again, unless another thread has already replaced that schema. */
+  public synchronized Schema refresh(@Nullable Schema outdated) throws SQLException {
+    Known last = known;
+    if (last != null && last.schema != outdated) {
+      return last.schema;
+    }
+    for (int tried = 1; ; tried++) {
+      // After a failover, the open one could lead to the old primary.
+      if (tried > 1 || !servers.followsKeepers()) {
+        spare.close();
+      }
+      try {
+        Known fresh = spare.call(connection -> load(Access.on(connection), last));
+        known = fresh;
+        return fresh.schema;
+      } catch (SQLException e) {
+        if (!RestoreToken.REPLACED.equals(e.getSQLState())) {
+          throw e;
+        }
+        servers.rotate();
+        if (tried >= servers.count()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /**
+   * Call before each statement that reads or writes rows.
+   *
+   * @throws SQLException with the code {@link #STALE} if another server may have taken over
+   */
+  public void requireCurrent(Schema schema) throws SQLException {
+    Known now = known;
+    if (now == null
+        || now.schema != schema
+        || (number(now.slot) != now.number && !isStillPrimary(schema))) {
+      throw new SQLException("the schema or the server changed", STALE);
+    }
+    if (now.lease != null && now.lease.hasRunOut()) {
+      now.lease.renew(spare, schema);
+    }
+  }
+
+  private synchronized boolean isStillPrimary(Schema schema) throws SQLException {
+    Known last = known;
+    if (last == null || last.schema != schema) {
+      return false;
+    }
+    long number = number(last.slot);
+    boolean still = number == last.number || token(schema.database()).isHeldBy(last.run);
+    known = still ? last.with(schema, number) : null;
+    return still;
+  }
+
+  private long number(int slot) {
+    return takeovers.number(slot, control.policy().get());
+  }
+
+  private RestoreToken token(String database) {
+    return new RestoreToken(control, database, () -> new Witness(servers.standbys()));
+  }
+
+  /** Keeps the restore tokens coming. */
+  public void noteWrite() {
+    if (!written) {
+      written = true;
+    }
+  }
+
+  /** Has the table's high-water label cover a label that is about to be written. */
+  public void raise(Access access, Schema schema, Table table, Label label) throws SQLException {
+    access.call(
+        connection -> {
+          // The raise must reach the server that the cached label describes.
+          Access same = Access.on(connection).within(access.timeoutSeconds());
+          same.run("SELECT pmesh.at(?)", schema.stamp());
+          highWater(schema).raise(same, Map.of(table.key(), label));
+          return true;
+        });
+    // A successor takes in only the raises that came before the lease on this server ended.
+    requireCurrent(schema);
+    table.covered(label);
+  }
+
+  public HighWater highWater(Schema of) {
+    return new HighWater(control, of.database());
+  }
+
+  /** Commits a restore token now. */
+  public void renewToken() throws SQLException {
+    renewToken(-1);
+  }
+
+  @Override
+  public void close() {
+    ticks.cancel(false);
+    timer.shutdownNow();
+    spare.close();
+    forTokens.close();
+  }
+
+  private Known load(Access access, @Nullable Known last) throws SQLException {
+    Installation found = Installation.read(access);
+    if (last != null && last.schema.stamp().equals(found.stamp())) {
+      return last;
+    }
+    // A change of the schema alone needs no word from the control plane.
+    if (last != null && server(last.schema.stamp()).equals(server(found.stamp()))) {
+      return last.with(new Schema(found.stamp(), found.name()), last.number);
+    }
+    int slot = Takeovers.slot(found.name());
+    long number = number(slot);
+    String run = token(found.name()).verify(access);
+    new HighWater(control, found.name()).requireMeanings(access);
+    clock.forget();
+    Schema schema = new Schema(epoch(access) + server(found.stamp()), found.name());
+    return new Known(schema, run, slot, number, Place.isKept(run) ? new ReadLease() : null);
+  }
+
+  /** Verifying may start a new epoch. The rest of the stamp must stay as it was verified. */
+  private static String epoch(Access access) throws SQLException {
+    String stamp = access.run("SELECT pmesh.at(NULL)").get(0);
+    return stamp.substring(0, stamp.indexOf('/'));
+  }
+
+  private static String server(String stamp) {
+    return stamp.substring(stamp.indexOf('/'));
+  }
+
+  private boolean renewToken(int unlessWithinSeconds) throws SQLException {
+    RestoreToken token = token(schema().database());
+    return forTokens.call(connection -> token.renew(Access.on(connection), unlessWithinSeconds));
+  }
+
+  /** Of all the guards that write, one keeps making tokens, and the rest look in now and then. */
+  private void tick() {
+    spare.closeIfIdle();
+    ticksSinceWrite = written ? 0 : ticksSinceWrite + 1;
+    written = false;
+    try {
+      if (ticksSinceWrite > MAX_TICKS_SKIPPED || --ticksToSkip > 0) {
+        forTokens.close();
+      } else if (!renewToken(TICK_SECONDS - 1)) {
+        forTokens.close();
+        ticksToSkip = ThreadLocalRandom.current().nextInt(MAX_TICKS_SKIPPED / 2, MAX_TICKS_SKIPPED);
+      }
+    } catch (SQLException | RuntimeException e) {
+      forTokens.close();
+      log.warn("Could not renew the restore token: {}", e.getMessage());
+    }
+  }
+}

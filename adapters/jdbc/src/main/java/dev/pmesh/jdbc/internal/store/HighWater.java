@@ -1,0 +1,118 @@
+package dev.pmesh.jdbc.internal.store;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.store.Place.Commits;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** The labels that cover all that was ever written to a database's tables, by table key. */
+public record HighWater(Control control, String database) {
+  private static final int RAISES_IN_FLIGHT = 64;
+
+  /** Raises labels in the control plane, which a restore cannot undo, and then in the database. */
+  public void raise(Access access, Map<String, Label> labels) throws SQLException {
+    register(labels);
+    if (raiseInDatabase(access, labels) != labels.size()) {
+      throw new SQLException("not all of these tables are enrolled", "42P01");
+    }
+  }
+
+  /** Raises labels in the control plane only. */
+  public void register(Map<String, Label> labels) {
+    if (labels.size() == 1) {
+      labels.forEach((key, label) -> control.registry().raise(prefix() + key, label));
+      return;
+    }
+    ExecutorService pool = Executors.newFixedThreadPool(RAISES_IN_FLIGHT);
+    try {
+      List<CompletableFuture<Void>> raises =
+          labels.entrySet().stream()
+              .map(e -> CompletableFuture.runAsync(() -> register(Map.ofEntries(e)), pool))
+              .toList();
+      raises.forEach(CompletableFuture::join);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } finally {
+      pool.shutdownNow();
+    }
+  }
+
+  /** Gives the control plane the database's own labels. */
+  void registerAll(Access access) throws SQLException {
+    Map<String, Label> labels = new HashMap<>();
+    access
+        .list(
+            "SELECT key, high_water FROM pmesh.tables WHERE high_water NOT IN ('-', '*')",
+            row -> Map.entry(row.getString(1), StoredLabel.parse(row.getString(2)).label()))
+        .forEach(table -> labels.put(table.getKey(), table.getValue()));
+    register(labels);
+  }
+
+  /** Has every row read under its table's high-water label. Call it in a transaction. */
+  void distrustRows(Access access, Commits commits) throws SQLException {
+    Map<String, Label> labels = new TreeMap<>();
+    control
+        .registry()
+        .labels(prefix())
+        .forEach((key, l) -> labels.put(key.substring(prefix().length()), l));
+    access.run("SELECT pg_advisory_xact_lock(hashtext('pmesh.epoch'))");
+    raiseInDatabase(access, labels);
+    access.run("SELECT pmesh.distrust(?)", commits == Commits.MAY_BE_LOST);
+  }
+
+  /** Refuses a database whose labels were written while their ids stood for other names. */
+  public void requireMeanings(Access access) throws SQLException {
+    for (Map.Entry<Label, Integer> part :
+        access.list(
+            "SELECT part, meaning FROM pmesh.meanings",
+            row -> Map.entry(StoredLabel.parse(row.getString(1)).label(), row.getInt(2)))) {
+      if (!control.knowing(part.getKey()).keepsMeaning(part.getKey(), part.getValue())) {
+        throw new SQLException(
+            "the labels in " + database + " were written under a policy with other ids", "55000");
+      }
+    }
+  }
+
+  /** Records what the ids stand for in a label that is stored elsewhere in the database. */
+  void noteMeanings(Access access, Label label) throws SQLException {
+    raiseInDatabase(access, Map.of(), List.of(label));
+  }
+
+  /** Counts the tables that it found. */
+  @CanIgnoreReturnValue
+  private int raiseInDatabase(Access access, Map<String, Label> labels) throws SQLException {
+    return raiseInDatabase(access, labels, labels.values());
+  }
+
+  @CanIgnoreReturnValue
+  private int raiseInDatabase(Access access, Map<String, Label> labels, Collection<Label> stored)
+      throws SQLException {
+    Policy policy = control.knowing(Label.joinAll(stored));
+    List<Label> parts =
+        stored.stream().distinct().flatMap(l -> l.parts().stream()).distinct().toList();
+    return access
+        .list(
+            "SELECT pmesh.raise(?::text[], ?::text[], ?::text[], ?::int[])",
+            row -> row.getInt(1),
+            labels.keySet().toArray(String[]::new),
+            labels.values().stream().map(StoredLabel::text).toArray(String[]::new),
+            parts.stream().map(StoredLabel::text).toArray(String[]::new),
+            parts.stream().mapToInt(policy::meaning).toArray())
+        .get(0);
+  }
+
+  private String prefix() {
+    return "sql/" + database + "/tables/";
+  }
+}

@@ -1,0 +1,117 @@
+package dev.pmesh.jdbc.internal.store;
+
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * For each table, a label that covers all who have locked its rows, or read them serializably. Only
+ * a conflict carries it, so it is kept apart from the high-water label, which every scan carries.
+ * It is filed among the tombstones, under the negated id of the table. No lock outlives its server,
+ * so the control plane needs no copy.
+ */
+public final class LockLabels {
+  private static final String RAISE =
+      "SELECT pmesh.bury(-id, 0, 0, '-', ?) FROM unnest(?::int[]) id WHERE pmesh.at(?) IS NULL";
+  private static final String READ =
+      "SELECT label FROM pmesh.tombstones WHERE tbl = ANY (?::int[]) AND slot = 0";
+
+  /** The far end of each foreign key of some tables, in either direction. */
+  private static final String TIED =
+      """
+      SELECT DISTINCT nspname::text, relname::text, far.high_water, ARRAY(
+        SELECT attname::text FROM pg_attribute WHERE attrelid = far.rel
+          AND (attrelid = conrelid AND attnum = ANY (conkey)
+            OR attrelid = confrelid AND attnum = ANY (confkey)))
+      FROM pmesh.tables near JOIN pg_trigger ON tgrelid = near.rel
+      JOIN pg_constraint k ON k.oid = tgconstraint AND contype = 'f'
+      JOIN pmesh.tables far ON far.rel = tgconstrrelid JOIN pg_class c ON c.oid = far.rel
+      JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE near.id = ANY (?::int[])
+      """;
+
+  private final Schema schema;
+
+  /** By table id, what the stored label is known to cover. */
+  private final Map<Integer, Label> known = new ConcurrentHashMap<>();
+
+  private record Tie(String schema, String name, String highWater, List<String> columns) {}
+
+  public LockLabels(Schema schema) {
+    this.schema = schema;
+  }
+
+  /** Those of some tables whose label is not known to cover another. */
+  public List<Table> below(List<Table> tables, Label label) {
+    return tables.stream()
+        .filter(table -> !known.getOrDefault(table.id(), Label.PUBLIC).covers(label))
+        .toList();
+  }
+
+  /**
+   * Raises the label of some tables, in a transaction of its own. Call it before they are locked.
+   */
+  public void raise(Access access, Database database, List<Table> tables, Label label)
+      throws SQLException {
+    database.highWater(schema).noteMeanings(access, label);
+    // In the order of their ids, so that two guards cannot deadlock.
+    int[] ids = tables.stream().mapToInt(Table::id).distinct().sorted().toArray();
+    access.run(RAISE, StoredLabel.text(label), ids, schema.stamp());
+    tables.forEach(table -> known.merge(table.id(), label, Label::join));
+  }
+
+  /**
+   * The label of all who may have held a lock that mattered, beyond the tables' own writers.
+   *
+   * @param read the tables that a transaction has used
+   * @param locked those in which it wrote or locked rows. The check of a foreign key locks the row
+   *     at its far end, so the tables that are tied to these count too.
+   */
+  public StoredLabel read(
+      Access access, Policy policy, Collection<Table> read, Collection<Table> locked)
+      throws SQLException {
+    StoredLabel label = StoredLabel.EMPTY;
+    List<Tie> ties = ties(access, locked);
+    int[] filed = new int[read.size() + ties.size()];
+    int next = 0;
+    for (Table table : read) {
+      filed[next++] = -table.id();
+    }
+    for (Tie tie : ties) {
+      Table far =
+          schema
+              .find(access, tie.schema, tie.name)
+              .orElseThrow(() -> new SQLException("a table is gone", Database.STALE));
+      filed[next++] = -far.id();
+      Label sources = far.source(policy).orElse(Label.PUBLIC).join(far.source(policy, tie.columns));
+      label = label.join(StoredLabel.parse(tie.highWater));
+      label = label.join(new StoredLabel(sources, false, false));
+    }
+    for (String stored : access.run(READ, (Object) filed)) {
+      label = label.join(StoredLabel.parse(stored));
+    }
+    return label;
+  }
+
+  private static List<Tie> ties(Access access, Collection<Table> tables) throws SQLException {
+    int[] ids =
+        tables.stream().filter(t -> !t.neighbours().isEmpty()).mapToInt(Table::id).toArray();
+    if (ids.length == 0) {
+      return List.of();
+    }
+    return access.list(
+        TIED,
+        row ->
+            new Tie(
+                row.getString(1),
+                row.getString(2),
+                row.getString(3),
+                List.of((String[]) row.getArray(4).getArray())),
+        (Object) ids);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.pmesh.jdbc.internal.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What the control plane keeps about a database's primary.
+ *
+ * @param objects ids that change when a dump is restored
+ * @param server its data folder and timeline
+ * @param run the server and the time at which it started
+ * @param standby the only one that had to confirm each commit, or empty. For three copies, where
+ *     their keepers listen.
+ * @param standbyMillis that standby's own clock when it was last seen following, or 0
+ * @param claim the run that is about to take over, or empty
+ * @param former the servers and runs that were replaced, newest first
+ */
+record Mark(
+    Token token,
+    String objects,
+    String server,
+    String run,
+    String standby,
+    long standbyMillis,
+    String claim,
+    List<String> former) {
+  private static final String VERSION = "1";
+  private static final int FIXED_LINES = 9;
+  private static final int MAX_FORMER = 16;
+
+  /** A random value that was committed to the database. */
+  record Token(long id, String value) {}
+
+  static Mark of(Token token, Place place, List<String> former) {
+    return new Mark(
+        token,
+        place.objects(),
+        place.server(),
+        place.run(),
+        place.standby(),
+        place.standbyMillis(),
+        "",
+        former);
+  }
+
+  Mark claimedBy(Place place) {
+    return new Mark(token, objects, server, run, standby, standbyMillis, place.run(), former);
+  }
+
+  /** Whether that run is the primary, and no other is about to be. */
+  boolean isHeldBy(String someRun) {
+    return run.equals(someRun) && claim.isEmpty();
+  }
+
+  boolean hasReplaced(Place place) {
+    return former.contains(place.server()) || former.contains(place.run());
+  }
+
+  /** The list of former primaries once another has taken over. */
+  List<String> formerAfter(Place place) {
+    if (place.run().equals(run)) {
+      return former;
+    }
+    // Copies of one volume differ only in when they started.
+    String replaced = place.server().equals(server) ? run : server;
+    return Stream.concat(Stream.of(replaced), former.stream()).limit(MAX_FORMER).toList();
+  }
+
+  byte[] encode() {
+    Stream<Object> fixed =
+        Stream.of(
+            VERSION, token.id, token.value, objects, server, run, standby, standbyMillis, claim);
+    return Stream.concat(fixed, former.stream())
+        .map(String::valueOf)
+        .collect(Collectors.joining("\n"))
+        .getBytes(UTF_8);
+  }
+
+  static Mark decode(byte[] bytes) throws SQLException {
+    List<String> lines = Splitter.on('\n').splitToList(new String(bytes, UTF_8));
+    if (!lines.get(0).equals(VERSION) || lines.size() < FIXED_LINES) {
+      throw new SQLException("the restore token has an unknown format", "55000");
+    }
+    return new Mark(
+        new Token(Long.parseLong(lines.get(1)), lines.get(2)),
+        lines.get(3),
+        lines.get(4),
+        lines.get(5),
+        lines.get(6),
+        Long.parseLong(lines.get(7)),
+        lines.get(8),
+        lines.subList(FIXED_LINES, lines.size()));
+  }
+}

@@ -1,0 +1,240 @@
+package dev.pmesh.jdbc.internal.store;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.jdbc.internal.store.Mark.Token;
+import dev.pmesh.jdbc.internal.store.Place.Commits;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which run of which server is a database's primary, and whether it may have lost commits,
+ * and with them rises of its rows' labels.
+ *
+ * <p>A random token is committed to the primary often, and recorded in the control plane as part of
+ * a {@link Mark}. Any other run first claims the mark, then waits until no guard can be using the
+ * marked one, and is then judged.
+ */
+public final class RestoreToken {
+  /** The code of the error about a server that another has replaced. */
+  static final String REPLACED = "57P03";
+
+  private static final Logger log = LoggerFactory.getLogger(RestoreToken.class);
+  private static final int TRIES = 10;
+  private static final Duration LOOK_EVERY = Duration.ofMillis(500);
+
+  /** By then, a claim whose guards are alive has been settled. */
+  private static final Duration ABANDONED = Takeovers.WAIT.multipliedBy(3);
+
+  private static final String KEEP_DOUBT =
+      "SELECT pg_advisory_xact_lock(hashtext('pmesh.epoch'));"
+          + " UPDATE pmesh.tables SET floor = pmesh.merge(floor, doubt) WHERE doubt <> '-'";
+
+  private static final String COMMIT_LOCALLY =
+      "SELECT set_config('synchronous_commit', 'local', true)"
+          + " WHERE coalesce(current_setting('pmesh.term', true), '') = ''";
+
+  private final Control control;
+  private final Registry registry;
+  private final String database;
+  private final String key;
+  private final Supplier<Witness> witness;
+
+  /** For an operator's connection, which has no standby to ask. */
+  public RestoreToken(Control control, String database) {
+    this(control, database, () -> Witness.NONE);
+  }
+
+  RestoreToken(Control control, String database, Supplier<Witness> witness) {
+    this.control = control;
+    this.registry = control.registry();
+    this.database = database;
+    this.key = "sql/" + database + "/token";
+    this.witness = witness;
+  }
+
+  /**
+   * Makes the database safe to read. If it may be incomplete, its rows lose their own labels.
+   *
+   * @return the run that is now the primary
+   */
+  @CanIgnoreReturnValue
+  public String verify(Access access) throws SQLException {
+    return settle(access).run();
+  }
+
+  /** Whether a run that was verified is still the primary. */
+  boolean isHeldBy(String run) throws SQLException {
+    Mark mark = read();
+    return mark != null && mark.isHeldBy(run) && !registry.mayBeOutdated(key);
+  }
+
+  /**
+   * Commits and records a token, unless there is one that is only so many seconds old.
+   *
+   * @return whether it made one
+   */
+  boolean renew(Access access, int unlessWithinSeconds) throws SQLException {
+    Optional<Token> token = newToken(access, unlessWithinSeconds);
+    for (int i = 0; token.isPresent() && i < TRIES; i++) {
+      Mark mark = settle(access);
+      if (mark.token().id() >= token.get().id()
+          || replace(mark, Mark.of(token.get(), Place.read(access, mark), mark.former()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Takes an operator's word that this is the primary, and on whether a crash hid a rollback. */
+  public void vouch(Access access, boolean rolledBack) throws SQLException {
+    Mark last = read();
+    if (isForgotten(last, Place.read(access, last))) {
+      new HighWater(control, database).registerAll(access);
+      Token token = begin(access, rolledBack ? Commits.MAY_BE_LOST : Commits.COMPLETE);
+      if (!replace(last, Mark.of(token, Place.read(access, null), List.of()))) {
+        throw contended();
+      }
+      Takeovers.announce(registry, database);
+    }
+    settle(access);
+    // The standby may be down or have diverged. One that takes over is judged for itself.
+    access.run(
+        COMMIT_LOCALLY
+            + "; "
+            + (rolledBack ? KEEP_DOUBT + "; " : "")
+            + "SELECT pmesh.lift_doubt()");
+  }
+
+  /** Gives the mark, once it names this run. */
+  private Mark settle(Access access) throws SQLException {
+    boolean claimed = false;
+    for (int i = 0; i < TRIES; i++) {
+      Mark last = read();
+      Place place = Place.read(access, last);
+      if (isForgotten(last, place)) {
+        requireChanged(
+            last, "55000", "is newer than the restored control plane: see 'pmesh sql vouch'");
+      } else if (last == null) {
+        takeOver(access, null, Commits.COMPLETE);
+      } else if (last.hasReplaced(place)) {
+        requireChanged(last, REPLACED, "has another primary: rebuild this server as its standby");
+      } else if (last.claim().isEmpty() && place.isStill(last)) {
+        return last;
+      } else if (last.claim().isEmpty() && (place.isAlone(last) || place.hasDisplaced(last))) {
+        takeOver(access, last, place.commitsSince(last));
+      } else if (last.claim().equals(place.run())) {
+        claimed = true;
+        long announced = Takeovers.of(registry).announceOnce(database, last.token().value());
+        // A standby that has replayed this run's recovery confirms no other run's commits.
+        Commits commits = judge(access, place, last);
+        if (staysFor(Takeovers.WAIT.minusNanos(System.nanoTime() - announced), last)) {
+          takeOver(access, last, commits);
+        }
+      } else if (last.claim().isEmpty() || !claimed || staysFor(ABANDONED, last)) {
+        // Another run's claim is mostly that of a dead one. If it displaces ours, it is alive.
+        claimed = true;
+        replace(last, last.claimedBy(place));
+      }
+    }
+    throw contended();
+  }
+
+  /** Whether the control plane may have lost later marks, and high-water labels with them. */
+  private boolean isForgotten(@Nullable Mark last, Place place) {
+    return last == null ? place.raised() : registry.mayBeOutdated(key);
+  }
+
+  private Commits judge(Access access, Place place, Mark last) throws SQLException {
+    Commits commits = place.commitsSince(last);
+    boolean crashed = commits == Commits.IN_DOUBT && place.server().equals(last.server());
+    return crashed && witness.get().confirms(access, last) ? Commits.COMPLETE : commits;
+  }
+
+  private void takeOver(Access access, @Nullable Mark last, Commits commits) throws SQLException {
+    if (!Objects.equals(last, read())) {
+      return;
+    }
+    if (last == null) {
+      Takeovers.announce(registry, database);
+    }
+    Token token = begin(access, commits);
+    Place place = Place.read(access, last);
+    replace(last, Mark.of(token, place, last == null ? List.of() : last.formerAfter(place)));
+  }
+
+  /**
+   * The first token of a run. It waits for no standby, as there may be none yet, except among three
+   * copies: the next primary would else be taken for a restore.
+   */
+  private Token begin(Access access, Commits commits) throws SQLException {
+    if (commits == Commits.IN_DOUBT) {
+      log.warn("{} crashed with no proof that it lost nothing: see 'pmesh sql vouch'", database);
+    } else if (commits == Commits.MAY_BE_LOST) {
+      log.warn("{} may have lost commits, so its rows now get high-water labels", database);
+    }
+    return access.call(
+        connection ->
+            Queries.inTransaction(
+                connection,
+                () -> {
+                  Access own = Access.on(connection);
+                  own.run(COMMIT_LOCALLY);
+                  if (commits != Commits.COMPLETE) {
+                    new HighWater(control, database).distrustRows(own, commits);
+                  }
+                  return newToken(own, -1).orElseThrow();
+                }));
+  }
+
+  private static Optional<Token> newToken(Access access, int unlessWithinSeconds)
+      throws SQLException {
+    return access
+        .list(
+            "SELECT id, token FROM pmesh.new_token(?::interval)",
+            row -> new Token(row.getLong(1), row.getString(2)),
+            unlessWithinSeconds + " s")
+        .stream()
+        .findFirst();
+  }
+
+  private boolean staysFor(Duration time, Mark mark) throws SQLException {
+    long end = System.nanoTime() + time.toNanos();
+    for (long left; (left = end - System.nanoTime()) > 0; ) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(Math.min(left, LOOK_EVERY.toNanos())));
+      if (!mark.equals(read())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Refuses the database, unless the verdict came from a mark that has since been replaced. */
+  private void requireChanged(@Nullable Mark last, String state, String why) throws SQLException {
+    if (Objects.equals(last, read())) {
+      throw new SQLException("the database " + database + " " + why, state);
+    }
+  }
+
+  private @Nullable Mark read() throws SQLException {
+    byte[] kept = registry.get(key).orElse(null);
+    return kept == null ? null : Mark.decode(kept);
+  }
+
+  @CanIgnoreReturnValue
+  private boolean replace(@Nullable Mark last, Mark next) {
+    return registry.compareAndSet(key, last == null ? null : last.encode(), next.encode());
+  }
+
+  private SQLException contended() {
+    return new SQLException("other guards keep replacing the token of " + database, "40001");
+  }
+}

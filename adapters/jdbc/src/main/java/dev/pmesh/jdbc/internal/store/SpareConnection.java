@@ -1,0 +1,110 @@
+package dev.pmesh.jdbc.internal.store;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A connection that is open only while it is in demand, since a fleet has many guards. */
+final class SpareConnection implements Access {
+  private static final Logger log = LoggerFactory.getLogger(SpareConnection.class);
+
+  private final Servers servers;
+  private final ReentrantLock lock = new ReentrantLock();
+  private @Nullable Connection open;
+  private boolean used;
+
+  SpareConnection(Servers servers) {
+    this.servers = servers;
+  }
+
+  @Override
+  public <T> T call(Task<T> task) throws SQLException {
+    acquire();
+    try {
+      used = true;
+      Connection old = open;
+      if (old != null) {
+        try {
+          return task.run(old);
+        } catch (SQLException e) {
+          if (!old.isClosed()) {
+            throw e;
+          }
+          // It may have died with a server that has since come back.
+          drop();
+        }
+      }
+      Connection fresh = connect();
+      open = fresh;
+      return task.run(fresh);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private Connection connect() throws SQLException {
+    Connection fresh = servers.primary().getConnection();
+    try {
+      fresh.setAutoCommit(true);
+      fresh.setNetworkTimeout(Runnable::run, 2_000 * TIMEOUT_SECONDS);
+      GuardRole.take(fresh);
+      // As on a guarded connection, so that views and types are printed with their schemas.
+      Queries.run(fresh, "SET search_path = pg_catalog");
+      return fresh;
+    } catch (SQLException e) {
+      GuardRole.close(fresh);
+      throw e;
+    }
+  }
+
+  /** Closes it unless it was used since this was last called. */
+  void closeIfIdle() {
+    if (lock.tryLock()) {
+      try {
+        if (!used) {
+          drop();
+        }
+        used = false;
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  /** Closes it until it is next needed. */
+  void close() {
+    lock.lock();
+    try {
+      drop();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void acquire() throws SQLException {
+    try {
+      if (!lock.tryLock(TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        throw new SQLException("the database does not answer the guard", "57014");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new SQLException("interrupted", "57014", e);
+    }
+  }
+
+  private void drop() {
+    Connection last = open;
+    open = null;
+    try {
+      if (last != null) {
+        GuardRole.close(last);
+      }
+    } catch (SQLException e) {
+      log.debug("Could not close a connection", e);
+    }
+  }
+}

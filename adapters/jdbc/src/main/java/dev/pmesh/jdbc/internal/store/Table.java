@@ -1,0 +1,316 @@
+package dev.pmesh.jdbc.internal.store;
+
+import com.google.common.collect.Streams;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.sql.Column;
+import dev.pmesh.sql.Relation;
+import java.sql.Array;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A table or a view, as one schema has it. */
+public final class Table {
+  /** The code of the error about a column that the policy has yet to classify. */
+  public static final String UNCLASSIFIED = "55000";
+
+  /** That of the error about a column with a type from an extension. */
+  public static final String EXTENDED = "42000";
+
+  // These two are completed by resolve, before the table is shared.
+  private Relation relation;
+  private Dependencies.Reach reach = Dependencies.Reach.NONE;
+
+  private final long oid;
+  private final boolean plain;
+  private final String displayName;
+  private final int id;
+  private final String key;
+  private final List<String> names;
+  private final StoredLabel floor;
+  private final @Nullable StoredLabel doubt;
+  private final AtomicReference<Label> highWater;
+  private final AtomicBoolean listed = new AtomicBoolean();
+  private final Slot slot;
+  private final List<String> enrolledColumns;
+  private final List<String> uniqueColumns;
+  private final List<List<String>> formerNames;
+  private final List<List<String>> neighbours;
+  private final List<Call> fills;
+  private final boolean computes;
+  private final boolean deleteCascades;
+  private final boolean updateCascades;
+
+  /** From a row of {@code relation.sql}. */
+  Table(String schema, String name, ResultSet row) throws SQLException {
+    List<String> columnNames = strings(row.getArray("columns"));
+    List<String> types = strings(row.getArray("types"));
+    List<String> exact = strings(row.getArray("exact"));
+    List<String> enumerated = strings(row.getArray("enumerated"));
+    List<List<String>> derivations = pairs(row.getArray("derivations"));
+    List<Column> columns =
+        Streams.zip(
+                columnNames.stream(),
+                types.stream(),
+                (column, type) ->
+                    new Column(
+                        column,
+                        type,
+                        exact.contains(column),
+                        enumerated.contains(column),
+                        pairedWith(column, derivations).toList()))
+            .toList();
+    uniqueColumns = strings(row.getArray("unique_columns"));
+    oid = row.getLong("oid");
+    plain = row.getBoolean("plain");
+    List<String> primaryKey = strings(row.getArray("primary_key"));
+    String definition = row.getString("definition");
+    relation =
+        definition != null
+            ? Relation.view(schema, name, columns, definition)
+            : new Relation(
+                schema,
+                name,
+                columns,
+                primaryKey,
+                uniqueColumns,
+                null,
+                row.getString("unreadable"),
+                row.getString("unwritable"));
+    displayName = relation.displayName();
+    id = row.getInt("id");
+    boolean enrolled = !row.wasNull();
+    key = enrolled ? row.getString("key") : "";
+    names = enrolled ? strings(row.getArray("names")) : List.of(relation.displayName());
+    floor = StoredLabel.parse(Objects.requireNonNullElse(row.getString("floor"), "-"));
+    String doubted = Objects.requireNonNullElse(row.getString("doubt"), "-");
+    doubt = doubted.equals("-") ? null : StoredLabel.parse(doubted);
+    highWater =
+        new AtomicReference<>(
+            enrolled ? StoredLabel.parse(row.getString("high_water")).label() : Label.PUBLIC);
+    int first = primaryKey.isEmpty() ? -1 : columnNames.indexOf(primaryKey.get(0));
+    slot = first >= 0 && columns.get(first).exact() ? Slot.of(types.get(first)) : Slot.SHARED;
+    enrolledColumns = strings(row.getArray("enrolled_columns"));
+    formerNames = pairs(row.getArray("former_names"));
+    neighbours = pairs(row.getArray("neighbours"));
+    fills = pairs(row.getArray("fills")).stream().flatMap(this::fill).toList();
+    computes = row.getBoolean("computes");
+    deleteCascades = row.getBoolean("delete_cascades");
+    updateCascades = row.getBoolean("update_cascades");
+  }
+
+  /**
+   * From a column, and the schema and name of a function that filled it, and if that is built in.
+   */
+  private Stream<Call> fill(List<String> noted) {
+    String column = noted.get(0);
+    String function = Relation.displayName(noted.get(1), noted.get(2));
+    String caller =
+        "the migration that filled column %s of %s (which you can drop, and fill anew through the guard)"
+            .formatted(column, displayName);
+    return Boolean.parseBoolean(noted.get(3)) && Dependencies.isListed(function)
+        ? Stream.empty()
+        : Stream.of(new Call(function, caller, column));
+  }
+
+  long oid() {
+    return oid;
+  }
+
+  /** Whether it has only built-in types and no expression, so that it depends on nothing. */
+  boolean isPlain() {
+    return plain;
+  }
+
+  void resolve(Dependencies.Reach found) {
+    reach = found;
+    relation = relation.withInexact(found.extended());
+  }
+
+  /** What a statement that writes it may have the server run, or meet the results of. */
+  public List<Call> calls() {
+    return Stream.concat(reach.calls().stream(), fills.stream()).toList();
+  }
+
+  /** Those of them that bear on a statement which only reads some columns. */
+  public List<Call> calls(Collection<String> read) {
+    return calls().stream()
+        .filter(c -> c.defaultOf() == null || read.contains(c.defaultOf()))
+        .toList();
+  }
+
+  /** The columns that cannot be used, as their types come from an extension. */
+  public Set<String> extendedColumns() {
+    return reach.extended();
+  }
+
+  public Relation relation() {
+    return relation;
+  }
+
+  public String name() {
+    return displayName;
+  }
+
+  /** Names it in the database's own records. */
+  public int id() {
+    return id;
+  }
+
+  /** Names it in the control plane. */
+  public String key() {
+    return key;
+  }
+
+  /** What joins every read of it. */
+  public StoredLabel floor() {
+    return floor;
+  }
+
+  /** Whether it has been through a crash that nothing witnessed and nobody has vouched for. */
+  public boolean isInDoubt() {
+    return doubt != null;
+  }
+
+  /** What any of its rows may have had before such a crash. */
+  public StoredLabel doubt() {
+    return doubt == null ? StoredLabel.EMPTY : doubt;
+  }
+
+  /** A label that the high-water label is known to cover. */
+  public Label highWater() {
+    return Objects.requireNonNull(highWater.get());
+  }
+
+  /** Notes a label that the high-water label covers. */
+  public void covered(Label label) {
+    if (!highWater().covers(label)) {
+      highWater.accumulateAndGet(label, Label::join);
+    }
+  }
+
+  public Slot slot() {
+    return slot;
+  }
+
+  /** The schema and name of each table that a foreign key ties it to. */
+  public List<List<String>> neighbours() {
+    return neighbours;
+  }
+
+  /** Whether it has a generated column, a check, or an index with an expression or a condition. */
+  public boolean computes() {
+    return computes;
+  }
+
+  /** Whether new values in some columns can clash with other rows, apart from the primary key. */
+  public boolean mayClashIn(Collection<String> columns) {
+    return !uniqueColumns.isEmpty() && (computes || !Collections.disjoint(uniqueColumns, columns));
+  }
+
+  public boolean deleteCascades() {
+    return deleteCascades;
+  }
+
+  public boolean updateCascades() {
+    return updateCascades;
+  }
+
+  /** The policy's label for the table, under every name that it has had. */
+  public Optional<Label> source(Policy policy) {
+    return names.stream().flatMap(name -> policy.source(name).stream()).reduce(Label::join);
+  }
+
+  /**
+   * The policy's label for some columns, under every name that they have had.
+   *
+   * @throws SQLException if one was added or renamed after enrolment, and the policy has no word on
+   *     it
+   */
+  public Label source(Policy policy, Collection<String> columns) throws SQLException {
+    List<Label> labels = new ArrayList<>();
+    for (String column : columns) {
+      // Its operators are out of reach, and a cast to a built-in type would quietly stand in.
+      if (reach.extended().contains(column)) {
+        throw new SQLException(name() + "." + column + " has a type from an extension", EXTENDED);
+      }
+      List<Label> own = sources(policy, column);
+      if (own.isEmpty() && relation.definition() == null && !enrolledColumns.contains(column)) {
+        throw new SQLException(
+            name() + "." + column + " is new or renamed: list it in the policy's sources",
+            UNCLASSIFIED);
+      }
+      labels.addAll(own);
+      formerNamesOf(column).forEach(former -> labels.addAll(sources(policy, former)));
+    }
+    return Label.joinAll(labels);
+  }
+
+  /** Every name but its own under which a policy's sources would label a read of these columns. */
+  public List<String> sourceNames(Collection<String> columns) {
+    List<String> all = new ArrayList<>(names);
+    all.remove(displayName);
+    columns.stream()
+        .flatMap(column -> Stream.concat(Stream.of(column), formerNamesOf(column)))
+        .forEach(column -> names.forEach(name -> all.add((name + "." + column).intern())));
+    return all;
+  }
+
+  /** The {@link #sourceNames} of all columns that can be read with no source, when first asked. */
+  public Optional<List<String>> listOnce() {
+    return listed.compareAndSet(false, true)
+        ? Optional.of(sourceNames(enrolledColumns))
+        : Optional.empty();
+  }
+
+  /** The source names of it and its columns that were once others, each with those others. */
+  public Map<String, List<String>> renamings() {
+    List<String> former = sourceNames(List.of());
+    Map<String, List<String>> renamings = new HashMap<>(Map.of(displayName, former));
+    for (String column : relation.columnNames()) {
+      String now = displayName + "." + column;
+      List<String> others = sourceNames(List.of(column));
+      others.removeIf(name -> name.equals(now) || former.contains(name));
+      renamings.put(now, others);
+    }
+    renamings.values().removeIf(List::isEmpty);
+    return renamings;
+  }
+
+  private Stream<String> formerNamesOf(String column) {
+    return pairedWith(column, formerNames);
+  }
+
+  private static Stream<String> pairedWith(String column, List<List<String>> pairs) {
+    return pairs.stream().filter(pair -> pair.get(0).equals(column)).map(pair -> pair.get(1));
+  }
+
+  private List<Label> sources(Policy policy, String column) {
+    return names.stream().flatMap(name -> policy.source(name + "." + column).stream()).toList();
+  }
+
+  private static List<String> strings(Array array) throws SQLException {
+    return List.copyOf(Arrays.stream((String[]) array.getArray()).map(String::intern).toList());
+  }
+
+  private static List<List<String>> pairs(Array array) throws SQLException {
+    return array.getArray() instanceof String[][] pairs
+        ? Arrays.stream(pairs).map(List::of).toList()
+        : List.of();
+  }
+}

@@ -1,0 +1,11 @@
+-- Lets the other files run again on a schema that is there.
+
+-- Guards' statements queue behind these locks.
+SET LOCAL lock_timeout = '5s';
+SET LOCAL pmesh.busy = on;
+
+DROP EVENT TRIGGER IF EXISTS pmesh_before_alter;
+DROP EVENT TRIGGER IF EXISTS pmesh_alter;
+DROP EVENT TRIGGER IF EXISTS pmesh_column_rewrite;
+DROP EVENT TRIGGER pmesh_drop;
+DROP EVENT TRIGGER pmesh_ddl;

@@ -1,0 +1,119 @@
+-- Telling a database that has all its commits from one that was restored.
+
+CREATE TABLE IF NOT EXISTS pmesh.tokens (
+  id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+  token uuid NOT NULL DEFAULT gen_random_uuid(),
+  made timestamptz NOT NULL DEFAULT clock_timestamp());
+
+-- The first token since the server last had to recover, which empties an unlogged table.
+CREATE UNLOGGED TABLE IF NOT EXISTS pmesh.unbroken (since bigint NOT NULL);
+
+-- Makes a token, unless the newest is younger than the interval.
+CREATE OR REPLACE FUNCTION pmesh.new_token(unless_within interval) RETURNS SETOF pmesh.tokens
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  DELETE FROM pmesh.tokens WHERE id IN (SELECT id FROM pmesh.tokens
+    WHERE id < (SELECT max(id) - 20000 FROM pmesh.tokens) FOR UPDATE SKIP LOCKED);
+  WITH fresh AS (
+    INSERT INTO pmesh.tokens SELECT WHERE NOT EXISTS (
+      SELECT FROM (SELECT made FROM pmesh.tokens ORDER BY id DESC LIMIT 1) newest
+      WHERE made BETWEEN clock_timestamp() - unless_within AND clock_timestamp())
+    RETURNING *),
+  noted AS (
+    INSERT INTO pmesh.unbroken SELECT id FROM fresh WHERE NOT EXISTS (SELECT FROM pmesh.unbroken))
+  TABLE fresh $$;
+
+CREATE OR REPLACE FUNCTION pmesh.millis(moment timestamptz) RETURNS bigint LANGUAGE sql STABLE AS $$
+  SELECT floor(extract(epoch FROM moment) * 1000)::bigint $$;
+
+-- Until when no other server can commit, by this one's clock. A primary's keeper moves it on.
+CREATE SEQUENCE IF NOT EXISTS pmesh.lease;
+
+-- The milliseconds that are left of that. It waits a little for a lease that has run out. One that
+-- is longer than a keeper gives means that the clock was set back.
+CREATE OR REPLACE FUNCTION pmesh.serving() RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  remaining bigint;
+BEGIN
+  FOR look IN 1..100 LOOP
+    remaining := pg_sequence_last_value('pmesh.lease') - pmesh.millis(clock_timestamp()) - 1;
+    IF remaining BETWEEN 1 AND 400 THEN
+      RETURN remaining;
+    END IF;
+    PERFORM pg_sleep(0.01);
+  END LOOP;
+  RAISE 'this server hears from neither standby, and may have been replaced' USING ERRCODE = '57P03';
+END $$;
+REVOKE ALL ON FUNCTION pmesh.serving FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION pmesh.serving TO pmesh_guard;
+
+-- No program can set a file's change time, so a copy of the data folder has another. Without fsync,
+-- the same folder proves nothing after a restart. Three copies are known by what their keepers set.
+CREATE OR REPLACE FUNCTION pmesh.place(token_id bigint, token_value uuid)
+RETURNS TABLE (objects text, server text, standby text, standby_clock bigint, name text,
+  started bigint, copied bigint, has_token boolean, unbroken boolean, raised boolean)
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT d.oid || '/' || 'pmesh.state'::regclass::oid,
+    CASE WHEN kept THEN concat_ws('/', 'three copies', current_setting('pmesh.origin'),
+      current_setting('pmesh.witnessed'))
+    ELSE concat_ws('/', own_name, CASE WHEN current_setting('fsync') = 'off' THEN up END, made,
+      restored, left(pg_walfile_name(pg_current_wal_lsn()), 8)) END,
+    CASE WHEN kept THEN current_setting('pmesh.seats') ELSE waits_for END,
+    (SELECT pmesh.millis(min(reply_time)) FROM pg_stat_replication
+      WHERE application_name = waits_for AND waits_for <> ''),
+    own_name, CASE WHEN kept THEN current_setting('pmesh.started')::bigint ELSE up END,
+    greatest(made, restored),
+    EXISTS (SELECT FROM pmesh.tokens WHERE id = token_id AND token = token_value),
+    kept OR EXISTS (SELECT FROM pmesh.unbroken WHERE since <= token_id),
+    EXISTS (SELECT FROM pmesh.meanings)
+  FROM pg_database d, (SELECT
+    CASE WHEN current_setting('pmesh.term', true) <> '' THEN pmesh.serving() > 0 ELSE false END
+      AS kept,
+    current_setting('cluster_name') AS own_name,
+    pmesh.millis(pg_postmaster_start_time()) AS up,
+    pmesh.millis((pg_stat_file('PG_VERSION')).change) AS made,
+    pmesh.millis((pg_stat_file('backup_label.old', true)).change) AS restored,
+    CASE WHEN current_setting('synchronous_commit') NOT IN ('off', 'local')
+      THEN btrim(current_setting('synchronous_standby_names'), '"') ELSE '' END AS waits_for) s
+  WHERE datname = current_database() $$;
+
+-- The last checkpoint, if it is one that ended a recovery or a run. A standby first has to make the
+-- last one that it replayed its own.
+CREATE OR REPLACE FUNCTION pmesh.recovery_checkpoint() RETURNS SETOF text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF pg_is_in_recovery() THEN
+    CHECKPOINT;
+  END IF;
+  RETURN QUERY SELECT concat_ws('/', checkpoint_lsn, pmesh.millis(checkpoint_time), next_xid)
+  FROM pg_control_checkpoint() WHERE redo_lsn = checkpoint_lsn;
+END $$;
+
+-- Has every table read under its high-water label: for good, or until the doubt is lifted.
+CREATE OR REPLACE FUNCTION pmesh.distrust(for_good boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE pmesh.tables SET
+    floor = CASE WHEN for_good THEN pmesh.merge(floor, high_water) ELSE floor END,
+    doubt = CASE WHEN for_good THEN '-' ELSE pmesh.merge(doubt, high_water) END
+  WHERE NOT pmesh.covers(CASE WHEN for_good THEN floor ELSE floor || ',' || doubt END, high_water);
+  IF FOUND THEN
+    PERFORM pmesh.new_epoch();
+  END IF;
+END $$;
+
+-- Runs with the caller's rights, which only an operator has.
+CREATE OR REPLACE FUNCTION pmesh.lift_doubt() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch'));
+  UPDATE pmesh.tables SET doubt = '-' WHERE doubt <> '-';
+  IF FOUND THEN
+    PERFORM pmesh.new_epoch();
+  END IF;
+END $$;
+
+-- How far a standby must have replayed, or null if it does not follow this server.
+CREATE OR REPLACE FUNCTION pmesh.position_for(standby text) RETURNS pg_lsn
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT pg_current_wal_flush_lsn() FROM pg_stat_replication
+  WHERE application_name = standby AND state = 'streaming' LIMIT 1 $$;

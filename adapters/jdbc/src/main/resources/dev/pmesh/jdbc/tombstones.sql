@@ -1,0 +1,139 @@
+-- What deleted rows leave behind. Each key has a tombstone of its own, so only statements about the
+-- same row wait for each other.
+
+CREATE TABLE IF NOT EXISTS pmesh.tombstones (
+  tbl int,
+  -- The first key column: an integer itself, text and UUIDs hashed, and 0 for other types.
+  slot bigint,
+  label text NOT NULL,
+  -- A hash of the whole key, or 0 for a tombstone that stands for every key in the slot.
+  key bigint DEFAULT 0,
+  -- The row's label before it was deleted, with its rises, or less. It tells who could see the row.
+  had text NOT NULL DEFAULT '-',
+  PRIMARY KEY (tbl, slot, key));
+
+CREATE OR REPLACE FUNCTION pmesh.slot(key text) RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
+  SELECT ('x' || left(md5(rtrim(key)), 16))::bit(64)::bigint $$;
+
+-- One bit for each table says whether it has ever had a delete. The bits are in sequences, which
+-- have no snapshots and no locks to wait for: an insert that has waited for a delete sees its bit.
+-- Beyond 2,016 tables some share a bit, which costs only a look for a tombstone.
+DO $$
+BEGIN
+  FOR n IN 0..31 LOOP
+    CONTINUE WHEN to_regclass('pmesh.deletes_' || n) IS NOT NULL;
+    EXECUTE format('CREATE SEQUENCE pmesh.deletes_%s MINVALUE 0', n);
+    PERFORM setval(format('pmesh.deletes_%s', n), 0);
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION pmesh.delete_bits(table_id int) RETURNS regclass
+LANGUAGE sql IMMUTABLE AS $$
+  SELECT ('pmesh.deletes_' || table_id % 32)::regclass $$;
+
+CREATE OR REPLACE FUNCTION pmesh.delete_bit(table_id int) RETURNS bigint
+LANGUAGE sql IMMUTABLE AS $$
+  SELECT 1::bigint << table_id / 32 % 63 $$;
+
+-- The planner inlines this, and is left with one built-in call on constants.
+CREATE OR REPLACE FUNCTION pmesh.never_deleted(table_id int) RETURNS boolean LANGUAGE sql AS $$
+  SELECT pg_sequence_last_value(pmesh.delete_bits(table_id)) & pmesh.delete_bit(table_id) = 0 $$;
+
+CREATE OR REPLACE FUNCTION pmesh.note_delete(table_id int) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  bits regclass := pmesh.delete_bits(table_id);
+BEGIN
+  PERFORM pg_advisory_xact_lock(hashtext('pmesh.deletes'));
+  PERFORM setval(bits, pg_sequence_last_value(bits) | pmesh.delete_bit(table_id));
+  -- Undoing the block frees the lock, and leaves the bit.
+  RAISE SQLSTATE 'PM000';
+EXCEPTION WHEN SQLSTATE 'PM000' THEN
+END $$;
+
+-- Guards of format 1 know one tombstone for each slot, so all keys share that until those guards are
+-- shut out. The lock has that moment wait for this transaction.
+CREATE OR REPLACE FUNCTION pmesh.filed_under(whole_key bigint) RETURNS bigint
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM FROM pmesh.state WHERE version = 1 FOR KEY SHARE;
+  RETURN CASE WHEN FOUND THEN 0 ELSE whole_key END;
+END $$;
+
+-- Leaves a tombstone for a row that had one label and is deleted under another. Gives their join.
+-- The first is null if the row is already gone.
+-- A table without a key needs only one for each pair of labels, under any number that is free.
+CREATE OR REPLACE FUNCTION pmesh.bury(
+  table_id int, in_slot bigint, whole_key bigint, own text, given text)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  last text := pmesh.joined(coalesce(own, given), given);
+  seen text := split_part(own, ',-,', 1) || ',-';
+  filed bigint := 0;
+BEGIN
+  IF table_id > 0 AND pmesh.never_deleted(table_id) THEN
+    PERFORM pmesh.note_delete(table_id);
+  END IF;
+  IF whole_key IS DISTINCT FROM 0 THEN
+    filed := pmesh.filed_under(coalesce(whole_key, hashtextextended(gen_random_uuid()::text, 0)));
+    -- Looks first, because rows that share a tombstone would otherwise queue for its lock.
+    IF filed = 0 OR whole_key IS NULL THEN
+      PERFORM FROM pmesh.tombstones WHERE tbl = table_id AND slot = in_slot
+        AND pmesh.covers(label, last) AND (had = own OR pmesh.covers(seen, had)) IS NOT FALSE;
+      IF FOUND THEN
+        RETURN last;
+      END IF;
+    END IF;
+  END IF;
+  INSERT INTO pmesh.tombstones AS t VALUES (table_id, in_slot, last, filed, coalesce(own, '-'))
+  ON CONFLICT (tbl, slot, key) DO UPDATE SET
+    label = pmesh.joined(t.label, last),
+    had = CASE WHEN (t.had = own OR pmesh.covers(seen, t.had)) IS NOT FALSE THEN t.had ELSE '-' END
+  WHERE NOT (pmesh.covers(t.label, last)
+    AND (t.had = own OR pmesh.covers(seen, t.had)) IS NOT FALSE);
+  RETURN last;
+END $$;
+
+-- A key's tombstone for a transaction whose snapshot is old. It fails to serialize if that has
+-- changed since. A query would also tie a serializable transaction to the tombstones next to it.
+CREATE OR REPLACE FUNCTION pmesh.latest_tombstone(table_id int, in_slot bigint, filed bigint)
+RETURNS text
+LANGUAGE plpgsql AS $$
+DECLARE
+  buried text;
+BEGIN
+  INSERT INTO pmesh.tombstones AS t VALUES (table_id, in_slot, '', filed)
+  ON CONFLICT (tbl, slot, key) DO UPDATE SET label = t.label RETURNING label INTO buried;
+  RAISE SQLSTATE 'PM000';
+EXCEPTION WHEN SQLSTATE 'PM000' THEN
+  RETURN nullif(buried, '');
+END $$;
+
+-- Joins a key's tombstone into the row that now has the key, and gives the row's label. It must run
+-- after the row is in the index and on a new snapshot: the insert may have waited for the delete.
+CREATE OR REPLACE FUNCTION pmesh.revive(
+  table_id int, in_slot bigint, whole_key bigint, place tid, own text, ceiling text)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  buried text;
+BEGIN
+  IF current_setting('transaction_isolation') NOT IN ('repeatable read', 'serializable') THEN
+    SELECT label INTO buried FROM pmesh.tombstones
+    WHERE (tbl, slot, key) = (table_id, in_slot, whole_key);
+  ELSIF whole_key = 0 THEN
+    buried := pmesh.latest_tombstone(table_id, in_slot, 0);
+  ELSE
+    buried := pmesh.latest_tombstone(table_id, in_slot, pmesh.filed_under(whole_key));
+  END IF;
+  IF whole_key <> 0 THEN
+    buried := nullif(concat_ws(',', buried, (
+      SELECT label FROM pmesh.tombstones WHERE (tbl, slot, key) = (table_id, in_slot, 0)
+        AND (SELECT bool_or(migrated) FROM pmesh.state))), '');
+  END IF;
+  IF buried IS NULL OR pmesh.covers(own, buried) THEN
+    RETURN own;
+  END IF;
+  own := pmesh.extended(own, buried);
+  EXECUTE format('UPDATE %s SET pmesh_label = $1 WHERE ctid = $2',
+                 (SELECT rel FROM pmesh.tables WHERE id = table_id)) USING own, place;
+  RETURN coalesce(pmesh.within(own, ceiling), own);
+END $$;

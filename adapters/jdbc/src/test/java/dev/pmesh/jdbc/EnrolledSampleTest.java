@@ -1,0 +1,206 @@
+package dev.pmesh.jdbc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.protocol.tls.Role;
+import java.io.IOException;
+import java.io.InputStream;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The samples are dumps of a {@link Site}. In format 1 its notes have clicks, religion and a
+ * tombstone. In format 2 one of a member's likes has a tombstone with religion.
+ */
+class EnrolledSampleTest extends OnDatabase {
+  /** What a guard of format 1 sends, without its stamp. */
+  private static final String OLD_HELLO = "SELECT name FROM pmesh.state WHERE version = 1";
+
+  private static final String OLD_DELETE =
+      "DELETE FROM t_likes t WHERE member = ? AND other = ?"
+          + " RETURNING pmesh.bury(%d, t.member, pmesh.joined(t.pmesh_label, ?))";
+  private static final String OLD_INSERT =
+      "INSERT INTO t_likes AS t VALUES (?, ?, '-')"
+          + " RETURNING pmesh.revive(%d, t.member, t.ctid, t.pmesh_label, NULL)";
+  private static final String OLD_MISS =
+      "SELECT (SELECT label FROM pmesh.tombstones g WHERE tbl = %d AND slot = ?)";
+
+  private static final String OBJECTS =
+      """
+      SELECT pg_get_functiondef(oid) || has_function_privilege('pmesh_guard', oid, 'EXECUTE')
+        || has_function_privilege('public', oid, 'EXECUTE')
+      FROM pg_proc WHERE pronamespace = 'pmesh'::regnamespace AND proname <> 'at'
+      UNION ALL SELECT concat_ws(' ', c.oid::regclass, relacl, relrowsecurity, attnum, attname,
+        atttypid, attnotnull, pg_get_expr(adbin, adrelid))
+      FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+      LEFT JOIN pg_attrdef ON adrelid = c.oid AND adnum = attnum
+      WHERE relnamespace = 'pmesh'::regnamespace OR attname = 'pmesh_label'
+      UNION ALL SELECT concat_ws(' ', evtname, evtevent, evtfoid::regproc, evttags)
+      FROM pg_event_trigger
+      UNION ALL SELECT concat_ws(' ', tablename, policyname, qual) FROM pg_policies
+      """;
+
+  private String database;
+  private String name;
+  private Connection operator;
+
+  private void restore(int format) throws IOException, SQLException {
+    database = Site.newDatabase(server);
+    try (InputStream dump =
+            new GZIPInputStream(getClass().getResourceAsStream("/format-" + format + ".sql.gz"));
+        Connection restoring = server.plain(database, Role.OPERATOR, "ops").getConnection();
+        Statement restore = restoring.createStatement()) {
+      restore.execute(new String(dump.readAllBytes(), UTF_8));
+    }
+    operator = server.plain(database, Role.OPERATOR, "ops").getConnection();
+    name = Site.run(operator, "SELECT name FROM pmesh.state").get(0);
+  }
+
+  @AfterEach
+  void leave() throws SQLException {
+    operator.close();
+  }
+
+  @Test
+  void aMigratedDatabaseKeepsItsLabelsAndEndsLikeANewOne() throws IOException, SQLException {
+    restore(1);
+    assertThatThrownBy(() -> ask("ads", "SELECT name FROM members"))
+        .hasMessageContaining("pmesh sql enrol");
+    migrate();
+    Site.Answer note = ask("matcher", "SELECT body FROM notes WHERE id = 2");
+    assertThat(note.rows()).containsExactly("prayer");
+    assertThat(note.label()).contains("religion");
+    assertBlocked(() -> ask("ads", "SELECT body FROM notes WHERE id = 2"));
+    assertThat(ask("ads", "SELECT name FROM members WHERE id = 1"))
+        .isEqualTo(new Site.Answer(List.of("Ann"), List.of("profile")));
+
+    ask("app", "INSERT INTO notes (id, body) VALUES (3, 'back')");
+    assertBlocked(() -> ask("ads", "SELECT body FROM notes WHERE id = 3"));
+    assertThat(ask("app", "UPDATE notes SET n = 1 WHERE id = 1").rows()).containsExactly("1");
+    assertThat(ask("app", "DELETE FROM notes WHERE id BETWEEN 1 AND 3").rows())
+        .containsExactly("3");
+
+    assertThat(Enrolment.migrate(operator)).isFalse();
+    Closing.close(operator);
+    assertThat(Site.run(operator, OBJECTS))
+        .containsExactlyInAnyOrderElementsOf(site.admin(OBJECTS));
+    assertThat(ask("ads", "SELECT name FROM members WHERE id = 1").rows()).containsExactly("Ann");
+  }
+
+  @Test
+  void guardsOfBothFormatsShareItUntilItIsClosed() throws IOException, SQLException {
+    restore(1);
+    Site.run(operator, "GRANT pmesh_guard TO \"service:app\"");
+    Site.run(
+        operator,
+        "CREATE TABLE t_likes (member int, other int, PRIMARY KEY (member, other));"
+            + " SELECT pmesh.enrol('t_likes')");
+    int id =
+        Integer.parseInt(
+            Site.run(operator, "SELECT id FROM pmesh.tables WHERE key = 't_likes'").get(0));
+    String religion = StoredLabel.text(site.mesh.label("religion"));
+    try (Connection old = server.plain(database, Role.SERVICE, "app").getConnection()) {
+      Site.run(old, OLD_INSERT.formatted(id), 1, 1);
+      Site.run(old, OLD_DELETE.formatted(id), 1, 1, religion);
+      migrate();
+      assertThat(Site.run(old, OLD_HELLO)).containsExactly(name);
+      Site.run(old, OLD_INSERT.formatted(id), 2, 1);
+      Site.run(old, OLD_DELETE.formatted(id), 2, 1, religion);
+      ask("app", "INSERT INTO t_likes VALUES (2, 1), (3, 1), (3, 2)");
+      assertThat(labelOfLike(2, 1)).containsExactly("religion");
+      ask("app", "DELETE FROM t_likes WHERE member = 3", "religion");
+      assertThat(Site.run(old, OLD_MISS.formatted(id), 3).get(0)).contains(religion);
+      assertThat(Site.run(old, OLD_INSERT.formatted(id), 3, 1).get(0)).contains(religion);
+
+      assertThat(DatabaseCheck.problems(operator, site.mesh.policy()))
+          .singleElement()
+          .asString()
+          .contains("upgrade every guard", "pmesh sql close");
+      String young =
+          "SELECT FROM pg_stat_activity WHERE usename = 'service:app'"
+              + " AND backend_start > now() - interval '1 s'";
+      await().until(() -> Site.run(operator, young).isEmpty());
+      assertThatThrownBy(() -> Closing.close(operator)).hasMessageContaining("service:app from");
+      assertThat(Site.run(old, "SELECT FROM t_likes")).isNotEmpty();
+    }
+    await().untilAsserted(this::closeBesideAGuard);
+    assertThat(DatabaseCheck.problems(operator, site.mesh.policy())).isEmpty();
+    try (Connection old = server.plain(database, Role.SERVICE, "app").getConnection()) {
+      assertFails("42501", () -> Site.run(old, OLD_HELLO));
+      assertThatThrownBy(() -> Site.run(old, "TABLE t_likes"))
+          .hasMessageContaining("GuardedDataSource");
+    }
+    assertThat(labelOfLike(3, 2)).containsExactly("religion");
+    ask("app", "INSERT INTO t_likes VALUES (1, 1), (4, 1)");
+    assertThat(labelOfLike(1, 1)).containsExactly("religion");
+    ask("app", "DELETE FROM t_likes WHERE member = 4", "religion");
+    assertThat(labelOfLike(4, 1)).containsExactly("religion");
+    assertThat(labelOfLike(4, 2)).isEmpty();
+  }
+
+  @Test
+  void aDatabaseInFormatTwoKeepsTheTombstoneOfEachKeyAndStaysClosed()
+      throws IOException, SQLException {
+    restore(2);
+    assertThatThrownBy(() -> ask("ads", "SELECT name FROM members"))
+        .hasMessageContaining("pmesh sql enrol");
+    migrate();
+    assertThat(Site.run(operator, OBJECTS))
+        .filteredOn(object -> object.startsWith("CREATE"))
+        .containsExactlyInAnyOrderElementsOf(
+            site.admin(OBJECTS).stream().filter(object -> object.startsWith("CREATE")).toList());
+    String upsert = "INSERT INTO notes (id) VALUES (9) ON CONFLICT (id) DO UPDATE SET n = 1";
+    assertThat(ask("app", upsert).rows()).containsExactly("1");
+    String like = "SELECT 1 FROM t_likes WHERE member = 1 AND other = ";
+    assertBlocked(() -> ask("ads", like + "'a'"));
+    ask("app", "INSERT INTO t_likes VALUES (1, 'a'), (1, 'c')");
+    assertBlocked(() -> ask("ads", like + "'a'"));
+    assertThat(ask("ads", like + "'c'").rows()).containsExactly("1");
+    try (Connection bare = server.plain(database, Role.SERVICE, "ads").getConnection()) {
+      assertFails("42501", () -> Site.run(bare, like + "'c'"));
+    }
+  }
+
+  private void closeBesideAGuard() throws SQLException {
+    try (var source = source("app");
+        Connection connection = source.getConnection();
+        Scope request = site.enter("app")) {
+      Site.run(connection, "SELECT id FROM notes");
+      assertThatCode(() -> Closing.close(operator)).doesNotThrowAnyException();
+      assertThat(Site.run(connection, "SELECT id FROM notes")).isNotEmpty();
+    }
+  }
+
+  private void migrate() throws SQLException {
+    Enrolment.enrol(operator, name);
+    Vouching.vouch(operator, site.mesh.registry(), site.mesh.policy(), "ops", event -> {});
+  }
+
+  private List<String> labelOfLike(int member, int other) throws SQLException {
+    return ask("app", "SELECT 1 FROM t_likes WHERE member = " + member + " AND other = " + other)
+        .label();
+  }
+
+  private GuardedDataSource source(String service) {
+    return new GuardedDataSource(
+        site.mesh.enforcer(service), server.plain(database, Role.SERVICE, service));
+  }
+
+  private Site.Answer ask(String service, String sql, String... categories) throws SQLException {
+    try (var source = source(service);
+        Connection connection = source.getConnection();
+        Scope request = site.enter(service, categories)) {
+      return new Site.Answer(Site.run(connection, sql), site.zoneLabel());
+    }
+  }
+}

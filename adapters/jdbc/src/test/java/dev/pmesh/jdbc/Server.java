@@ -1,0 +1,91 @@
+package dev.pmesh.jdbc;
+
+import com.google.common.io.MoreFiles;
+import dev.pmesh.local.Child;
+import dev.pmesh.local.Ports;
+import dev.pmesh.local.keeper.Copy;
+import dev.pmesh.local.keeper.Shard;
+import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.pki.Authority;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** Real PostgreSQL nodes under one authority, in a temporary folder. */
+public final class Server implements AutoCloseable {
+  final Path dir;
+  private final Map<Identity, Credentials> issued = new ConcurrentHashMap<>();
+  private final List<Child> running = new ArrayList<>();
+  private final List<String> addresses = new ArrayList<>();
+
+  public Server() {
+    try {
+      dir = Files.createTempDirectory("pmesh-jdbc");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** One that is up. */
+  static Server single() {
+    Server server = new Server();
+    PostgresNode node = server.node("db");
+    node.create();
+    server.start(node);
+    return server;
+  }
+
+  public PostgresNode node(String name) {
+    Credentials store = credentials(Role.STORE, name);
+    PostgresNode node = PostgresNode.of(name, dir.resolve(name), "127.0.0.1", Ports.free(), store);
+    addresses.add(node.address());
+    return node.set("shared_buffers", "32MB");
+  }
+
+  public Child start(PostgresNode node) {
+    Child child = node.start();
+    running.add(child);
+    return child;
+  }
+
+  /** Starts three servers under their keepers. */
+  Map<PostgresNode, Child> startCopies(Shard shard) {
+    Map<PostgresNode, Child> copies = new LinkedHashMap<>();
+    for (Copy copy : shard.copies()) {
+      Credentials store = credentials(Role.STORE, copy.name());
+      PostgresNode node = shard.server(copy.name(), dir.resolve(copy.name()), store);
+      addresses.add(node.address());
+      copies.put(node, Child.start(shard.launch(node.set("shared_buffers", "32MB"))));
+    }
+    running.addAll(copies.values());
+    return copies;
+  }
+
+  public PGSimpleDataSource plain(String database, Role role, String name) {
+    PGSimpleDataSource source = Postgres.dataSource(addresses, credentials(role, name));
+    source.setDatabaseName(database);
+    return source;
+  }
+
+  Credentials credentials(Role role, String name) {
+    return issued.computeIfAbsent(
+        new Identity(role, name),
+        who -> Authority.open(dir.resolve("ca")).issue(who, dir.resolve("keys/" + role + name)));
+  }
+
+  @Override
+  public void close() throws IOException {
+    running.forEach(Child::stop);
+    MoreFiles.deleteRecursively(dir);
+  }
+}

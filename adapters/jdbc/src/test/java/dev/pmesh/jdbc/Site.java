@@ -1,0 +1,171 @@
+package dev.pmesh.jdbc;
+
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.testkit.TestMesh;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** A mesh with an enrolled database of its own, and its services. */
+final class Site extends Fixtures implements AutoCloseable {
+  static final String POLICY =
+      CATEGORIES
+          + """
+      opt_outs: [no_ads]
+      declassifiers:
+        not_religion: {by: [app], remove: [religion], add: [clicks], approved_by: [privacy]}
+      destinations:
+        app:     {kind: service, carrier: true}
+        matcher: {kind: service, purposes: [matchmaking]}
+        ads:     {kind: service, purposes: [ads]}
+        "ads_*": {kind: table, purposes: [ads]}
+        "t_*":   {kind: table, carrier: true}
+        members: {kind: table, carrier: true}
+        notes:   {kind: table, carrier: true}
+      sources:
+        job: []
+        members: [profile]
+        members.faith: [religion]
+      """;
+
+  static final String TIGHTER = tighter(POLICY);
+
+  private static final String SCHEMA =
+      MEMBERS
+          + """
+      CREATE TABLE notes (id bigint PRIMARY KEY, body text, n int NOT NULL DEFAULT 0);
+      CREATE TABLE ads_picks (id bigint PRIMARY KEY, body text);
+      """;
+
+  private static final AtomicInteger DATABASES = new AtomicInteger();
+
+  final TestMesh mesh;
+  final String database;
+  private final Server server;
+  private final Map<String, GuardedDataSource> sources = new ConcurrentHashMap<>();
+  private final Map<String, Connection> connections = new ConcurrentHashMap<>();
+
+  /** What a statement gave, and the label of the zone that ran it afterwards. */
+  record Answer(List<String> rows, List<String> label) {}
+
+  Site(Server server) throws SQLException {
+    this(server, newDatabase(server), Duration.ofMinutes(1));
+  }
+
+  Site(Server server, String database, Duration lease) throws SQLException {
+    this.server = server;
+    this.database = database;
+    this.mesh = TestMesh.start(POLICY, lease);
+    try (Connection operator = operator()) {
+      enrol(operator, database, SCHEMA, mesh.policy());
+    }
+  }
+
+  static String newDatabase(Server server) throws SQLException {
+    String name = "site" + DATABASES.incrementAndGet();
+    try (Connection operator = server.plain("pmesh", Role.OPERATOR, "ops").getConnection()) {
+      Queries.run(operator, "CREATE DATABASE " + name);
+    }
+    return name;
+  }
+
+  PGSimpleDataSource plain(Role role, String name) {
+    return server.plain(database, role, name);
+  }
+
+  Connection operator() throws SQLException {
+    return plain(Role.OPERATOR, "ops").getConnection();
+  }
+
+  /** Runs SQL as the superuser, past the guard. */
+  List<String> admin(String sql) throws SQLException {
+    try (Connection operator = operator()) {
+      return run(operator, sql);
+    }
+  }
+
+  /** Makes tables, and enrols them. */
+  void create(String ddl) throws SQLException {
+    try (Connection operator = operator()) {
+      run(operator, ddl);
+      Enrolment.enrol(operator, database);
+    }
+  }
+
+  /** Vouches for the database, and gives the record for the audit. */
+  @CanIgnoreReturnValue
+  AuditEvent vouch() throws SQLException {
+    List<AuditEvent> records = new ArrayList<>();
+    try (Connection operator = operator()) {
+      Vouching.vouch(operator, mesh.registry(), mesh.policy(), "ops", records::add);
+    }
+    return Iterables.getOnlyElement(records);
+  }
+
+  GuardedDataSource source(String service) {
+    return sources.computeIfAbsent(
+        service, name -> new GuardedDataSource(mesh.enforcer(name), plain(Role.SERVICE, name)));
+  }
+
+  /** The service's one connection, which keeps its prepared statements from call to call. */
+  Connection connection(String service) throws SQLException {
+    Connection known = connections.get(service);
+    if (known == null || known.isClosed()) {
+      known = source(service).getConnection();
+      connections.put(service, known);
+    }
+    return known;
+  }
+
+  void reconnect() throws SQLException {
+    for (Connection connection : connections.values()) {
+      connection.close();
+    }
+  }
+
+  Scope enter(String service, String... categories) {
+    return mesh.enforcer(service).enter("job", mesh.label(categories));
+  }
+
+  /** Runs a statement in a new, public zone. */
+  Answer ask(String service, String sql, Object... arguments) throws SQLException {
+    try (Scope scope = enter(service)) {
+      return new Answer(run(connection(service), sql, arguments), zoneLabel());
+    }
+  }
+
+  /** Runs a statement as the carrier {@code app}, in a zone with some categories. */
+  Answer write(String sql, String... categories) throws SQLException {
+    try (Scope scope = enter("app", categories)) {
+      return new Answer(run(connection("app"), sql), zoneLabel());
+    }
+  }
+
+  /** The label under which one key of a table is read. */
+  List<String> labelOf(String table, Object key) throws SQLException {
+    return ask("app", "SELECT id FROM " + table + " WHERE id = ?", key).label();
+  }
+
+  List<String> zoneLabel() {
+    return mesh.policy().categories(Zone.current().label());
+  }
+
+  @Override
+  public void close() throws SQLException {
+    reconnect();
+    sources.values().forEach(GuardedDataSource::close);
+    mesh.close();
+  }
+}

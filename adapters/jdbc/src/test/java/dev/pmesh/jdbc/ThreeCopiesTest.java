@@ -1,0 +1,158 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.local.Child;
+import dev.pmesh.local.Ports;
+import dev.pmesh.local.ProcessTrees;
+import dev.pmesh.local.keeper.Copy;
+import dev.pmesh.local.keeper.Shard;
+import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.protocol.tls.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Guards on a shard that fails over by itself. */
+class ThreeCopiesTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final String READ = "SELECT body FROM notes WHERE id = 1";
+
+  private final Server server = new Server();
+  private final Shard shard =
+      new Shard(
+          Stream.of("a", "b", "c")
+              .map(name -> new Copy(name, "127.0.0.1", Ports.free(), Ports.free()))
+              .toList());
+  private final Map<PostgresNode, Child> copies = server.startCopies(shard);
+  private Site site;
+
+  @BeforeEach
+  void start() throws SQLException {
+    awaitAll();
+    site = new Site(server, "pmesh", PATIENCE);
+    site.write("INSERT INTO notes (id) VALUES (1), (2), (3)");
+  }
+
+  @AfterEach
+  void stop() throws SQLException, IOException {
+    copies.values().forEach(Child::kill);
+    try (Server closing = server;
+        Site open = site) {}
+  }
+
+  @Test
+  void labelsStayExactThroughFailoversAndTheOldPrimaryIsNeverRead() throws Exception {
+    PostgresNode old = primary();
+    DataSource onlyOld =
+        Postgres.dataSource(List.of(old.address()), server.credentials(Role.SERVICE, "matcher"));
+    try (var stranded = new GuardedDataSource(site.mesh.enforcer("matcher"), onlyOld);
+        Connection reader = stranded.getConnection()) {
+      try (Scope zone = site.enter("matcher")) {
+        assertThat(Site.run(reader, READ)).hasSize(1);
+      }
+      copies.get(old).pause();
+      // Its connection hangs on the frozen server, until the data source closes it.
+      raise(1, "religion");
+      // The server wakes up, and its keeper, which would end it, does not.
+      copies.get(old).handle().children().forEach(ProcessTrees::resume);
+      try (Scope zone = site.enter("matcher")) {
+        OnDatabase.assertFails("57P03", () -> Site.run(reader, READ));
+      }
+    }
+    copies.get(old).resume();
+    await().atMost(PATIENCE).until(() -> site.admin("TABLE pg_stat_replication").size() == 2);
+    awaitAll();
+
+    await().until(() -> standbyProblem().isEmpty());
+    copies.get(primary()).kill();
+    raise(2, "clicks");
+    await().until(() -> standbyProblem().orElseThrow().contains(" and only "));
+    assertThat(site.labelOf("notes", 1)).containsExactly("religion");
+    assertThat(site.labelOf("notes", 2)).containsExactly("clicks");
+    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 3").rows()).containsExactly("3");
+  }
+
+  @Test
+  void theConnectionsThatLookForThePrimaryDoNotPassForThoseOfAnEarlierGuard() throws Exception {
+    List<String> all = copies.keySet().stream().map(PostgresNode::address).toList();
+    DataSource source = Postgres.dataSource(all, server.credentials(Role.SERVICE, "matcher"));
+    source.getConnection().close();
+    String probes = "SELECT pid FROM pg_stat_activity WHERE usename = 'service:matcher'";
+    String marked = "SELECT pid FROM pg_locks WHERE locktype = 'advisory'";
+
+    await().until(() -> site.admin(probes + " EXCEPT " + marked).isEmpty());
+    assertThat(site.admin(probes)).isNotEmpty();
+  }
+
+  @Test
+  void restartKeepsLabelsACrashOfAllIsDoubtedAndARestoreIsFoundOut() throws Exception {
+    raise(1, "religion");
+    copies.values().parallelStream().forEach(Child::stop);
+    startAll();
+    assertThat(site.labelOf("notes", 2)).isEmpty();
+
+    copies.values().forEach(Child::pause);
+    copies.values().forEach(Child::kill);
+    startAll();
+    assertThatThrownBy(() -> site.labelOf("notes", 2)).isInstanceOf(RefusedException.class);
+    site.vouch();
+    assertThat(site.labelOf("notes", 2)).isEmpty();
+
+    Path backup = server.dir.resolve("backup");
+    primary().backup(backup);
+    raise(3, "location");
+    copies.values().forEach(Child::kill);
+    copies.keySet().forEach(node -> node.restore(backup));
+    startAll();
+    assertThat(site.labelOf("notes", 3)).contains("location");
+  }
+
+  private void raise(int key, String category) {
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .untilAsserted(() -> site.write("UPDATE notes SET body = 'x' WHERE id = " + key, category));
+  }
+
+  private Optional<String> standbyProblem() throws SQLException {
+    try (Connection operator = site.operator()) {
+      return StandbyCheck.problem(operator);
+    }
+  }
+
+  private PostgresNode primary() throws SQLException {
+    String name = site.admin("SHOW cluster_name").get(0);
+    return copies.keySet().stream()
+        .filter(node -> node.name().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private void startAll() throws SQLException {
+    copies.values().forEach(Child::start);
+    awaitAll();
+    site.reconnect();
+  }
+
+  private void awaitAll() {
+    copies.forEach(
+        (node, keeper) ->
+            keeper.await(
+                "serving", PATIENCE, () -> shard.isServing(node.name(), node.credentials())));
+  }
+}

@@ -1,0 +1,78 @@
+package dev.pmesh.jdbc.internal.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.jdbc.Fixtures;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.testkit.TestMesh;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TakeoversTest {
+  private static final String KEY = "sql/takeovers";
+
+  private final TestMesh mesh =
+      TestMesh.start(Fixtures.CATEGORIES + "destinations: {app: {kind: service, carrier: true}}");
+  private final Registry registry = mesh.registry();
+  private final Takeovers takeovers = Takeovers.of(registry);
+
+  @AfterEach
+  void close() {
+    mesh.close();
+  }
+
+  @Test
+  void opensASampleOfFormatOneAndChangesOnlyOneSlot() throws SQLException {
+    byte[] sample = sample(1);
+    assertThat(registry.compareAndSet(KEY, null, sample)).isTrue();
+    assertThat(number("a")).isEqualTo(33);
+    Takeovers.announce(registry, "a");
+    await().atMost(Duration.ofMinutes(1)).until(() -> number("a") != 33);
+    assertThat(number("b")).isEqualTo(34);
+  }
+
+  @Test
+  void refusesAnotherFormat() {
+    assertThat(registry.compareAndSet(KEY, null, sample(2))).isTrue();
+    assertThatThrownBy(() -> number("a"))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("unknown format");
+  }
+
+  @Test
+  void theLeaseRunsOutWithoutTheControlPlaneAndComesBackWithIt() {
+    Policy policy = mesh.policy();
+    long before = number("a");
+    mesh.dropLeases();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> takeovers.number(Takeovers.slot("a"), policy))
+                    .isInstanceOf(RefusedException.class));
+    mesh.restoreLeases();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreException(RefusedException.class)
+        .until(() -> number("a") == before);
+  }
+
+  private long number(String database) {
+    return takeovers.number(Takeovers.slot(database), mesh.policy());
+  }
+
+  /** Each slot holds its own index. */
+  private static byte[] sample(int version) {
+    ByteBuffer sample = ByteBuffer.allocate(513).put((byte) version);
+    LongStream.range(0, 64).forEach(sample::putLong);
+    return sample.array();
+  }
+}

@@ -1,0 +1,148 @@
+package dev.pmesh.kafka;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.serialization.Deserializer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes a consumer and starts it. Each permitted record reaches the handler at least once.
+ *
+ * <p>When a handler has returned and what it sent is stored, its input is done. So is a single
+ * record whose handler lets an audited block escape; the records of a batch are then handed over
+ * again, one at a time. After a refusal it gets the same input again. So it does after any other
+ * failure, unless there is a {@link #deadLetters dead-letter topic}.
+ */
+public final class ConsumerBuilder<K, V> {
+  private final GuardedKafka kafka;
+  private final String group;
+  private final Deserializer<K> keys;
+  private final Deserializer<V> values;
+  private final Map<String, Object> settings = new HashMap<>();
+  private List<String> topics = List.of();
+  private Consumer<BlockedRecord> onBlocked = blocked -> {};
+  private Consumer<StoppedPartitionException> onStopped = stopped -> {};
+  private PartitionListener partitions = new PartitionListener() {};
+  private @Nullable String retryTopic;
+  private int retries;
+  private @Nullable String deadLetterTopic;
+  private @Nullable GuardedProducer<?, ?> transactions;
+
+  ConsumerBuilder(GuardedKafka kafka, String group, Deserializer<K> keys, Deserializer<V> values) {
+    this.kafka = kafka;
+    this.group = group;
+    this.keys = keys;
+    this.values = values;
+  }
+
+  public ConsumerBuilder<K, V> topics(String... names) {
+    topics = List.of(names);
+    return this;
+  }
+
+  /** Kafka settings on top of {@link KafkaSettings#consumer}. */
+  public ConsumerBuilder<K, V> settings(Map<String, ?> overrides) {
+    settings.putAll(overrides);
+    return this;
+  }
+
+  /** Hears of each record that is skipped, after its audit record is durable. */
+  public ConsumerBuilder<K, V> onBlocked(Consumer<BlockedRecord> listener) {
+    onBlocked = listener;
+    return this;
+  }
+
+  /**
+   * Hears when a partition stops at a record that has no valid label, or whose output is too large.
+   * The error is logged as well.
+   */
+  public ConsumerBuilder<K, V> onStopped(Consumer<StoppedPartitionException> listener) {
+    onStopped = listener;
+    return this;
+  }
+
+  public ConsumerBuilder<K, V> onPartitions(PartitionListener listener) {
+    partitions = listener;
+    return this;
+  }
+
+  /**
+   * Parks a record that fails, with its error text and under the label that its handling reached.
+   * The records of a batch that fails are first tried one by one.
+   */
+  public ConsumerBuilder<K, V> deadLetters(String topic) {
+    deadLetterTopic = topic;
+    return this;
+  }
+
+  /**
+   * Before a record is parked, sends it this often through a topic that the consumer also reads.
+   */
+  public ConsumerBuilder<K, V> retries(String topic, int times) {
+    retryTopic = topic;
+    retries = times;
+    return this;
+  }
+
+  /**
+   * Runs each call of the handler in a transaction of this producer, which also commits the
+   * offsets. Call its {@code initTransactions} first, and use it from the handler only.
+   */
+  public ConsumerBuilder<K, V> transactions(GuardedProducer<?, ?> producer) {
+    transactions = producer;
+    return this;
+  }
+
+  /** Starts a thread that hands over one record at a time, each in a zone of its own. */
+  public GuardedConsumer start(Handler<ConsumerRecord<K, V>> handler) {
+    return launch(new Batching(1, 0, false), Map.of(), batch -> handler.handle(batch.get(0)));
+  }
+
+  /**
+   * Starts a thread that hands over a batch when it is full or its first record has waited long
+   * enough. A batch ends early where one more label would make a forbidden combination.
+   */
+  public GuardedConsumer startBatches(
+      int maxRecords, Duration maxWait, Handler<List<ConsumerRecord<K, V>>> handler) {
+    if (maxRecords < 1 || maxWait.isNegative()) {
+      throw new IllegalArgumentException("a batch needs a size of 1 or more, and no negative wait");
+    }
+    FetchPacing pacing = FetchPacing.of(maxRecords, maxWait);
+    if (!Collections.disjoint(settings.keySet(), pacing.settings().keySet())) {
+      pacing = new FetchPacing(Map.of(), maxWait);
+    }
+    Batching batching = new Batching(maxRecords, pacing.waitAfterFetch().toNanos(), true);
+    return launch(batching, pacing.settings(), handler);
+  }
+
+  private GuardedConsumer launch(
+      Batching batching,
+      Map<String, Object> fetching,
+      Handler<List<ConsumerRecord<K, V>>> handler) {
+    if (topics.isEmpty()) {
+      throw new IllegalArgumentException("group " + group + " names no topic");
+    }
+    if (retryTopic != null && deadLetterTopic == null) {
+      throw new IllegalArgumentException("retries need a dead-letter topic to end in");
+    }
+    Map<String, Object> chosen = new HashMap<>(settings);
+    chosen.putAll(fetching);
+    Lanes lanes = new Lanes(kafka, group, chosen, transactions);
+    LabelReader labels = kafka.labelReader();
+    Backlog backlog = new Backlog(kafka.gate(), labels, lanes, onBlocked, onStopped);
+    Parking parking =
+        deadLetterTopic == null ? null : new Parking(kafka, retryTopic, retries, deadLetterTopic);
+    Delivery<K, V> delivery =
+        new Delivery<>(kafka.gate(), backlog, lanes, batching, keys, values, handler, parking);
+    List<String> all =
+        Stream.concat(topics.stream(), Stream.ofNullable(retryTopic)).distinct().toList();
+    return new GuardedConsumer(
+        group, new PollLoop(all, lanes, labels, backlog, delivery, partitions));
+  }
+}

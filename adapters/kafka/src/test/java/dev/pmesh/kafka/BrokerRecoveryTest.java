@@ -1,0 +1,367 @@
+package dev.pmesh.kafka;
+
+import static dev.pmesh.kafka.admin.Calls.await;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.pmesh.kafka.admin.Brokers;
+import dev.pmesh.local.Ports;
+import dev.pmesh.local.kafka.LocalKafka;
+import dev.pmesh.pki.Authority;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.QuorumInfo;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real brokers, of which one returns with less than it had. */
+class BrokerRecoveryTest {
+  private static final Duration LONG = Duration.ofMinutes(3);
+  private static final int PARTITIONS = 6;
+  private static final String FIVE_NODES = "five-nodes";
+
+  // The brokers' logs are the only evidence of why one did not start.
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path dir;
+
+  private final Set<String> topics = new HashSet<>();
+  private final List<String> acknowledged = new ArrayList<>();
+  private LocalKafka kafka;
+  private Credentials operator;
+
+  @BeforeEach
+  void start(TestInfo test) {
+    int nodes = test.getTags().contains(FIVE_NODES) ? 5 : 3;
+    Authority authority = Authority.open(dir.resolve("ca"));
+    operator = authority.issue(new Identity(Role.OPERATOR, "test"), dir.resolve("operator"));
+    kafka = LocalKafka.start(dir, nodes, store -> authority.issue(store, dir.resolve("store")));
+    awaitBrokers(nodes);
+  }
+
+  @AfterEach
+  void stop() {
+    kafka.close();
+  }
+
+  @Test
+  void anOldDiskDoesNotVoteWhileTheOnlyFullCopyIsAway() throws Exception {
+    write("early");
+    kafka.broker(2).kill();
+    kafka.broker(1).pause();
+    copy(kafka.folder(1), dir.resolve("backup"));
+    kafka.broker(1).resume();
+    awaitBrokers(2);
+    write("early");
+
+    kafka.broker(0).kill();
+    kafka.broker(1).kill();
+    wipe(1);
+    copy(dir.resolve("backup"), kafka.folder(1));
+    kafka.broker(1).start();
+    kafka.broker(2).start();
+    Awaitility.await().atMost(LONG).until(() -> kafka.broker(1).logTail().contains("Not starting"));
+    for (String address : kafka.bootstrap().split(",", -1)) {
+      int port = Integer.parseInt(address.substring(address.indexOf(':') + 1));
+      assertThat(Ports.listening("127.0.0.1", port)).isFalse();
+    }
+
+    kafka.broker(0).start();
+    awaitBrokers(3);
+    assertNothingLost();
+  }
+
+  @Test
+  void anOldDiskThatForgotItLedComesBack() throws Exception {
+    write("led");
+    kafka.broker(2).kill();
+    awaitBrokers(2);
+    write("led");
+    long epoch = quorum().leaderEpoch();
+    for (int node : List.of(0, 1)) {
+      kafka.broker(node).pause();
+      copy(kafka.folder(node), dir.resolve("backup-" + node));
+    }
+    Thread.sleep(2000); // A leader that has heard from nobody for this long resigns.
+    List.of(0, 1).forEach(node -> kafka.broker(node).resume());
+    Awaitility.await().atMost(LONG).until(() -> quorum().leaderEpoch() > epoch);
+    write("led");
+    int leader = quorum().leaderId();
+
+    kafka.broker(1 - leader).kill();
+    kafka.broker(leader).kill();
+    wipe(leader);
+    copy(dir.resolve("backup-" + leader), kafka.folder(leader));
+    kafka.broker(leader).start();
+    kafka.broker(2).start();
+    Awaitility.await()
+        .atMost(LONG)
+        .until(() -> kafka.broker(leader).logTail().contains("Not starting"));
+    kafka.broker(1 - leader).start();
+    awaitBrokers(3);
+    assertNothingLost();
+  }
+
+  @Test
+  void anEmptyDiskDoesNotLeadAfterAllHaveCrashed() throws Exception {
+    write("first");
+    // Each node in turn, because Kafka's choice of the last leader depends on the nodes' order.
+    for (int wiped = 0; wiped < 3; wiped++) {
+      create("unused-" + wiped);
+      IntStream.range(0, 3).forEach(i -> kafka.broker(i).kill());
+      if (wiped == 0) {
+        // As after a power cut, only the journals have the records.
+        emptySegments(1, "first");
+        emptySegments(2, "first");
+      }
+      wipe(wiped);
+      IntStream.range(0, 3).forEach(i -> kafka.broker(i).start());
+      awaitBrokers(3);
+      assertNothingLost();
+      write("first");
+      write("unused-" + wiped);
+      awaitInSync();
+    }
+  }
+
+  @Test
+  @Tag(FIVE_NODES)
+  void aLargerClusterComesBackWholeWithAnEmptyDisk() throws Exception {
+    write("wide");
+    IntStream.range(0, 5).forEach(i -> kafka.broker(i).kill());
+    wipe(4);
+    IntStream.range(0, 5).forEach(i -> kafka.broker(i).start());
+    awaitBrokers(5);
+    assertNothingLost();
+  }
+
+  @Test
+  void aDiskWithNewMetadataAndOldRecordsDoesNotLead() throws Exception {
+    write("tail");
+    backUpTail();
+    awaitInSync();
+    write("tail");
+
+    crashAndRestoreTail();
+    assertNothingLost();
+  }
+
+  @Test
+  void aDiskWithMoreOfAnEarlierTopicOfTheSameNameDoesNotLead() throws Exception {
+    write("tail");
+    write("tail");
+    backUpTail();
+    try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
+      await(brokers.admin().deleteTopics(topics).all());
+    }
+    topics.clear();
+    acknowledged.clear();
+    awaitBrokers(3);
+    write("tail");
+    awaitInSync();
+
+    crashAndRestoreTail();
+    assertNothingLost();
+  }
+
+  @Test
+  void whenEveryNodeIsBehindTheFirstToServeCopiesWhatItLacks() throws Exception {
+    // One replica each makes every node a last leader. The fuller copies are planted by hand.
+    Map<Integer, List<Integer>> homes =
+        IntStream.range(0, PARTITIONS).boxed().collect(toMap(p -> p, p -> List.of(p % 3)));
+    try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
+      await(brokers.admin().createTopics(List.of(new NewTopic("ring", homes))).all());
+    }
+    topics.add("ring");
+    write("ring");
+    for (int p = 0; p < PARTITIONS; p++) {
+      copy(kafka.folder(p % 3).resolve("logs/ring-" + p), dir.resolve("backup/ring-" + p));
+    }
+    int early = acknowledged.size();
+    write("ring");
+    // What nodes 0 and 1 will lack counts as never acknowledged. Node 2 has the bad disk.
+    List<String> late = acknowledged.subList(early, acknowledged.size());
+    late.retainAll(
+        IntStream.range(0, late.size()).filter(i -> i % 3 == 2).mapToObj(late::get).toList());
+
+    for (int node = 0; node < 3; node++) {
+      kafka.broker(node).kill();
+      loseJournal(node);
+    }
+    for (int p = 0; p < PARTITIONS; p++) {
+      Path partition = kafka.folder(p % 3).resolve("logs/ring-" + p);
+      Files.move(partition, kafka.folder((p + 1) % 3).resolve("logs/ring-" + p));
+      copy(dir.resolve("backup/ring-" + p), partition);
+    }
+    byte[] newestAge = HexFormat.of().parseHex("7fffffff0000000000000000");
+    Files.write(kafka.folder(2).resolve("logs/unchecked.v1"), newestAge);
+    IntStream.range(0, 3).forEach(i -> kafka.broker(i).start());
+    awaitBrokers(3);
+    assertNothingLost();
+  }
+
+  @Test
+  void writesGoOnWhileOneNodeAtATimeIsStoppedKilledOrWiped() throws Exception {
+    write("rolling");
+    for (int node = 0; node < 3; node++) {
+      if (node == 0) {
+        kafka.broker(node).stop();
+      } else {
+        kafka.broker(node).kill();
+      }
+      write("rolling");
+      if (node == 2) {
+        wipe(node);
+      }
+      kafka.broker(node).start();
+      awaitBrokers(3);
+      awaitInSync();
+    }
+    kafka.broker(0).kill();
+    assertNothingLost();
+  }
+
+  private void backUpTail() throws IOException {
+    kafka.broker(2).pause();
+    for (int p = 0; p < PARTITIONS; p++) {
+      copy(kafka.folder(2).resolve("logs/tail-" + p), dir.resolve("backup/tail-" + p));
+    }
+    kafka.broker(2).resume();
+  }
+
+  private void crashAndRestoreTail() throws IOException {
+    // Node 2 is left as every partition's last leader, with the newest metadata.
+    kafka.broker(0).stop();
+    kafka.broker(1).stop();
+    kafka.broker(2).kill();
+    loseJournal(2);
+    Files.delete(kafka.folder(1).resolve("logs/.kafka_cleanshutdown")); // As if it had crashed.
+    for (int p = 0; p < PARTITIONS; p++) {
+      Path partition = kafka.folder(2).resolve("logs/tail-" + p);
+      MoreFiles.deleteDirectoryContents(partition, RecursiveDeleteOption.ALLOW_INSECURE);
+      copy(dir.resolve("backup/tail-" + p), partition);
+    }
+    IntStream.range(0, 3).forEach(i -> kafka.broker(i).start());
+    awaitBrokers(3);
+  }
+
+  private void awaitBrokers(int count) {
+    try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
+      brokers.awaitReady(count, LONG);
+    }
+  }
+
+  private QuorumInfo quorum() {
+    try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
+      return await(brokers.admin().describeMetadataQuorum().quorumInfo());
+    }
+  }
+
+  private void awaitInSync() {
+    try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
+      Awaitility.await()
+          .atMost(LONG)
+          .until(
+              () ->
+                  await(brokers.admin().describeTopics(topics).allTopicNames()).values().stream()
+                      .flatMap(topic -> topic.partitions().stream())
+                      .allMatch(partition -> partition.isr().size() == 3));
+    }
+  }
+
+  private void create(String topic) {
+    if (topics.add(topic)) {
+      try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
+        brokers.createTopics(Map.of(topic, PARTITIONS));
+      }
+    }
+  }
+
+  private void write(String topic) {
+    create(topic);
+    StringSerializer text = new StringSerializer();
+    List<Future<RecordMetadata>> sends = new ArrayList<>();
+    try (var producer =
+        new KafkaProducer<>(KafkaSettings.producer(operator, kafka.bootstrap()), text, text)) {
+      for (int i = 0; i < 120; i++) {
+        String value = "record " + acknowledged.size();
+        sends.add(producer.send(new ProducerRecord<>(topic, i % PARTITIONS, "key", value)));
+        acknowledged.add(value);
+      }
+      sends.forEach(send -> await(send));
+    }
+  }
+
+  private void assertNothingLost() {
+    StringDeserializer text = new StringDeserializer();
+    Set<String> read = new HashSet<>();
+    try (var reader =
+        new KafkaConsumer<>(KafkaSettings.reader(operator, kafka.bootstrap()), text, text)) {
+      reader.assign(
+          topics.stream()
+              .flatMap(t -> IntStream.range(0, PARTITIONS).mapToObj(p -> new TopicPartition(t, p)))
+              .toList());
+      long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+      while (read.size() < acknowledged.size() && System.nanoTime() - deadline < 0) {
+        reader.poll(Duration.ofMillis(200)).forEach(record -> read.add(record.value()));
+      }
+    }
+    assertThat(read).hasSameSizeAs(acknowledged).containsAll(acknowledged);
+  }
+
+  private void emptySegments(int node, String topic) throws IOException {
+    for (int p = 0; p < PARTITIONS; p++) {
+      Path partition = kafka.folder(node).resolve("logs/" + topic + "-" + p);
+      Files.write(partition.resolve("0".repeat(20) + ".log"), new byte[0]);
+    }
+  }
+
+  /** Or the node would mend its partitions by itself. */
+  private void loseJournal(int node) throws IOException {
+    MoreFiles.deleteRecursively(
+        kafka.folder(node).resolve("journal"), RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  private void wipe(int node) throws IOException {
+    MoreFiles.deleteDirectoryContents(kafka.folder(node), RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path target = to.resolve(from.relativize(file));
+        Files.createDirectories(target.getParent());
+        Files.copy(file, target);
+      }
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.pmesh.spring;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pmesh.kafka.ConsumerBuilder;
+import dev.pmesh.kafka.GuardedConsumer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.apache.kafka.common.Metric;
+import org.apache.kafka.common.MetricName;
+import org.springframework.kafka.config.KafkaListenerEndpoint;
+import org.springframework.kafka.listener.AcknowledgingConsumerAwareMessageListener;
+import org.springframework.kafka.listener.BatchAcknowledgingConsumerAwareMessageListener;
+import org.springframework.kafka.listener.ContainerProperties;
+import org.springframework.kafka.listener.MessageListenerContainer;
+
+/** Runs one listener on guarded consumers, each record or batch in a zone with its label. */
+final class GuardedContainer implements MessageListenerContainer {
+  private static final int BATCH_RECORDS = 500;
+  private static final Duration BATCH_WAIT = Duration.ofMillis(20);
+
+  private final KafkaListenerEndpoint endpoint;
+  private final Supplier<ConsumerBuilder<Object, Object>> consumers;
+  private final int concurrency;
+  private final boolean autoStartup;
+  private final ContainerProperties properties;
+  private final List<GuardedConsumer> running = new CopyOnWriteArrayList<>();
+
+  GuardedContainer(
+      KafkaListenerEndpoint endpoint,
+      Supplier<ConsumerBuilder<Object, Object>> consumers,
+      int concurrency,
+      boolean autoStartup) {
+    this.endpoint = endpoint;
+    this.consumers = consumers;
+    this.concurrency = concurrency;
+    this.autoStartup = autoStartup;
+    this.properties =
+        new ContainerProperties(requireNonNull(endpoint.getTopics()).toArray(String[]::new));
+  }
+
+  @Override
+  public void setupMessageListener(Object listener) {
+    properties.setMessageListener(listener);
+  }
+
+  @Override
+  public synchronized void start() {
+    while (running.size() < concurrency) {
+      running.add(startOne(requireNonNull(properties.getMessageListener())));
+    }
+  }
+
+  @SuppressWarnings("unchecked") // Spring's adapters take records of any type.
+  private GuardedConsumer startOne(Object listener) {
+    if (listener instanceof BatchAcknowledgingConsumerAwareMessageListener<?, ?>) {
+      var batches = (BatchAcknowledgingConsumerAwareMessageListener<Object, Object>) listener;
+      return consumers
+          .get()
+          .startBatches(BATCH_RECORDS, BATCH_WAIT, batch -> batches.onMessage(batch, null, null));
+    }
+    var records = (AcknowledgingConsumerAwareMessageListener<Object, Object>) listener;
+    return consumers.get().start(record -> records.onMessage(record, null, null));
+  }
+
+  @Override
+  public synchronized void stop() {
+    running.forEach(GuardedConsumer::close);
+    running.clear();
+  }
+
+  @Override
+  public boolean isRunning() {
+    return running.stream().anyMatch(consumer -> !consumer.ended().isDone());
+  }
+
+  @Override
+  public boolean isAutoStartup() {
+    return autoStartup;
+  }
+
+  @Override
+  public ContainerProperties getContainerProperties() {
+    return properties;
+  }
+
+  @Override
+  public String getListenerId() {
+    return requireNonNull(endpoint.getId());
+  }
+
+  @Override
+  public Map<String, Map<MetricName, ? extends Metric>> metrics() {
+    return Map.of();
+  }
+}

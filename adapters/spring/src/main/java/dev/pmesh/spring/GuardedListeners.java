@@ -1,0 +1,191 @@
+package dev.pmesh.spring;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.kafka.ConsumerBuilder;
+import dev.pmesh.kafka.GuardedKafka;
+import java.lang.reflect.Method;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Future;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.serialization.Deserializer;
+import org.jspecify.annotations.Nullable;
+import org.springframework.boot.context.properties.bind.Binder;
+import org.springframework.context.ApplicationContext;
+import org.springframework.core.env.Environment;
+import org.springframework.kafka.config.AbstractKafkaListenerEndpoint;
+import org.springframework.kafka.config.KafkaListenerContainerFactory;
+import org.springframework.kafka.config.KafkaListenerEndpoint;
+import org.springframework.kafka.config.MethodKafkaListenerEndpoint;
+import org.springframework.kafka.config.MultiMethodKafkaListenerEndpoint;
+import org.springframework.kafka.core.ConsumerFactory;
+import org.springframework.kafka.core.KafkaTemplate;
+import org.springframework.kafka.listener.BatchInterceptor;
+import org.springframework.kafka.listener.CommonErrorHandler;
+import org.springframework.kafka.listener.ConsumerSeekAware;
+import org.springframework.kafka.listener.RecordInterceptor;
+import org.springframework.kafka.listener.adapter.RecordFilterStrategy;
+import org.springframework.kafka.support.Acknowledgment;
+import org.springframework.kafka.support.TopicPartitionOffset;
+import org.springframework.kafka.support.converter.BatchMessagingMessageConverter;
+import org.springframework.kafka.support.converter.RecordMessageConverter;
+
+/** Makes a guarded consumer for each {@code @KafkaListener}, and refuses what that cannot do. */
+final class GuardedListeners implements KafkaListenerContainerFactory<GuardedContainer> {
+  private static final List<Class<?>> UNUSED_BEANS =
+      List.of(
+          CommonErrorHandler.class,
+          RecordInterceptor.class,
+          BatchInterceptor.class,
+          RecordFilterStrategy.class);
+
+  private final ApplicationContext beans;
+
+  GuardedListeners(ApplicationContext beans) {
+    this.beans = beans;
+  }
+
+  @Override
+  public GuardedContainer createListenerContainer(KafkaListenerEndpoint endpoint) {
+    requireSupported(endpoint);
+    Environment environment = beans.getEnvironment();
+    Binder binder = Binder.get(environment);
+    boolean batch =
+        Objects.requireNonNullElse(
+            endpoint.getBatchListener(),
+            "batch".equalsIgnoreCase(environment.getProperty("spring.kafka.listener.type")));
+    if (endpoint instanceof AbstractKafkaListenerEndpoint<?, ?> method) {
+      method.setBatchListener(batch);
+      KafkaTemplate<?, ?> replies = beans.getBeanProvider(KafkaTemplate.class).getIfUnique();
+      if (replies != null) {
+        method.setReplyTemplate(replies);
+      }
+    }
+    GuardedContainer container =
+        new GuardedContainer(
+            endpoint,
+            () -> consumer(endpoint),
+            Objects.requireNonNullElse(
+                endpoint.getConcurrency(),
+                binder.bind("spring.kafka.listener.concurrency", Integer.class).orElseGet(() -> 1)),
+            Objects.requireNonNullElse(
+                endpoint.getAutoStartup(),
+                binder
+                    .bind("spring.kafka.listener.auto-startup", Boolean.class)
+                    .orElseGet(() -> true)));
+    RecordMessageConverter records =
+        beans.getBeanProvider(RecordMessageConverter.class).getIfUnique();
+    endpoint.setupListenerContainer(
+        container, batch ? new BatchMessagingMessageConverter(records) : records);
+    return container;
+  }
+
+  private ConsumerBuilder<Object, Object> consumer(KafkaListenerEndpoint endpoint) {
+    ConsumerFactory<?, ?> stock = beans.getBean(ConsumerFactory.class);
+    Map<String, Object> settings = new HashMap<>(stock.getConfigurationProperties());
+    Optional.ofNullable(endpoint.getConsumerProperties())
+        .ifPresent(own -> own.forEach((name, value) -> settings.put(name.toString(), value)));
+    Object configured = settings.remove(ConsumerConfig.GROUP_ID_CONFIG);
+    Object group = endpoint.getGroupId() != null ? endpoint.getGroupId() : configured;
+    ConsumerBuilder<Object, Object> consumer =
+        beans
+            .getBean(GuardedKafka.class)
+            .consumer(
+                group != null ? group.toString() : beans.getBean(Enforcer.class).service(),
+                deserializer(stock.getKeyDeserializer(), settings, true),
+                deserializer(stock.getValueDeserializer(), settings, false))
+            .topics(requireNonNull(endpoint.getTopics()).toArray(String[]::new))
+            .settings(ClientSettings.forAdapter(settings));
+    beans
+        .getBeanProvider(ListenerCustomizer.class)
+        .orderedStream()
+        .forEach(customizer -> customizer.customize(endpoint, consumer));
+    return consumer;
+  }
+
+  @SuppressWarnings("unchecked") // A listener takes whatever its deserializer gives.
+  private static Deserializer<Object> deserializer(
+      @Nullable Deserializer<?> given, Map<String, Object> settings, boolean key) {
+    Deserializer<?> deserializer =
+        ClientSettings.orConfigured(
+            given, settings, key ? "key.deserializer" : "value.deserializer");
+    if (given == null) {
+      deserializer.configure(settings, key);
+    }
+    return (Deserializer<Object>) deserializer;
+  }
+
+  private void requireSupported(KafkaListenerEndpoint endpoint) {
+    if (requireNonNull(endpoint.getTopics()).isEmpty()) {
+      throw unsupported("a pattern or fixed partitions", "list its topics");
+    }
+    for (Class<?> type : UNUSED_BEANS) {
+      if (beans.getBeanNamesForType(type).length > 0) {
+        throw unsupported(
+            "a " + type.getSimpleName() + " bean",
+            "remove the bean, and do its work in the listener or with a ListenerCustomizer");
+      }
+    }
+    if (beans.getEnvironment().containsProperty("spring.kafka.producer.transaction-id-prefix")) {
+      throw unsupported(
+          "Spring's Kafka transactions", "use GuardedKafka's consumer with its transactions");
+    }
+    if (endpoint instanceof MethodKafkaListenerEndpoint<?, ?> listener) {
+      if (listener.getBean() instanceof ConsumerSeekAware) {
+        throw unsupported("ConsumerSeekAware", "use GuardedKafka's consumer, which can rewind");
+      }
+      if (listener instanceof MultiMethodKafkaListenerEndpoint<?, ?> several) {
+        several.getMethods().forEach(GuardedListeners::requireDoneOnReturn);
+      } else {
+        requireDoneOnReturn(requireNonNull(listener.getMethod()));
+      }
+    }
+  }
+
+  private static void requireDoneOnReturn(Method method) {
+    List<Class<?>> parameters = List.of(method.getParameterTypes());
+    if (parameters.contains(Acknowledgment.class) || parameters.contains(Consumer.class)) {
+      throw unsupported(
+          "the Acknowledgment or Consumer of " + method.getName(),
+          "remove the parameter: a record is done when the method returns");
+    }
+    Class<?> result = method.getReturnType();
+    if (Future.class.isAssignableFrom(result)
+        || CompletionStage.class.isAssignableFrom(result)
+        || result.getName().startsWith("reactor.")) {
+      throw unsupported(
+          "the asynchronous result of " + method.getName(), "wait for it in the method");
+    }
+  }
+
+  private static IllegalStateException unsupported(String what, String cure) {
+    return new IllegalStateException("a guarded @KafkaListener cannot use " + what + ": " + cure);
+  }
+
+  @Override
+  public GuardedContainer createContainer(TopicPartitionOffset... partitions) {
+    throw withoutAnnotation();
+  }
+
+  @Override
+  public GuardedContainer createContainer(String... topics) {
+    throw withoutAnnotation();
+  }
+
+  @Override
+  public GuardedContainer createContainer(Pattern topics) {
+    throw withoutAnnotation();
+  }
+
+  private static IllegalStateException withoutAnnotation() {
+    return unsupported("a container made by hand", "use the GuardedKafka bean's consumer");
+  }
+}

@@ -1,0 +1,56 @@
+package dev.pmesh.spring;
+
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.kafka.GuardedKafka;
+import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
+import org.springframework.context.ApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.core.env.Environment;
+import org.springframework.kafka.config.AbstractKafkaListenerContainerFactory;
+import org.springframework.kafka.core.DefaultKafkaProducerFactory;
+import org.springframework.kafka.core.KafkaTemplate;
+
+/** Puts guarded clients under {@code KafkaTemplate} and {@code @KafkaListener}. */
+@AutoConfiguration(
+    beforeName = {
+      "org.springframework.boot.autoconfigure.kafka.KafkaAutoConfiguration",
+      "org.springframework.boot.kafka.autoconfigure.KafkaAutoConfiguration"
+    })
+@ConditionalOnClass(KafkaTemplate.class)
+public final class KafkaGuards {
+
+  @Bean
+  @ConditionalOnMissingBean
+  GuardedKafka pmeshKafka(Enforcer enforcer, Environment environment) {
+    return new GuardedKafka(enforcer, Settings.require(Settings.of(environment).kafka(), "kafka"));
+  }
+
+  @Bean
+  @ConditionalOnMissingBean(name = "kafkaListenerContainerFactory")
+  GuardedListeners kafkaListenerContainerFactory(ApplicationContext beans) {
+    return new GuardedListeners(beans);
+  }
+
+  @Bean
+  static BeanPostProcessor pmeshKafkaFactories(ObjectProvider<GuardedKafka> kafka) {
+    return new BeanPostProcessor() {
+      @Override
+      public Object postProcessBeforeInitialization(Object bean, String name) {
+        if (bean instanceof AbstractKafkaListenerContainerFactory<?, ?, ?>) {
+          throw new IllegalStateException(
+              "the listener container factory "
+                  + name
+                  + " would read records unchecked: remove"
+                  + " it, and set up consumers with a ListenerCustomizer bean");
+        }
+        return bean instanceof DefaultKafkaProducerFactory<?, ?> stock
+            ? new GuardedProducers<>(kafka.getObject(), stock)
+            : bean;
+      }
+    };
+  }
+}

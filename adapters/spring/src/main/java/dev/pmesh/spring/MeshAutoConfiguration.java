@@ -1,0 +1,68 @@
+package dev.pmesh.spring;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pmesh.enforcer.Enforcer;
+import java.nio.file.Path;
+import org.springframework.beans.factory.ListableBeanFactory;
+import org.springframework.beans.factory.config.BeanDefinition;
+import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.beans.factory.support.BeanDefinitionRegistry;
+import org.springframework.beans.factory.support.RootBeanDefinition;
+import org.springframework.boot.SpringBootConfiguration;
+import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Role;
+import org.springframework.core.env.Environment;
+import org.springframework.scheduling.annotation.ScheduledAnnotationBeanPostProcessor;
+import org.springframework.util.ClassUtils;
+
+/** Joins the mesh. From then on the agent guards threads, caches, logs, files and sockets. */
+@AutoConfiguration
+public final class MeshAutoConfiguration {
+
+  @Bean
+  @ConditionalOnMissingBean
+  @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
+  static Enforcer pmeshEnforcer(Environment environment, ListableBeanFactory beans) {
+    Settings settings = Settings.of(environment);
+    return Enforcer.connect(
+        Path.of(Settings.require(settings.credentials(), "credentials")),
+        Settings.require(settings.control(), "control"),
+        application(beans));
+  }
+
+  /** The enforcer starts before the application's beans, which may open connections or threads. */
+  @Bean
+  static BeanPostProcessor pmeshEnforcerFirst(Enforcer enforcer) {
+    return new BeanPostProcessor() {};
+  }
+
+  /** Finds Spring's processor by its type, since Spring 6 and 7 name it differently. */
+  @Bean
+  static BeanFactoryPostProcessor pmeshScheduling() {
+    return beans -> {
+      BeanDefinitionRegistry registry = (BeanDefinitionRegistry) beans;
+      for (String name :
+          beans.getBeanNamesForType(ScheduledAnnotationBeanPostProcessor.class, true, false)) {
+        registry.removeBeanDefinition(name);
+        registry.registerBeanDefinition(
+            name,
+            new RootBeanDefinition(
+                ZonedSchedules.class,
+                () -> new ZonedSchedules(beans.getBeanProvider(Enforcer.class))));
+      }
+    };
+  }
+
+  private static Class<?> application(ListableBeanFactory beans) {
+    for (String name : beans.getBeanNamesForAnnotation(SpringBootConfiguration.class)) {
+      return ClassUtils.getUserClass(requireNonNull(beans.getType(name)));
+    }
+    throw new IllegalStateException(
+        "no class has @SpringBootApplication, by which the agent tells your code from libraries:"
+            + " add it, or declare an Enforcer bean of your own");
+  }
+}

@@ -1,0 +1,67 @@
+package dev.pmesh.spring;
+
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.http.MeshFilter;
+import dev.pmesh.protocol.tls.Credentials;
+import jakarta.servlet.DispatcherType;
+import java.util.EnumSet;
+import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
+import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
+import org.springframework.boot.context.properties.bind.Binder;
+import org.springframework.boot.web.server.ConfigurableWebServerFactory;
+import org.springframework.boot.web.server.Ssl;
+import org.springframework.boot.web.server.WebServerFactoryCustomizer;
+import org.springframework.boot.web.servlet.FilterRegistrationBean;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Configuration;
+import org.springframework.core.Ordered;
+import org.springframework.core.env.Environment;
+
+/** Serves with the service's certificate, and runs each request in its zone. */
+@AutoConfiguration
+public final class WebGuards {
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
+  static class Servlets {
+    @Bean
+    FilterRegistrationBean<MeshFilter> pmeshFilter(Enforcer enforcer, Environment environment) {
+      String edge = Settings.of(environment).edge();
+      var registration =
+          new FilterRegistrationBean<>(
+              edge == null ? new MeshFilter(enforcer) : MeshFilter.atEdge(enforcer, edge));
+      registration.setOrder(Ordered.HIGHEST_PRECEDENCE);
+      registration.setDispatcherTypes(EnumSet.allOf(DispatcherType.class));
+      return registration;
+    }
+
+    /** Runs after Boot's own, and leaves TLS alone if {@code server.ssl} says anything. */
+    @Bean
+    WebServerFactoryCustomizer<ConfigurableWebServerFactory> pmeshTls(
+        Enforcer enforcer, Environment environment) {
+      Credentials own = enforcer.credentials();
+      Ssl ssl = new Ssl();
+      ssl.setCertificate(own.certFile().toUri().toString());
+      ssl.setCertificatePrivateKey(own.keyFile().toUri().toString());
+      ssl.setTrustCertificate(own.caFile().toUri().toString());
+      ssl.setClientAuth(
+          Settings.of(environment).edge() == null ? Ssl.ClientAuth.NEED : Ssl.ClientAuth.WANT);
+      Ssl chosen = Binder.get(environment).bind("server.ssl", Ssl.class).orElseGet(() -> ssl);
+      return server -> server.setSsl(chosen);
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.REACTIVE)
+  static class Reactive {
+    @Bean
+    static BeanFactoryPostProcessor pmeshRefusesWebFlux() {
+      return beans -> {
+        throw new IllegalStateException(
+            "no adapter guards a WebFlux server: use Spring MVC, or set"
+                + " spring.main.web-application-type=none if only WebClient is wanted");
+      };
+    }
+  }
+}

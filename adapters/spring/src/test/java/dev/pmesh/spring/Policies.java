@@ -1,0 +1,22 @@
+package dev.pmesh.spring;
+
+final class Policies {
+  static final String DATING =
+      """
+      purposes: [matchmaking, ads]
+      categories:
+        religion: {owner: privacy, allow: [matchmaking]}
+      destinations:
+        profiles: {kind: service, carrier: true}
+        ranker: {kind: service, purposes: [matchmaking]}
+        ads: {kind: service, purposes: [ads]}
+        visitors: {kind: sink, purposes: [ads]}
+      sources:
+        visitors: []
+        job: []
+        scheduled: []
+        edit-faith: [religion]
+      """;
+
+  private Policies() {}
+}

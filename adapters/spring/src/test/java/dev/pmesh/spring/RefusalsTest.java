@@ -1,0 +1,122 @@
+package dev.pmesh.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.testkit.TestMesh;
+import java.util.concurrent.CompletableFuture;
+import org.flywaydb.core.Flyway;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.springframework.boot.autoconfigure.AutoConfigurations;
+import org.springframework.boot.test.context.runner.ApplicationContextRunner;
+import org.springframework.boot.test.context.runner.ReactiveWebApplicationContextRunner;
+import org.springframework.core.env.StandardEnvironment;
+import org.springframework.kafka.annotation.EnableKafka;
+import org.springframework.kafka.annotation.KafkaListener;
+import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
+import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
+import org.springframework.kafka.listener.DefaultErrorHandler;
+import org.springframework.kafka.support.Acknowledgment;
+import org.springframework.mock.env.MockEnvironment;
+
+/** What the starter cannot guard stops the start, and the error says what to do. */
+class RefusalsTest {
+  @AutoClose private static final TestMesh mesh = TestMesh.start(Policies.DATING);
+
+  private final ApplicationContextRunner application =
+      new ApplicationContextRunner()
+          .withConfiguration(AutoConfigurations.of(MeshAutoConfiguration.class, KafkaGuards.class))
+          .withUserConfiguration(Listening.class)
+          .withBean(Enforcer.class, () -> mesh.newEnforcer("profiles"))
+          .withPropertyValues(
+              "pmesh.kafka=127.0.0.1:1", "spring.kafka.listener.auto-startup=false");
+
+  @EnableKafka
+  static class Listening {}
+
+  static class Plain {
+    @KafkaListener(topics = "views")
+    void on(String value) {}
+  }
+
+  static class Acknowledging {
+    @KafkaListener(topics = "views")
+    void on(String value, Acknowledgment done) {}
+  }
+
+  static class ByPattern {
+    @KafkaListener(topicPattern = "v.*")
+    void on(String value) {}
+  }
+
+  static class Later {
+    @KafkaListener(topics = "views")
+    CompletableFuture<Void> on(String value) {
+      return new CompletableFuture<>();
+    }
+  }
+
+  @Test
+  void aPlainListenerGetsAGuardedContainer() {
+    application
+        .withBean(Plain.class)
+        .run(
+            app ->
+                assertThat(app.getBean(KafkaListenerEndpointRegistry.class).getListenerContainers())
+                    .singleElement()
+                    .isInstanceOf(GuardedContainer.class));
+  }
+
+  @Test
+  void listenersThatAGuardedConsumerCannotServe() {
+    assertRefused(application.withBean(Acknowledging.class), "remove the parameter");
+    assertRefused(application.withBean(ByPattern.class), "list its topics");
+    assertRefused(application.withBean(Later.class), "wait for it in the method");
+    assertRefused(
+        application.withBean(Plain.class).withBean(DefaultErrorHandler.class),
+        "ListenerCustomizer");
+  }
+
+  @Test
+  void aStockContainerFactory() {
+    assertRefused(
+        application.withBean(ConcurrentKafkaListenerContainerFactory.class),
+        "would read records unchecked");
+  }
+
+  @Test
+  void aMissingAddress() {
+    assertRefused(
+        new ApplicationContextRunner().withUserConfiguration(MeshAutoConfiguration.class),
+        "pmesh.credentials is not set");
+  }
+
+  @Test
+  void aDatabaseUrlThatWouldBeIgnored() {
+    var environment =
+        new MockEnvironment().withProperty("spring.datasource.url", "jdbc:postgresql:app");
+    assertThatThrownBy(
+            () -> new DatabaseGuards().dataSource(mesh.enforcer("profiles"), environment))
+        .hasMessageContaining("pmesh.postgres");
+  }
+
+  @Test
+  void aWebFluxServer() {
+    new ReactiveWebApplicationContextRunner()
+        .withConfiguration(AutoConfigurations.of(WebGuards.class))
+        .run(app -> assertThat(app).getFailure().hasStackTraceContaining("use Spring MVC"));
+  }
+
+  @Test
+  void flywayWithoutAnOperator() {
+    Settings none = Settings.of(new StandardEnvironment());
+    assertThatThrownBy(() -> OperatorsFlyway.of(Flyway.configure().load(), none, "profiles"))
+        .hasMessageContaining("set pmesh.operator");
+  }
+
+  private static void assertRefused(ApplicationContextRunner application, String cure) {
+    application.run(app -> assertThat(app).getFailure().hasStackTraceContaining(cure));
+  }
+}

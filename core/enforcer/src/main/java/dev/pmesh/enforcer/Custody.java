@@ -1,0 +1,169 @@
+package dev.pmesh.enforcer;
+
+import dev.pmesh.policy.Label;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a piece of code answers for: its zone, or without one, the label of the data that it was
+ * given. The agent captures this where work is handed on, and resumes it where the work runs.
+ * Application code has no need of it.
+ */
+public final class Custody {
+  public static final Custody NONE = new Custody(null, Label.PUBLIC);
+
+  private final @Nullable Zone zone;
+  private final Label unzoned;
+
+  private Custody(@Nullable Zone zone, Label unzoned) {
+    this.zone = zone;
+    this.unzoned = unzoned;
+  }
+
+  public static Custody current() {
+    Zone zone = Scope.boundZone();
+    return zone == null ? of(Scope.unzonedLabel()) : of(zone);
+  }
+
+  static Custody of(Zone zone) {
+    return new Custody(zone, Label.PUBLIC);
+  }
+
+  /** Code in no zone that holds data with this label. */
+  public static Custody of(Label label) {
+    return Label.PUBLIC.covers(label) ? NONE : new Custody(null, label);
+  }
+
+  public boolean hasZone() {
+    return zone != null;
+  }
+
+  /** The label of all that the code may hold. */
+  public Label label() {
+    return zone == null ? unzoned : zone.label();
+  }
+
+  /** For work that may be either this one's or the other's. */
+  public Custody or(Custody other) {
+    return zone != null && zone == other.zone ? this : of(label().join(other.label()));
+  }
+
+  /** For work on data with the given label, apart from any request. It has a zone if this has. */
+  public Custody apart(Label label, String origin) {
+    return zone == null ? of(label) : of(zone.gate().open(label, origin, null));
+  }
+
+  /** Binds it to this thread in place of the thread's own, until the scope is closed. */
+  public Scope resume(Tenure tenure) {
+    return Scope.resume(zone, unzoned, tenure);
+  }
+
+  /** Whether this thread has the zone already, and for good. */
+  public boolean isBound() {
+    return zone != null && Scope.isBoundForGood(zone);
+  }
+
+  /** As {@link #gain}, on a thread where this is in force. */
+  public void raise(Label label, String origin) {
+    if (zone == null) {
+      Scope.gainUnzoned(label);
+    } else {
+      zone.join(label, origin);
+    }
+  }
+
+  /** Gives it to a thread that is about to start. */
+  public void bequeath(Thread thread, Tenure tenure) {
+    Scope.bequeath(thread, zone, unzoned, tenure);
+  }
+
+  /**
+   * The label for a value that this thread gives to others. That includes the zones that the
+   * running task has entered and left.
+   */
+  public static Label ofResults() {
+    Zone zone = Scope.boundZone();
+    return (zone == null ? Scope.unzonedLabel() : zone.label()).join(Scope.visitedLabel());
+  }
+
+  /**
+   * For code in no zone: the label of what its variables may still hold, from zones that it has
+   * left and values that it took. It raises no later zone.
+   */
+  public static Label ofPast() {
+    return Scope.pastLabel();
+  }
+
+  /** Raises this thread's zone, or its running task if it has none. False if it has neither. */
+  public static boolean gain(Label label, String origin) {
+    Zone zone = Scope.boundZone();
+    if (zone == null) {
+      return Scope.gainUnzoned(label);
+    }
+    zone.join(label, origin);
+    return true;
+  }
+
+  /** Whether {@link #gain} would change nothing. */
+  public static boolean covers(Label label) {
+    Zone zone = Scope.boundZone();
+    return zone == null ? Scope.unzonedLabel().covers(label) : zone.coversForAll(label);
+  }
+
+  /**
+   * Whether a value that the writer's zone left is one that a declassifier has released to this
+   * thread, as it has the variables of the work that it runs.
+   */
+  public static boolean wasReleased(@Nullable Level writer, Label label) {
+    Zone zone = Scope.boundZone();
+    return zone != null
+        && writer != null
+        && zone.level().isWithin(writer)
+        && zone.label().join(zone.released()).covers(label);
+  }
+
+  /** As {@link #gain}. A thread that has neither zone nor task keeps the label itself. */
+  public static void gainOrKeep(Label label, String origin) {
+    if (!Label.PUBLIC.covers(label) && !gain(label, origin)) {
+      Scope.keepOnThread(label);
+    }
+  }
+
+  /** For the test kit, so that one test leaves no label on the thread for the next. */
+  public static void forgetKept() {
+    Scope.forgetKept();
+  }
+
+  /** Raises the zone, if there is one and its request is not over, and says whether it did. */
+  public boolean raiseIfLive(Label label, String origin) {
+    if (zone == null || zone.isOver()) {
+      return false;
+    }
+    zone.join(label, origin);
+    return true;
+  }
+
+  /** Whether this thread has a zone only because the agent carried it here. */
+  public static boolean isInherited() {
+    return Scope.hasInheritedZone();
+  }
+
+  /** Leaves this thread with the label of its inherited zone, and without the zone. */
+  public static void disinherit() {
+    Scope.dropInheritedZone();
+  }
+
+  /** Whether any code has asked for the zone under a scope, as all that reads data does. */
+  public static boolean wasConsulted(Scope scope) {
+    return scope.wasConsulted();
+  }
+
+  /** How long resumed work keeps its zone. */
+  public enum Tenure {
+    /** To its end: it is known to be one request's. */
+    CALLBACK,
+    /** To its end, unless it shows itself to be a worker for others. */
+    TASK,
+    /** As a task, and only until the request is over: it may be meant to outlive that. */
+    REQUEST
+  }
+}

@@ -1,0 +1,35 @@
+package dev.pmesh.enforcer;
+
+import dev.pmesh.enforcer.RefusedException.Reason;
+import dev.pmesh.enforcer.spi.ControlLink;
+import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.audit.AuditSink;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Makes the two outcomes that stop a transfer: a block is audited, and a refusal is counted.
+ *
+ * @param gathers whether blocks wait for the audit's next flush
+ */
+record Denials(ControlLink link, AuditSink audit, Tallies tallies, boolean gathers) {
+
+  RefusedException refusal(Reason reason) {
+    tallies.refused(reason);
+    if (reason == Reason.NO_LEASE || reason == Reason.STALE_POLICY) {
+      link.renewSoon();
+    }
+    return new RefusedException(reason);
+  }
+
+  Denial refuse(Reason reason) {
+    return new Denial(CompletableFuture.completedFuture(refusal(reason)));
+  }
+
+  Denial block(AuditEvent event) {
+    return new Denial(
+        (gathers ? audit.gather(event) : audit.append(event))
+            .handle(
+                (id, failure) ->
+                    failure == null ? new BlockedException(id) : refusal(Reason.NO_AUDIT)));
+  }
+}

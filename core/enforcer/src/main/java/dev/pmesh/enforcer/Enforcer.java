@@ -1,0 +1,219 @@
+package dev.pmesh.enforcer;
+
+import com.google.common.base.Splitter;
+import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.enforcer.internal.audit.AuditClient;
+import dev.pmesh.enforcer.internal.carry.Threads;
+import dev.pmesh.enforcer.internal.weave.Installer;
+import dev.pmesh.enforcer.link.WardenLink;
+import dev.pmesh.enforcer.spi.ControlLink;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.audit.AuditSink;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Role;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A service's part of the mesh. Make one a process, and give it to the adapters.
+ *
+ * <p>Any method that checks a flow may throw a {@link FlowException}.
+ */
+public final class Enforcer implements AutoCloseable {
+  private static final Duration FIRST_LEASE = Duration.ofMinutes(1);
+  private static final long TALLY_MILLIS = 5000;
+
+  private final Credentials credentials;
+  private final ControlLink link;
+  private final AuditSink audit;
+  private final Gate gate;
+  private final Future<?> reporting;
+  private volatile @Nullable Exits exits;
+
+  private Enforcer(Credentials credentials, ControlLink link, AuditSink audit) {
+    this.credentials = credentials;
+    this.link = link;
+    this.audit = audit;
+    this.gate = new Gate(credentials.identity().name(), link, audit);
+    this.reporting =
+        Ticker.THREAD.scheduleWithFixedDelay(
+            () -> gate.tallies().report(false),
+            ThreadLocalRandom.current().nextLong(TALLY_MILLIS),
+            TALLY_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Joins the mesh, and waits up to a minute for a first lease. From here on the process's sockets,
+   * files and logs are {@linkplain Exits guarded} too.
+   *
+   * @param credentials a folder with ca.pem, cert.pem and key.pem
+   * @param controlAddresses the {@code host:port} of some control nodes
+   * @throws RefusedException if no lease came, saying why
+   */
+  public static Enforcer connect(Path credentials, List<String> controlAddresses) {
+    return join(credentials, controlAddresses, Threads::recogniseApplication);
+  }
+
+  /**
+   * The same for a framework that connects on a service's behalf. The agent takes the given class's
+   * jar and top package for the service's own code, and not the caller's.
+   */
+  public static Enforcer connect(
+      Path credentials, List<String> controlAddresses, Class<?> application) {
+    return join(credentials, controlAddresses, () -> Threads.recogniseApplication(application));
+  }
+
+  private static Enforcer join(
+      Path credentials, List<String> controlAddresses, Runnable recognise) {
+    Credentials own = Credentials.load(credentials);
+    requireService(own);
+    WardenLink link = new WardenLink(own, controlAddresses);
+    AuditClient audit = new AuditClient(own, link);
+    Enforcer enforcer = start(own, link, audit, recognise);
+    enforcer.exits = Exits.guard(enforcer.gate);
+    try {
+      if (enforcer.awaitLease(FIRST_LEASE)) {
+        audit.awaitFirstCounts();
+        return enforcer;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    enforcer.close();
+    throw new RefusedException(RefusedException.Reason.NO_LEASE, link.lastProblem());
+  }
+
+  /** Connects with the folder in PMESH_CREDENTIALS and the comma-separated PMESH_CONTROL. */
+  public static Enforcer fromEnvironment() {
+    return connect(
+        Path.of(variable("PMESH_CREDENTIALS")),
+        Splitter.on(',').trimResults().omitEmptyStrings().splitToList(variable("PMESH_CONTROL")));
+  }
+
+  private static String variable(String name) {
+    String value = System.getenv(name);
+    if (value == null) {
+      throw new IllegalStateException("the environment variable " + name + " is not set");
+    }
+    return value;
+  }
+
+  /** An enforcer over the given link and audit. It refuses everything until it has a lease. */
+  public static Enforcer start(Credentials credentials, ControlLink link, AuditSink audit) {
+    return start(credentials, link, audit, Threads::recogniseApplication);
+  }
+
+  private static Enforcer start(
+      Credentials credentials, ControlLink link, AuditSink audit, Runnable recognise) {
+    requireService(credentials);
+    Installer.require();
+    recognise.run();
+    Enforcer enforcer = new Enforcer(credentials, link, audit);
+    link.start(enforcer.gate.lease());
+    return enforcer;
+  }
+
+  private static void requireService(Credentials credentials) {
+    if (credentials.identity().role() != Role.SERVICE) {
+      throw new IllegalArgumentException(
+          "an enforcer needs a service's certificate, not that of " + credentials.identity());
+    }
+  }
+
+  /** Waits until the enforcer holds a lease, and says whether it does. */
+  public boolean awaitLease(Duration limit) throws InterruptedException {
+    return gate.lease().awaitValid(limit);
+  }
+
+  /** The service's name, from its certificate. */
+  public String service() {
+    return credentials.identity().name();
+  }
+
+  /** The incarnation in the ids of all this enforcer's audit records; zero under a test's audit. */
+  public long incarnation() {
+    return audit instanceof AuditClient client ? client.incarnation() : 0;
+  }
+
+  public Credentials credentials() {
+    return credentials;
+  }
+
+  /** The label with the given categories of the present policy. */
+  public Label label(String... categories) {
+    return gate.policy().label(List.of(categories));
+  }
+
+  /**
+   * Starts a zone for a request from outside the mesh, with the label that the policy's {@code
+   * sources} give its route. A route with no source is blocked. Code that is in a zone already
+   * stays in it, and that zone gains the route's label.
+   */
+  public Scope enter(String route) {
+    return enter(route, Label.PUBLIC);
+  }
+
+  /** As above, for a request known to hold more than its route's label. */
+  public Scope enter(String route, Label extra) {
+    Policy policy = gate.policy();
+    Label label =
+        policy
+            .source(route)
+            .orElseThrow(() -> gate.reject(route, service(), "no source", "").await())
+            .join(extra);
+    Denial.requireNone(gate.tryCheck(policy, label, gate.self(), route, ""));
+    return Scope.enter(gate.open(label, route, null), route);
+  }
+
+  /** Runs work whose reads do not raise the current zone, unless its result is opened. */
+  public <T extends @Nullable Object, E extends Exception> Sealed<T> subZone(Work<T, E> work)
+      throws E {
+    Zone outer = gate.zone();
+    return Sealed.resultOf(work, outer::subZone, outer);
+  }
+
+  /**
+   * Runs work under the label that a declassifier of the policy makes of the current one, once that
+   * is in the audit. The current zone keeps its label.
+   */
+  public <T extends @Nullable Object, E extends Exception> Sealed<T> declassify(
+      String name, Work<T, E> work) throws E {
+    Zone outer = gate.zone();
+    return Sealed.resultOf(work, () -> Gate.await(declassifyAsync(name)), outer);
+  }
+
+  /**
+   * Like {@link #declassify} without blocking, giving the lowered zone to run work in. It may
+   * complete on a network thread, so dependents must not block.
+   */
+  public CompletableFuture<Zone> declassifyAsync(String name) {
+    Zone zone = gate.zone();
+    return new Declassification(gate, zone, zone.label(), name).run();
+  }
+
+  /** The checks that adapters use. */
+  public Gate gate() {
+    return gate;
+  }
+
+  /** Refuses new transfers, waits for those in flight, and then hands the lease back. */
+  @Override
+  public void close() {
+    if (reporting.cancel(false)) {
+      gate.lease().surrender().join();
+      gate.tallies().report(true);
+      audit.close();
+      link.close();
+      Optional.ofNullable(exits).ifPresent(Exits::close);
+    }
+  }
+}

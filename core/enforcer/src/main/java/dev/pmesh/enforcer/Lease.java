@@ -1,0 +1,115 @@
+package dev.pmesh.enforcer;
+
+import dev.pmesh.enforcer.spi.Leaseholder;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The policy that an enforcer holds now, and the transfers in flight under it. */
+final class Lease implements Leaseholder {
+  static final long NO_ROLL_CALL = -1;
+
+  private final Target self;
+  private final Runnable onRollCall;
+  private final TransfersInFlight flights = new TransfersInFlight();
+  private volatile LeasedPolicy held = LeasedPolicy.NOTHING;
+  private volatile @Nullable Policy candidate;
+  private volatile long rollCall = NO_ROLL_CALL;
+  private LeasedPolicy longest = held;
+  private boolean surrendered;
+
+  Lease(Target self, Runnable onRollCall) {
+    this.self = self;
+    this.onRollCall = onRollCall;
+  }
+
+  LeasedPolicy held() {
+    return held;
+  }
+
+  TransfersInFlight flights() {
+    return flights;
+  }
+
+  boolean allows(Policy policy, Label label, Target target) {
+    return self.allows(policy, label) && target.allows(policy, label);
+  }
+
+  @Nullable Policy candidate() {
+    return candidate;
+  }
+
+  @Override
+  public synchronized void hold(Policy policy, long deadlineNanos) {
+    if (surrendered || policy.version() < held.policy().version()) {
+      return;
+    }
+    held = new LeasedPolicy(policy, deadlineNanos);
+    if (deadlineNanos - longest.deadlineNanos() > 0) {
+      longest = held;
+    }
+    self.forget(); // See PerVersion.
+    notifyAll();
+  }
+
+  @Override
+  public CompletableFuture<Void> drain() {
+    // Each poll judges by the newest policy: what a later version allows again need not end.
+    return when(flights.drained((label, target) -> allows(held.policy(), label, target)));
+  }
+
+  @Override
+  public void shadow(@Nullable Policy candidate) {
+    this.candidate = candidate;
+  }
+
+  long rollCall() {
+    return rollCall;
+  }
+
+  @Override
+  public void rollCall(long number) {
+    if (number > rollCall) {
+      rollCall = number;
+      Ticker.THREAD.execute(onRollCall);
+    }
+  }
+
+  synchronized boolean awaitValid(Duration limit) throws InterruptedException {
+    long end = System.nanoTime() + limit.toNanos();
+    while (!held.valid() && end - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, end - System.nanoTime());
+    }
+    return held.valid();
+  }
+
+  /** Lets nothing more pass. Completes when nothing is in flight, or all deadlines are over. */
+  synchronized CompletableFuture<Void> surrender() {
+    surrendered = true;
+    held = LeasedPolicy.expired(held.policy());
+    LeasedPolicy last = longest;
+    BooleanSupplier empty = flights.drained((label, target) -> false);
+    return when(() -> empty.getAsBoolean() || !last.valid());
+  }
+
+  /** Polls, so that closing a transfer never has to look for someone who waits. */
+  private static CompletableFuture<Void> when(BooleanSupplier condition) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    poll(condition, done, 1);
+    return done;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The outcome goes to done.
+  private static void poll(BooleanSupplier condition, CompletableFuture<Void> done, int millis) {
+    if (condition.getAsBoolean()) {
+      done.complete(null);
+    } else if (!done.isDone()) {
+      Ticker.THREAD.schedule(
+          () -> poll(condition, done, Math.min(millis + 1, 20)), millis, TimeUnit.MILLISECONDS);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package dev.pmesh.enforcer;
+
+import dev.pmesh.policy.Label;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How high a zone's label has risen, and whether its request is over. It does not refer to the
+ * zone, so keeping it keeps nothing of the request alive. Application code has no need of it.
+ */
+public final class Level {
+  private final @Nullable Level outer;
+  volatile Label label;
+  volatile boolean over;
+
+  Level(Label label, @Nullable Level outer) {
+    this.label = label;
+    this.outer = outer;
+  }
+
+  /** That of this thread's zone, if it has one. */
+  public static @Nullable Level current() {
+    Zone zone = Scope.boundZone();
+    return zone == null ? null : zone.level();
+  }
+
+  /** With that of the zones around it. */
+  public Label label() {
+    return outer == null ? label : label.join(outer.label());
+  }
+
+  /** Without that of the zones around it, which a declassifier may have lowered. */
+  public Label ownLabel() {
+    return label;
+  }
+
+  /** Whether its zone is the other's, or an inner zone of that. */
+  public boolean isWithin(Level other) {
+    return this == other || (outer != null && outer.isWithin(other));
+  }
+
+  public boolean isOver() {
+    return over || (outer != null && outer.isOver());
+  }
+}

@@ -1,0 +1,94 @@
+package dev.pmesh.enforcer;
+
+import dev.pmesh.policy.Kind;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.audit.AuditSink;
+import dev.pmesh.protocol.audit.FlowCount;
+import dev.pmesh.protocol.audit.FlowCount.Outcome;
+import dev.pmesh.protocol.audit.FlowReplay;
+import dev.pmesh.protocol.audit.Tally;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Reports counts of flows and refusals, and judges the flows under a shadow candidate. */
+final class Tallies {
+  private static final long IDLE_REPORT_MILLIS = 20_000;
+
+  private final FlowCounter flows = new FlowCounter();
+  private final Map<RefusedException.Reason, LongAdder> refusals = new ConcurrentHashMap<>();
+  private final Target self;
+  private final Lease lease;
+  private final AuditSink audit;
+  private long fromMillis = System.currentTimeMillis();
+  private long answered = Lease.NO_ROLL_CALL;
+
+  Tallies(Target self, Lease lease, AuditSink audit) {
+    this.self = self;
+    this.lease = lease;
+    this.audit = audit;
+  }
+
+  FlowCounter flows() {
+    return flows;
+  }
+
+  void refused(RefusedException.Reason reason) {
+    refusals.computeIfAbsent(reason, first -> new LongAdder()).increment();
+  }
+
+  /** Sends what was counted. An idle enforcer reports seldom, unless it is called or stops. */
+  synchronized void report(boolean last) {
+    // Read first: an answer holds all that was counted before the call was heard.
+    long rollCall = lease.rollCall();
+    Policy policy = lease.held().policy();
+    List<FlowCount> counts = flowCounts(policy);
+    Map<String, Long> refused = new HashMap<>();
+    refusals.forEach(
+        (reason, count) ->
+            refused.put(reason.name().toLowerCase(Locale.ROOT), count.sumThenReset()));
+    refused.values().removeIf(count -> count == 0);
+    long uncounted = flows.collectUncounted();
+    long now = Math.max(fromMillis, System.currentTimeMillis());
+    boolean idle = counts.isEmpty() && refused.isEmpty() && uncounted == 0;
+    if (last || !idle || rollCall != answered || now - fromMillis >= IDLE_REPORT_MILLIS) {
+      audit.report(
+          new Tally(
+              fromMillis,
+              now,
+              policy.version(),
+              counts,
+              uncounted,
+              refused,
+              Math.max(0, rollCall)));
+      answered = rollCall;
+      fromMillis = now;
+    }
+  }
+
+  private List<FlowCount> flowCounts(Policy policy) {
+    Policy candidate = lease.candidate();
+    List<FlowCount> counts = new ArrayList<>();
+    for (FlowCount flow : flows.collect()) {
+      if (flow.outcome() == Outcome.ALLOWED
+          && !flow.destination().equals(self.name())
+          && policy.destination(flow.destination()).kind() == Kind.SERVICE) {
+        continue; // The receiver counts what really arrived.
+      }
+      counts.add(flow);
+      if (candidate != null) {
+        FlowReplay shadow = new FlowReplay(policy, candidate);
+        if (shadow.breaks(flow).isPresent()) {
+          counts.add(flow.with(Outcome.SHADOW_BLOCKED, flow.count()));
+        } else if (shadow.opens(flow).isPresent()) {
+          counts.add(flow.with(Outcome.SHADOW_ALLOWED, flow.count()));
+        }
+      }
+    }
+    return counts;
+  }
+}

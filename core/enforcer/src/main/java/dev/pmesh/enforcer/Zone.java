@@ -1,0 +1,346 @@
+package dev.pmesh.enforcer;
+
+import com.google.common.collect.ImmutableList;
+import dev.pmesh.enforcer.internal.carry.Stages;
+import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.audit.AuditEvent;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The label of one unit of work: a request, a batch, a query. It only rises. What the work reads
+ * joins it, and whatever leaves carries it. All threads of the work share one zone.
+ */
+public final class Zone {
+  static final String ANOTHER_REQUEST = "another request";
+  private static final int MAX_TRAIL = 32;
+
+  private final Gate gate;
+  private final @Nullable Zone outer;
+  private @Nullable String id;
+  private volatile Rise last;
+  private volatile int ends;
+  private volatile boolean over;
+  private boolean opened;
+  private boolean succeeds;
+
+  /** Another request's zone, if this one stands for that and the outer one at once. */
+  private @Nullable Zone guest;
+
+  /** The label that a declassifier was given, if it made this zone. */
+  private Label released = Label.PUBLIC;
+
+  private volatile @Nullable Object owner;
+  private volatile @Nullable Level level;
+
+  /** While this inner zone follows its outer one: the outer's last rise that it has taken in. */
+  private volatile @Nullable Rise followed;
+
+  Zone(Gate gate, Label label, String origin, @Nullable String id) {
+    this.gate = gate;
+    this.outer = null;
+    this.id = id;
+    this.last = new Rise(label, origin, label, null, 1);
+    gate.noteHeld(label);
+  }
+
+  private Zone(Zone outer, Rise last) {
+    this.gate = outer.gate;
+    this.outer = outer;
+    this.last = last;
+  }
+
+  /**
+   * This thread's zone.
+   *
+   * @throws RefusedException if there is none: no zone never means public
+   */
+  public static Zone current() {
+    Zone zone = Scope.boundZone();
+    if (zone == null) {
+      throw new RefusedException(RefusedException.Reason.NO_ZONE);
+    }
+    return zone;
+  }
+
+  public static Optional<Zone> find() {
+    return Optional.ofNullable(Scope.boundZone());
+  }
+
+  public Label label() {
+    if (followed != null) {
+      catchUp();
+    }
+    return last.label;
+  }
+
+  private synchronized void catchUp() {
+    Rise seen = followed;
+    if (seen == null || outer == null) {
+      return;
+    }
+    if (guest != null) {
+      join(guest.label(), ANOTHER_REQUEST);
+    }
+    outer.catchUp();
+    Rise newest = outer.last;
+    // A full trail replaces its last entry, so the one seen may be gone. Its depth is not.
+    for (Rise rise = newest; rise != null && rise.depth >= seen.depth; rise = rise.before) {
+      if (!rise.label.equals(seen.label)) {
+        join(rise.joined, rise.origin);
+      }
+    }
+    followed = newest;
+  }
+
+  /**
+   * Raises the label. Call it before the data becomes visible to the work.
+   *
+   * @param origin the read or call that brought the data, for the audit; never the data itself
+   */
+  public void join(Label label, String origin) {
+    if (!last.label.covers(label)) {
+      raise(label, origin);
+    }
+    if (guest != null && !guest.isOver()) {
+      guest.join(label, origin);
+    }
+  }
+
+  /** Whether {@link #join} would change nothing. */
+  boolean coversForAll(Label label) {
+    return guest == null && last.label.covers(label);
+  }
+
+  private synchronized void raise(Label joined, String origin) {
+    gate.noteHeld(joined);
+    Rise before = last;
+    Label label = before.label.join(joined);
+    last =
+        before.depth < MAX_TRAIL
+            ? new Rise(label, origin, joined, before, before.depth + 1)
+            : new Rise(
+                label, "several others", before.joined.join(joined), before.before, MAX_TRAIL);
+    Level shown = level;
+    if (shown != null) {
+      shown.label = label;
+    }
+    if (opened && outer != null) {
+      outer.join(joined, origin);
+    }
+  }
+
+  /** The request's id, as the audit and the logs show it. */
+  public String id() {
+    if (outer != null && !succeeds) {
+      return outer.id();
+    }
+    synchronized (this) {
+      if (id == null) {
+        id = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+      }
+      return id;
+    }
+  }
+
+  /** Whether this is the given zone, or one of its sub-zones or declassified zones. */
+  public boolean within(Zone ancestor) {
+    return this == ancestor || (outer != null && outer.within(ancestor));
+  }
+
+  /**
+   * Binds the zone to this thread until the scope is closed. A thread that is in another zone is
+   * then in both: what it sends has both labels, and what it reads raises both.
+   */
+  public Scope attach() {
+    return new Scope(besides(Scope.boundZone()), Scope.Opener.CALLER);
+  }
+
+  /**
+   * For an adapter that hands this zone's own work to application code, and always closes the
+   * scope. The zone replaces the thread's, so nothing of that one may be passed in. Like a wrapped
+   * task, the code stays in the zone after {@link #end}.
+   */
+  public Scope bind() {
+    return new Scope(this, Scope.Opener.WRAPPER);
+  }
+
+  /** A task that runs in this zone on whichever thread, and in the one that wraps it. */
+  public Runnable wrap(Runnable task) {
+    return Zones.bind(besides(Scope.boundZone()), task);
+  }
+
+  /** A task that runs in this zone on whichever thread, and in the one that wraps it. */
+  public <T> Callable<T> wrap(Callable<T> task) {
+    return Zones.bind(besides(Scope.boundZone()), task);
+  }
+
+  /**
+   * A future with the stage's outcome, as data of this zone. It is for a stage that a library's
+   * thread completes in no zone, which would leave it without a label.
+   */
+  public <T> CompletableFuture<T> adopt(CompletionStage<T> stage) {
+    return Stages.adopt(stage, Custody.of(this));
+  }
+
+  /**
+   * Says that the unit of work is over. A scope of it that is still open on some thread is then
+   * taken as leaked, and code on that thread is in no zone. Wrapped tasks carry on in the zone.
+   */
+  public synchronized void end() {
+    ends = ends + 1;
+    markOver();
+  }
+
+  /** Where the label rose, oldest first. */
+  public List<AuditEvent.Entry> trail() {
+    ImmutableList.Builder<AuditEvent.Entry> trail = ImmutableList.builder();
+    for (Rise rise = last; rise != null; rise = rise.before) {
+      trail.add(new AuditEvent.Entry(rise.origin, rise.joined));
+    }
+    return trail.build().reverse();
+  }
+
+  int ends() {
+    return ends;
+  }
+
+  void markOver() {
+    over = true;
+    Level shown = level;
+    if (shown != null) {
+      shown.over = true;
+    }
+  }
+
+  synchronized Level level() {
+    Level shown = level;
+    if (shown == null) {
+      shown = new Level(label(), outer == null || succeeds ? null : outer.level());
+      level = shown;
+      if (over) {
+        shown.over = true;
+      }
+    }
+    return shown;
+  }
+
+  /** Whether the request has finished, though tasks of it may still run. */
+  boolean isOver() {
+    return over || (outer != null && !succeeds && outer.isOver());
+  }
+
+  /** The zone for code that is given this one while it is in another, whose data it may hold. */
+  private Zone besides(@Nullable Zone host) {
+    return host == null || within(host) ? this : host.hosting(this);
+  }
+
+  /** A zone that has the labels of this one and another, and whose reads raise both. */
+  Zone hosting(Zone other) {
+    Zone both = followedBy(this::subZone);
+    both.opened = true;
+    both.guest = other;
+    return both;
+  }
+
+  /** A live zone that has this finished one's label from now on, and does not raise it. */
+  Zone successor() {
+    Zone next = followedBy(this::subZone);
+    next.succeeds = true;
+    return next;
+  }
+
+  /** The checks of the enforcer that this zone belongs to. For adapters. */
+  public Gate gate() {
+    return gate;
+  }
+
+  /**
+   * A zone takes this inner zone's result. That may be a call still under way, so if the taker
+   * belongs to the same work, the outer zone gains what this one reads from now on.
+   */
+  void openIn(Zone taker) {
+    if (outer != null && taker.within(outer)) {
+      synchronized (this) {
+        opened = true;
+      }
+    }
+  }
+
+  /**
+   * An inner zone that gains what this one reads from now until {@link #stopFollowing}. Its work
+   * can take the reply to a call that this zone began, and no code of ours sees that happen.
+   */
+  Zone followedBy(Supplier<Zone> maker) {
+    catchUp();
+    Rise seen = last;
+    Zone inner = maker.get();
+    inner.followed = seen;
+    return inner;
+  }
+
+  synchronized void stopFollowing() {
+    catchUp();
+    followed = null;
+  }
+
+  /**
+   * For an adapter: a zone of the same work that starts with this one's label and does not raise
+   * it. Join its label here before anything that it has read comes back.
+   */
+  public Zone subZone() {
+    return new Zone(this, last);
+  }
+
+  Zone lowered(Label given, Label label, String origin) {
+    gate.noteHeld(label);
+    Zone lowered = new Zone(this, new Rise(label, origin, label, null, 1));
+    lowered.released = given;
+    return lowered;
+  }
+
+  /** The labels that the declassifiers around this zone were given. */
+  Label released() {
+    return outer == null ? released : released.join(outer.released());
+  }
+
+  /**
+   * The label that an earlier write must have once this zone decides that it stands, as by a
+   * commit. What a declassifier has released of this zone's label for the writer stays released.
+   */
+  public Label decides(Zone writer, Label written) {
+    Label now = label();
+    Label known = written;
+    Zone step = writer;
+    for (; step != null && step != this; step = step.outer) {
+      known = known.join(step.released);
+    }
+    return step == this && known.covers(now) ? written : written.join(now);
+  }
+
+  /**
+   * For the adapter that opened the zone: what it needs to find again from any task of the work.
+   */
+  public void belongTo(Object owner) {
+    this.owner = owner;
+  }
+
+  /** What {@link #belongTo} was given for the work that this zone is part of. */
+  public @Nullable Object owner() {
+    Object found = owner;
+    if (found == null && guest != null) {
+      found = guest.owner();
+    }
+    return found == null && outer != null ? outer.owner() : found;
+  }
+
+  /** The label after one more input, with the inputs before it. */
+  private record Rise(Label label, String origin, Label joined, @Nullable Rise before, int depth) {}
+}

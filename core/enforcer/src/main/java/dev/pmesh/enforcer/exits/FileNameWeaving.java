@@ -1,0 +1,150 @@
+package dev.pmesh.enforcer.exits;
+
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
+
+import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.internal.weave.Weaver;
+import dev.pmesh.enforcer.internal.weave.Weaving;
+import java.io.File;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import net.bytebuddy.asm.Advice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Guards the calls that make, empty or rename a file or folder. A name may hold data, and a file
+ * should not be emptied for a write that will fail.
+ */
+@AutoService(Weaving.class)
+public final class FileNameWeaving implements Weaving {
+  @Override
+  public void declare(Weaver weaver) {
+    weaver.advise("java.io.FileOutputStream", named("open"), Open.class);
+    weaver.advise("java.io.RandomAccessFile", named("open"), Open.class);
+
+    String file = "java.io.File";
+    weaver.advise(file, named("createNewFile"), Create.class);
+    weaver.advise(file, named("createTempFile").and(takesArguments(3)), Temporary.class);
+    weaver.advise(file, named("mkdir"), OldFolder.class);
+    weaver.advise(file, named("renameTo"), Rename.class);
+
+    String provider = "sun.nio.fs.UnixFileSystemProvider";
+    weaver.advise(
+        provider,
+        namedOneOf("newByteChannel", "newFileChannel", "newAsynchronousFileChannel"),
+        Channel.class);
+    weaver.advise(
+        provider, namedOneOf("copy", "move", "createLink", "createSymbolicLink"), Pair.class);
+    weaver.advise(provider, named("createDirectory"), Folder.class);
+  }
+
+  private static void check(Object path) throws IOException {
+    Zone zone = Exits.unchecked();
+    if (zone != null) {
+      LocalExit.file(path.toString()).check(zone);
+    }
+  }
+
+  private static void checkFolder(File folder) throws IOException {
+    Zone zone = Exits.unchecked();
+    if (zone != null && !folder.exists()) {
+      LocalExit.checkFolder(zone, folder.getPath());
+    }
+  }
+
+  static final class Open {
+    /** {@link RandomAccessFile}'s mode for reading only. A stream's second argument is a flag. */
+    private static final Integer READ_ONLY = 1;
+
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Argument(0) String path, @Advice.AllArguments Object[] arguments)
+        throws FileNotFoundException {
+      try {
+        if (!READ_ONLY.equals(arguments[1])) {
+          check(path);
+        }
+      } catch (IOException denied) {
+        throw (FileNotFoundException)
+            new FileNotFoundException(denied.getMessage()).initCause(denied.getCause());
+      }
+    }
+  }
+
+  static final class Create {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This File file) throws IOException {
+      check(file);
+    }
+  }
+
+  static final class Temporary {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Argument(0) String prefix, @Advice.Argument(2) @Nullable File folder)
+        throws IOException {
+      check(
+          new File(
+              folder != null ? folder.getPath() : System.getProperty("java.io.tmpdir"), prefix));
+    }
+  }
+
+  /** It and {@link Rename} declare no exception, and their false is commonly ignored. */
+  static final class OldFolder {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This File folder) {
+      try {
+        checkFolder(folder);
+      } catch (IOException denied) {
+        throw new UncheckedIOException(denied);
+      }
+    }
+  }
+
+  static final class Rename {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Argument(0) File target) {
+      try {
+        check(target);
+      } catch (IOException denied) {
+        throw new UncheckedIOException(denied);
+      }
+    }
+  }
+
+  static final class Channel {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Argument(0) Path path, @Advice.Argument(1) Set<?> options)
+        throws IOException {
+      if (options.contains(StandardOpenOption.WRITE)
+          || options.contains(StandardOpenOption.APPEND)) {
+        check(path);
+      }
+    }
+  }
+
+  /** A link is named first, and a copy last. */
+  static final class Pair {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(
+        @Advice.Origin("#m") String method,
+        @Advice.Argument(0) Path first,
+        @Advice.Argument(1) Path second)
+        throws IOException {
+      check(method.endsWith("Link") ? first : second);
+    }
+  }
+
+  static final class Folder {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Argument(0) Path folder) throws IOException {
+      checkFolder(new File(folder.toString()));
+    }
+  }
+}

@@ -1,0 +1,263 @@
+package dev.pmesh.enforcer.exits;
+
+import static java.util.Objects.requireNonNull;
+import static net.bytebuddy.matcher.ElementMatchers.isPrivate;
+import static net.bytebuddy.matcher.ElementMatchers.isPublic;
+import static net.bytebuddy.matcher.ElementMatchers.nameStartsWith;
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
+
+import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.internal.weave.Weaver;
+import dev.pmesh.enforcer.internal.weave.Weaving;
+import java.io.BufferedWriter;
+import java.io.Closeable;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.Flushable;
+import java.io.IOException;
+import java.io.Writer;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.channels.WritableByteChannel;
+import java.util.List;
+import java.util.zip.DeflaterOutputStream;
+import net.bytebuddy.asm.Advice;
+import org.jspecify.annotations.Nullable;
+
+/** Guards files, the standard streams and child processes against zones that hold data. */
+@AutoService(Weaving.class)
+public final class FileWeaving implements Weaving {
+  @Override
+  public void declare(Weaver weaver) {
+    String stream = "java.io.FileOutputStream";
+    weaver.advise(stream, named("write").and(isPublic()), StreamWrite.class);
+    weaver.advise(
+        "sun.nio.ch.FileChannelImpl",
+        namedOneOf("write", "transferFrom").and(isPublic()),
+        Write.class);
+    weaver.advise("sun.nio.ch.FileChannelImpl", namedOneOf("map", "transferTo"), Bulk.class);
+    weaver.advise(
+        "java.io.RandomAccessFile",
+        namedOneOf("write", "writeBytes", "writeChars").and(isPublic()),
+        Write.class);
+    weaver.advise("sun.nio.ch.SimpleAsynchronousFileChannelImpl", named("implWrite"), Async.class);
+    weaver.advise("java.util.prefs.AbstractPreferences", named("put"), Async.class);
+    weaver.advise("java.lang.ProcessBuilder", named("start").and(isPrivate()), Start.class);
+    weaver.adviseRelocated(
+        "jackson.core.json.UTF8JsonGenerator", named("_verifyValueWrite"), JsonBytes.class);
+    weaver.adviseRelocated(
+        "jackson.core.json.WriterBasedJsonGenerator", named("_verifyValueWrite"), JsonText.class);
+    for (String buffer :
+        List.of(
+            "java.io.BufferedOutputStream",
+            "java.io.BufferedWriter",
+            "java.io.OutputStreamWriter",
+            "java.util.zip.DeflaterOutputStream")) {
+      weaver.advise(buffer, namedOneOf("write", "append").and(isPublic()), Buffer.class);
+    }
+    weaver.advise(
+        "java.io.ObjectOutputStream", nameStartsWith("write").and(isPublic()), Buffer.class);
+    weaver.advise(
+        "java.nio.channels.Channels",
+        named("newWriter").and(takesArguments(3)),
+        ChannelWriter.class);
+  }
+
+  static final class StreamWrite {
+    /** Says whether it has made the write itself, or dropped it. */
+    @Advice.OnMethodEnter(inline = false, skipOn = Advice.OnNonDefaultValue.class)
+    static boolean enter(
+        @Advice.This FileOutputStream out,
+        @Advice.FieldValue("fd") FileDescriptor descriptor,
+        @Advice.FieldValue("path") @Nullable String path,
+        @Advice.AllArguments Object[] arguments)
+        throws IOException {
+      Pass pass = Pass.current();
+      HandOver passed = pass == null ? null : pass.handOver();
+      Zone zone = pass == null ? Exits.holder() : null;
+      if (passed == null && zone == null) {
+        return false;
+      }
+      ByteBuffer bytes = bytes(arguments);
+      if (passed != null) {
+        if (!StreamWrites.write(out, bytes, passed)) {
+          // A logger that is thrown an error stops, or keeps the bytes for its next write.
+          StandardStreams.notice(
+              out, " (cut short) [" + Exits.outcome(passed.obstacle()).getMessage() + "]");
+        }
+      } else if (StandardStreams.include(descriptor)) {
+        StandardStreams.write(out, bytes, requireNonNull(zone));
+      } else {
+        return toFile(out, bytes, requireNonNull(zone), LocalExit.behind(descriptor, path));
+      }
+      return true;
+    }
+
+    private static boolean toFile(FileOutputStream out, ByteBuffer bytes, Zone zone, LocalExit exit)
+        throws IOException {
+      try (HandOver handOver = exit.start(zone, out, sink -> Exits.rest(zone, sink))) {
+        if (handOver != null && !StreamWrites.write(out, bytes, handOver)) {
+          throw exit.failure(out, Exits.outcome(handOver.obstacle()));
+        }
+        return handOver != null;
+      }
+    }
+
+    private static ByteBuffer bytes(Object[] arguments) {
+      if (arguments[0] instanceof Integer oneByte) {
+        return ByteBuffer.wrap(new byte[] {oneByte.byteValue()});
+      }
+      byte[] all = (byte[]) arguments[0];
+      return arguments.length == 1
+          ? ByteBuffer.wrap(all)
+          : ByteBuffer.wrap(all, (Integer) arguments[1], (Integer) arguments[2]);
+    }
+  }
+
+  static final class Write {
+    @Advice.OnMethodEnter(inline = false)
+    static @Nullable Object enter(
+        @Advice.This Closeable file,
+        @Advice.FieldValue("fd") FileDescriptor descriptor,
+        @Advice.FieldValue("path") @Nullable String path)
+        throws IOException {
+      Pass pass = Pass.current();
+      if (pass != null) {
+        HandOver passed = pass.handOver();
+        if (passed == null || passed.isArmedThroughout()) {
+          return null;
+        }
+        if (!passed.wake()) {
+          Exits.shut(file);
+          throw new IOException(Exits.outcome(passed.obstacle()));
+        }
+        return (Runnable) passed::rest;
+      }
+      Zone zone = Exits.holder();
+      if (zone == null) {
+        return null;
+      }
+      HandOver handOver =
+          LocalExit.behind(descriptor, path)
+              .start(zone, file, sink -> Exits.begin(zone, sink, file));
+      return handOver == null ? null : (Runnable) handOver::close;
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Enter @Nullable Object after) {
+      Sockets.finish(after);
+    }
+  }
+
+  /** Ways for a channel's bytes to go out that pass no {@code write}. */
+  static final class Bulk {
+    private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(
+        @Advice.This FileChannel file,
+        @Advice.Argument(0) Object mode,
+        @Advice.Argument(2) Object target)
+        throws IOException {
+      if (Exits.unchecked() == null) {
+        return;
+      }
+      if (mode == FileChannel.MapMode.READ_WRITE) {
+        file.write(NOTHING, 0);
+      } else if (target instanceof FileChannel || target instanceof SocketChannel) {
+        ((WritableByteChannel) target).write(NOTHING);
+      }
+    }
+  }
+
+  static final class Async {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter() {
+      Zone zone = Exits.unchecked();
+      if (zone != null) {
+        throw zone.gate()
+            .refusal(
+                RefusedException.Reason.UNTRACEABLE,
+                "asynchronous file channels and preferences could write after a tightening; use a FileChannel or a FileSink");
+      }
+    }
+  }
+
+  static final class Start {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This ProcessBuilder builder) throws IOException {
+      Zone zone = Exits.unchecked();
+      if (zone != null && !builder.command().isEmpty()) {
+        LocalExit.process(builder.command().get(0)).check(zone);
+      }
+    }
+
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This ProcessBuilder builder, @Advice.Return Process child)
+        throws IOException {
+      if (Internals.bottom(child.getOutputStream()) instanceof FileOutputStream input) {
+        LocalExit.process(builder.command().get(0)).isBehind(input.getFD());
+      }
+    }
+  }
+
+  /**
+   * What waits in a buffer would be written by whoever flushes it, in another zone or in none. So a
+   * zone that holds data writes through.
+   */
+  static final class Buffer {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Flushable buffer) throws IOException {
+      Object bottom = Exits.unchecked() == null ? null : Internals.bottom(buffer);
+      if (bottom instanceof FileOutputStream
+          || bottom instanceof FileChannel
+          || bottom instanceof SocketChannel
+          || (bottom != null && bottom.getClass().getEnclosingClass() == Socket.class)) {
+        buffer.flush();
+        if (buffer instanceof DeflaterOutputStream) {
+          checkFileUnder(buffer); // A compressor keeps its input even when flushed.
+        }
+      }
+    }
+  }
+
+  /** It is a bare encoder, whose buffer would not write through. */
+  static final class ChannelWriter {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static Writer exit(@Advice.Return Writer encoder) {
+      return new BufferedWriter(encoder, 1);
+    }
+  }
+
+  /** Jackson's generators keep up to 8 KB, and are often shared. */
+  static final class JsonBytes {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("_outputStream") Object out) throws IOException {
+      checkFileUnder(out);
+    }
+  }
+
+  static final class JsonText {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("_writer") Object out) throws IOException {
+      checkFileUnder(out);
+    }
+  }
+
+  /** For a buffer that cannot write through: a denial closes its file before it is flushed. */
+  private static void checkFileUnder(@Nullable Object stream) throws IOException {
+    Object bottom = stream == null || Exits.unchecked() == null ? null : Internals.bottom(stream);
+    if (bottom instanceof FileOutputStream file && !StandardStreams.include(file.getFD())) {
+      file.write(new byte[0]);
+    } else if (bottom instanceof WritableByteChannel channel) {
+      channel.write(Bulk.NOTHING);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.pmesh.enforcer.exits;
+
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
+
+import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.internal.weave.Weaver;
+import dev.pmesh.enforcer.internal.weave.Weaving;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import net.bytebuddy.asm.Advice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the events of Logback, Log4j 2 and java.util.logging before they are queued or written.
+ * The classes that name a library's types load only once that library logs.
+ */
+@AutoService(Weaving.class)
+public final class LogWeaving implements Weaving {
+  @Override
+  public void declare(Weaver weaver) {
+    for (String base : List.of("AppenderBase", "UnsynchronizedAppenderBase")) {
+      weaver.advise("ch.qos.logback.core." + base, named("doAppend"), Logback.class);
+    }
+    for (String logger : List.of("Logger", "async.AsyncLogger")) {
+      String type = "org.apache.logging.log4j.core." + logger;
+      weaver.advise(type, named("logMessage").and(takesArguments(5)), Log4j.class);
+      weaver.adviseIfPresent(type, named("log").and(takesArguments(6)), Log4j.class);
+    }
+    weaver.advise("java.util.logging.Logger", named("log").and(takesArguments(1)), Jul.class);
+    weaver.advise("java.lang.Thread", named("setName"), Rename.class);
+    weaver.advise("java.lang.Thread", named("start"), Start.class);
+    for (String context : List.of("org.slf4j.MDC", "org.apache.logging.log4j.ThreadContext")) {
+      weaver.advise(context, namedOneOf("put", "putIfNull", "pushByKey"), Put.class);
+      weaver.advise(context, namedOneOf("setContextMap", "putAll"), PutAll.class);
+      weaver.advise(context, namedOneOf("get", "pop", "peek", "popByKey"), Get.class);
+      weaver.advise(
+          context,
+          namedOneOf("getCopyOfContextMap", "getContext", "getImmutableContext"),
+          GetAll.class);
+    }
+    weaver.advise(
+        "org.apache.logging.log4j.ThreadContext", named("push").and(takesArguments(1)), Push.class);
+  }
+
+  static final class Logback {
+    @Advice.OnMethodEnter(inline = false, skipOn = Advice.OnNonDefaultValue.class)
+    static boolean enter(@Advice.This Object appender, @Advice.Argument(0) Object event) {
+      return Exits.everGuarded() && LogbackEvents.divert(appender, event);
+    }
+  }
+
+  static final class Log4j {
+    @Advice.OnMethodEnter(inline = false, skipOn = Advice.OnNonDefaultValue.class)
+    static boolean enter(@Advice.This Object logger, @Advice.AllArguments Object[] arguments) {
+      return Exits.everGuarded() && Log4jEvents.divert(logger, arguments);
+    }
+  }
+
+  static final class Jul {
+    @Advice.OnMethodEnter(inline = false, skipOn = Advice.OnNonDefaultValue.class)
+    static boolean enter(@Advice.This Object logger, @Advice.Argument(0) Object event) {
+      return Exits.everGuarded() && JulEvents.divert(logger, event);
+    }
+  }
+
+  /** A thread's name is in every later event, and in dumps. So a request cannot rename its own. */
+  static final class Rename {
+    @Advice.OnMethodEnter(inline = false, skipOn = Advice.OnNonDefaultValue.class)
+    static boolean enter(@Advice.This Thread thread) {
+      return thread.isAlive() && Exits.holder() != null && Pass.current() == null;
+    }
+  }
+
+  static final class Start {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Thread thread) {
+      Zone holder = Exits.holder();
+      if (holder != null) {
+        Marks.mark(thread, holder);
+      }
+    }
+  }
+
+  static final class Put {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@Advice.AssignReturned.ToArguments.ToArgument(1))
+    static @Nullable String enter(@Advice.Argument(1) @Nullable String value) {
+      return Marks.copy(value);
+    }
+  }
+
+  static final class Push {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@Advice.AssignReturned.ToArguments.ToArgument(0))
+    static @Nullable String enter(@Advice.Argument(0) @Nullable String value) {
+      return Marks.copy(value);
+    }
+  }
+
+  static final class PutAll {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@Advice.AssignReturned.ToArguments.ToArgument(0))
+    static @Nullable Map<String, String> enter(
+        @Advice.Argument(0) @Nullable Map<String, String> values) {
+      if (values == null || Exits.holder() == null) {
+        return values;
+      }
+      Map<String, String> marked = new HashMap<>();
+      values.forEach((key, value) -> marked.put(key, Marks.copy(value)));
+      return marked;
+    }
+  }
+
+  /** A logger reads the context too, and judges the values for each event itself. */
+  static final class GetAll {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static @Nullable Map<String, String> exit(@Advice.Return @Nullable Map<String, String> values) {
+      if (values == null
+          || values.values().stream().allMatch(value -> Marks.of(value) == null)
+          || Literals.isReadByALogger()) {
+        return values;
+      }
+      Map<String, String> read = new HashMap<>();
+      values.forEach((key, value) -> read.put(key, Get.exit(value)));
+      return read;
+    }
+  }
+
+  static final class Get {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static @Nullable String exit(@Advice.Return @Nullable String value) {
+      // A layout reads the context too, for an event that has had its check.
+      return Pass.current() != null || Marks.read(value) ? value : Withheld.MESSAGE;
+    }
+  }
+}

@@ -1,0 +1,275 @@
+package dev.pmesh.enforcer.internal.carry;
+
+import static net.bytebuddy.implementation.bytecode.assign.Assigner.Typing.DYNAMIC;
+import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+
+import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.internal.weave.Weaver;
+import dev.pmesh.enforcer.internal.weave.Weaving;
+import dev.pmesh.policy.Label;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import net.bytebuddy.asm.Advice;
+import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a future the label of the code that completes it, for any code that learns its outcome. */
+@AutoService(Weaving.class)
+public final class Futures implements Weaving {
+  static final String ORIGIN = "the result of another task";
+
+  private static final String GUAVA = "com.google.common.util.concurrent.";
+  private static final String FUTURE_TASK = "java.util.concurrent.FutureTask";
+  private static final String FORK_JOIN = "java.util.concurrent.ForkJoinTask";
+
+  @Override
+  public void declare(Weaver weaver) {
+    String future = Stages.FUTURE;
+    weaver.advise(
+        future, namedOneOf("complete", "completeExceptionally", "cancel"), Complete.class);
+    weaver.advise(future, namedOneOf("obtrudeValue", "obtrudeException"), Give.class);
+    weaver.advise(future, named("completedFuture"), Completed.class);
+    weaver.advise(future, namedOneOf("completedStage", "failedStage"), Made.class);
+    weaver.advise(future, named("failedFuture"), Failed.class);
+    weaver.advise(future, namedOneOf("getNow", "toString"), TakeIfDone.class);
+    weaver.advise(FUTURE_TASK, namedOneOf("set", "setException", "cancel"), FinishTask.class);
+    weaver.advise(FUTURE_TASK, named("toString"), TakeIfFutureDone.class);
+    weaver.advise(
+        FORK_JOIN, namedOneOf("setDone", "trySetThrown", "trySetCancelled"), Finish.class);
+    weaver.advise(FORK_JOIN, named("getException"), TakeIfFutureDone.class);
+
+    String guava = GUAVA + "AbstractFuture";
+    weaver.advise(guava, named("set"), GiveValue.class);
+    weaver.advise(guava, namedOneOf("setException", "cancel"), GiveIfPending.class);
+    weaver.advise(guava, named("setFuture"), Delegate.class);
+    weaver.advise(
+        guava, namedOneOf("toString", "tryInternalFastPathGetFailure"), TakeIfFutureDone.class);
+    weaver.adviseIfPresent(guava, named("getFromAlreadyDoneTrustedFuture"), Take.class);
+    weaver.advise(
+        GUAVA + "AggregateFuture", named("collectValueFromNonCancelledFuture"), Collect.class);
+    weaver.advise(GUAVA + "ImmediateFuture", isConstructor(), Immediate.class);
+    for (String listenable : List.of("AbstractFuture", "ImmediateFuture", "ListenableFutureTask")) {
+      weaver.advise(GUAVA + listenable, named("addListener"), Listen.class);
+    }
+
+    for (String type : List.of(future, FUTURE_TASK, FORK_JOIN, guava, GUAVA + "ImmediateFuture")) {
+      weaver.advise(type, namedOneOf("get", "join", "resultNow", "exceptionNow"), Take.class);
+      weaver.advise(
+          type,
+          namedOneOf(
+              "isDone",
+              "isCancelled",
+              "isCompletedExceptionally",
+              "isCompletedAbnormally",
+              "isCompletedNormally"),
+          Ask.class);
+      weaver.adviseIfPresent(type, named("state"), AskState.class);
+    }
+  }
+
+  static final class Give {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object future) {
+      Mark.give(future);
+    }
+  }
+
+  static final class Complete {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(
+        @Advice.This Object future, @Advice.FieldValue("result") @Nullable Object result) {
+      if (result == null) {
+        Mark.give(future);
+      }
+    }
+  }
+
+  static final class GiveIfPending {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Future<?> future) {
+      if (!future.isDone()) {
+        Mark.give(future);
+      }
+    }
+  }
+
+  /** gRPC's server passes a part of its own through such a future in every call. */
+  static final class GiveValue {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Future<?> future, @Advice.Argument(0) @Nullable Object value) {
+      if (value == null || Profile.isBare(value)) {
+        GiveIfPending.enter(future);
+      }
+    }
+  }
+
+  static final class FinishTask {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Future<?> task) {
+      if (Profile.authorOfTask(task) != Author.PLUMBING) {
+        GiveIfPending.enter(task);
+      }
+    }
+  }
+
+  static final class Finish {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object task, @Advice.FieldValue("status") int status) {
+      if (status >= 0 && Profile.authorOfTask(task) != Author.PLUMBING) {
+        Mark.give(task);
+      }
+    }
+  }
+
+  /** For a future that is made complete. Marks it, unless that would need a weak entry. */
+  private static boolean needsAStandIn(CompletableFuture<?> plain) {
+    if (MarkTable.isDearForFutures()) {
+      return !Callers.isInitialisingAClass();
+    }
+    Made.exit(plain);
+    return false;
+  }
+
+  static final class Completed {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static CompletableFuture<?> exit(
+        @Advice.Argument(0) Object value, @Advice.Return CompletableFuture<?> plain) {
+      if (!needsAStandIn(plain)) {
+        return plain;
+      }
+      CompletableFuture<Object> marked = new MarkedFuture<>();
+      marked.complete(value);
+      return marked;
+    }
+  }
+
+  static final class Failed {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static CompletableFuture<?> exit(
+        @Advice.Argument(0) Throwable failure, @Advice.Return CompletableFuture<?> plain) {
+      if (!needsAStandIn(plain)) {
+        return plain;
+      }
+      CompletableFuture<Object> marked = new MarkedFuture<>();
+      marked.completeExceptionally(failure);
+      return marked;
+    }
+  }
+
+  static final class Made {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Return Object future) {
+      if (!Callers.isInitialisingAClass()) {
+        Mark.give(future);
+      }
+    }
+  }
+
+  static final class Immediate {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object future) {
+      Made.exit(future);
+    }
+  }
+
+  static final class Delegate {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Future<?> future, @Advice.Argument(0) @Nullable Object source) {
+      if (source != null && !future.isDone()) {
+        Mark.give(future);
+        Mark.of(future).follow(Mark.of(source));
+      }
+    }
+  }
+
+  /** In no zone, the listener that finishes a list has not seen what the others collected. */
+  static final class Collect {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object list, @Advice.Argument(1) Object input) {
+      Mark.of(list).follow(Mark.of(input));
+    }
+  }
+
+  static final class Listen {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@ToArgument(value = 0, typing = DYNAMIC))
+    static Object enter(@Advice.This Object future, @Advice.Argument(0) Object listener) {
+      // Guava knows the listener of setFuture by its class, to run chains without recursion.
+      if (Callback.isPlumbing(listener)
+          || listener.getClass().getName().startsWith(GUAVA + "AbstractFuture$")) {
+        return listener;
+      }
+      return new Callback.Plain(listener, future);
+    }
+  }
+
+  static final class Take {
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(
+        @Advice.This Future<?> future,
+        @Advice.Return(typing = DYNAMIC) @Nullable Object value,
+        @Advice.Thrown @Nullable Throwable thrown) {
+      boolean mayBePending =
+          thrown instanceof TimeoutException
+              || thrown instanceof InterruptedException
+              || thrown instanceof IllegalStateException;
+      if (!mayBePending || future.isDone()) {
+        Mark.takeResult(future, value);
+      }
+    }
+  }
+
+  static final class TakeIfDone {
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(
+        @Advice.This Object future,
+        @Advice.FieldValue("result") @Nullable Object result,
+        @Advice.Return @Nullable Object value) {
+      if (result != null) {
+        Mark.takeResult(future, value);
+      }
+    }
+  }
+
+  static final class TakeIfFutureDone {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Future<?> future) {
+      if (Mark.find(future) != null && future.isDone()) {
+        Mark.take(future, ORIGIN);
+      }
+    }
+  }
+
+  /** How a future ended is data too. Libraries ask it of futures that they only keep or tidy. */
+  static final class Ask {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object future, @Advice.Return boolean yes) {
+      if (yes) {
+        learn(future);
+      }
+    }
+
+    static void learn(Object future) {
+      Label label = Mark.lacking(future);
+      if (label != null && Callers.direct().filter(Callers::isOutsider).isPresent()) {
+        Custody.gain(label, ORIGIN);
+      }
+    }
+  }
+
+  static final class AskState {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object future, @Advice.Return Enum<?> state) {
+      if (!state.name().equals("RUNNING")) {
+        Ask.learn(future);
+      }
+    }
+  }
+}

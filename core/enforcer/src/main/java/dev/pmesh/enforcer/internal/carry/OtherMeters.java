@@ -1,0 +1,62 @@
+package dev.pmesh.enforcer.internal.carry;
+
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
+
+import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.exits.Literals;
+import dev.pmesh.enforcer.internal.weave.Weaver;
+import dev.pmesh.enforcer.internal.weave.Weaving;
+import dev.pmesh.policy.Label;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import net.bytebuddy.asm.Advice;
+
+/**
+ * Gives a Dropwizard registry, or a collector of Prometheus's {@code simpleclient}, the label of
+ * the names and tags that the application has computed for it.
+ */
+@AutoService(Weaving.class)
+public final class OtherMeters implements Weaving {
+  private static final String DROPWIZARD = "com.codahale.metrics.MetricRegistry";
+  private static final String PROMETHEUS = "io.prometheus.client.SimpleCollector";
+
+  @Override
+  public void declare(Weaver weaver) {
+    weaver.advise(DROPWIZARD, named("register").and(takesArguments(2)), Register.class);
+    weaver.advise(DROPWIZARD, namedOneOf("getMetrics", "getNames"), Meters.Scrape.class);
+    weaver.advise(PROMETHEUS, named("labels"), Tag.class);
+    weaver.advise(PROMETHEUS, named("familySamplesList"), Meters.Scrape.class);
+  }
+
+  private static void give(Object holder, List<String> words) {
+    if (!Label.PUBLIC.covers(Custody.ofResults())
+        && Callers.isApplicationCalling(holder)
+        && !Literals.areOfCallers(words)) {
+      Mark.give(holder);
+    }
+  }
+
+  static final class Register {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object registry, @Advice.Argument(0) String name) {
+      give(registry, List.of(name));
+    }
+  }
+
+  static final class Tag {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(
+        @Advice.This Object collector,
+        @Advice.FieldValue("children") Map<?, ?> known,
+        @Advice.Argument(0) String[] values) {
+      List<String> words = Arrays.asList(values);
+      if (!known.containsKey(words) && !words.contains(null)) {
+        give(collector, words);
+      }
+    }
+  }
+}

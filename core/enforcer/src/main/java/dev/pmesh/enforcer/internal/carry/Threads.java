@@ -1,0 +1,139 @@
+package dev.pmesh.enforcer.internal.carry;
+
+import static net.bytebuddy.matcher.ElementMatchers.isPublic;
+import static net.bytebuddy.matcher.ElementMatchers.nameMatches;
+import static net.bytebuddy.matcher.ElementMatchers.nameStartsWith;
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
+
+import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Custody.Tenure;
+import dev.pmesh.enforcer.internal.weave.Weaver;
+import dev.pmesh.enforcer.internal.weave.Weaving;
+import java.lang.StackWalker.StackFrame;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+import net.bytebuddy.asm.Advice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a new thread the zone of the application code that starts it. A thread that a pool or a
+ * library starts gets nothing, since it goes on to serve other requests.
+ */
+@AutoService(Weaving.class)
+public final class Threads implements Weaving {
+  /** Executors that start a thread for each task, and what passes a task on to them. */
+  private static final List<String> THREAD_PER_TASK =
+      List.of(
+          "java.util.concurrent.ThreadPerTaskExecutor",
+          "java.util.concurrent.StructuredTaskScope",
+          "java.util.concurrent.AbstractExecutorService",
+          "java.util.concurrent.ExecutorCompletionService",
+          "java.util.concurrent.Executors$",
+          "com.google.common.util.concurrent.AbstractListeningExecutorService",
+          "com.google.common.util.concurrent.MoreExecutors$ListeningDecorator",
+          "org.springframework.core.task.");
+
+  /** The ways in which a call reaches the start of a thread. */
+  private static final List<String> THREADS =
+      List.of(
+          "java.lang.Thread",
+          "java.lang.VirtualThread",
+          "java.lang.System$",
+          "java.lang.invoke.",
+          "java.lang.reflect.",
+          "jdk.internal.misc.ThreadFlock",
+          "jdk.internal.reflect.");
+
+  @Override
+  public void declare(Weaver weaver) {
+    weaver.advise("java.lang.Thread", named("start"), Start.class);
+    weaver.advise("java.lang.VirtualThread", named("start").and(takesArguments(1)), Start.class);
+    for (String queue : Queues.BLOCKING) {
+      weaver.advise(
+          "java.util.concurrent." + queue,
+          isPublic().and(nameMatches("(take|poll)(First|Last)?|drainTo")),
+          TakeWork.class);
+    }
+    for (String queue : Queues.NON_BLOCKING) {
+      weaver.advise("java.util.concurrent." + queue, nameStartsWith("poll"), PollWork.class);
+    }
+  }
+
+  /** Takes the code that is starting an enforcer on this thread for the application's. */
+  public static void recogniseApplication() {
+    Callers.walk(
+            frames ->
+                frames
+                    .filter(frame -> !Callers.isGoBetween(frame))
+                    .filter(frame -> !frame.getClassName().startsWith("dev.pmesh."))
+                    .findFirst())
+        .ifPresent(frame -> Author.recognise(frame.getDeclaringClass()));
+  }
+
+  /** Takes the code around this class for the application's. */
+  public static void recogniseApplication(Class<?> application) {
+    Author.recognise(application);
+  }
+
+  static final class Start {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Thread thread) {
+      Custody custody = Custody.current();
+      if (custody == Custody.NONE || thread.getState() != Thread.State.NEW) {
+        return;
+      }
+      Tenure tenure = Callers.walk(frames -> tenure(thread, frames));
+      if (tenure != null) {
+        custody.bequeath(thread, tenure);
+      }
+    }
+
+    private static @Nullable Tenure tenure(Thread thread, Stream<StackFrame> stack) {
+      boolean forOneTask = thread.getClass().getName().equals("java.lang.VirtualThread");
+      for (Iterator<StackFrame> frames = stack.iterator(); frames.hasNext(); ) {
+        Class<?> caller = frames.next().getDeclaringClass();
+        if (Author.isIn(caller, THREAD_PER_TASK)) {
+          forOneTask = true;
+        } else if (!Author.isIn(caller, THREADS)) {
+          if (Author.of(caller) != Author.APPLICATION) {
+            return null;
+          }
+          return forOneTask ? Tenure.TASK : Tenure.REQUEST;
+        }
+      }
+      return null;
+    }
+  }
+
+  /** gRPC polls these queues for its own tasks in every call, which is not worth a look. */
+  static final class PollWork {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Return @Nullable Object item) {
+      if (item != null
+          && Custody.isInherited()
+          && !(item instanceof Runnable && Callback.isPlumbing(item))) {
+        TakeWork.enter();
+      }
+    }
+  }
+
+  /** Application code that takes from a queue is a worker, and what it takes may be anybody's. */
+  static final class TakeWork {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter() {
+      if (Custody.isInherited() && Callers.walk(TakeWork::isByApplication)) {
+        Custody.disinherit();
+      }
+    }
+
+    private static boolean isByApplication(Stream<StackFrame> stack) {
+      return stack
+          .dropWhile(Queues::isOfAQueue)
+          .limit(1)
+          .anyMatch(frame -> Callers.author(frame) == Author.APPLICATION);
+    }
+  }
+}

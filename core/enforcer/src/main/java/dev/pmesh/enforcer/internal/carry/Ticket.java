@@ -1,0 +1,71 @@
+package dev.pmesh.enforcer.internal.carry;
+
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Custody.Tenure;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.policy.Label;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a waiting task will run under.
+ *
+ * @param waiting how many runs of this one object are waiting
+ */
+record Ticket(Custody custody, boolean periodic, int waiting) {
+
+  /** The ticket for a task that this thread hands on now, or null if the task is plumbing. */
+  static @Nullable Ticket issue(Object task, boolean periodic) {
+    return switch (Profile.authorOfTask(task)) {
+      case PLUMBING -> null;
+      case APPLICATION -> new Ticket(Custody.current(), periodic, 1);
+      case LIBRARY -> new Ticket(Custody.of(Custody.current().label()), periodic, 1);
+    };
+  }
+
+  /** Issues a ticket, and keeps it with the task for {@link #redeem}. */
+  static void attach(@Nullable Object task, boolean periodic) {
+    Ticket ticket = task == null ? null : issue(task, periodic);
+    if (task != null && ticket != null) {
+      Mark.of(task).enqueue(ticket);
+    }
+  }
+
+  /** Takes the ticket that is kept with a task, if it has one. */
+  static @Nullable Ticket detach(@Nullable Object task) {
+    Mark mark = task == null ? null : Mark.find(task);
+    return mark == null ? null : mark.dequeue();
+  }
+
+  /** The scope for a task that starts on this thread, if it has a ticket. */
+  static @Nullable Scope redeem(@Nullable Object task) {
+    Ticket ticket = detach(task);
+    return ticket == null ? null : ticket.open();
+  }
+
+  /** The label of what a task that waits in a pool may have captured. */
+  static Label labelOf(Runnable queued) {
+    Mark mark = Mark.find(queued);
+    Ticket ticket =
+        queued instanceof CarriedTask carried
+            ? carried.ticket()
+            : mark == null ? null : mark.ticket();
+    return ticket == null ? Label.PUBLIC : ticket.custody.label();
+  }
+
+  Scope open() {
+    return custody.resume(periodic ? Tenure.REQUEST : Tenure.TASK);
+  }
+
+  /** Nothing tells two runs of one object apart, so they share a ticket. */
+  Ticket and(Ticket other) {
+    return new Ticket(custody.or(other.custody), periodic || other.periodic, waiting + 1);
+  }
+
+  /** What is left after one run. */
+  @Nullable Ticket rest() {
+    if (periodic) {
+      return this;
+    }
+    return waiting == 1 ? null : new Ticket(custody, false, waiting - 1);
+  }
+}

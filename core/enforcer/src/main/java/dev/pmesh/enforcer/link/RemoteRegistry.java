@@ -1,0 +1,72 @@
+package dev.pmesh.enforcer.link;
+
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.internal.link.RegistryClient;
+import io.grpc.Context;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The roots' registry, with every failure turned into a refusal. */
+public final class RemoteRegistry implements Registry {
+  private final RegistryClient client;
+  private final RegistryClient forLists;
+
+  public RemoteRegistry(RegistryClient client) {
+    this(client, client);
+  }
+
+  /** Lists of labels can be long, and must not share a connection with leases. */
+  public RemoteRegistry(RegistryClient client, RegistryClient forLists) {
+    this.forLists = forLists;
+    this.client = client;
+  }
+
+  @Override
+  public Label raise(String key, Label label) {
+    return orRefuse(() -> client.raise(key, label));
+  }
+
+  @Override
+  public Map<String, Label> labels(String prefix) {
+    return orRefuse(() -> forLists.labels(prefix));
+  }
+
+  @Override
+  public Optional<byte[]> get(String key) {
+    return orRefuse(() -> client.get(key));
+  }
+
+  @Override
+  public Optional<byte[]> get(String key, Duration maxAge) {
+    return orRefuse(() -> client.get(key, maxAge));
+  }
+
+  @Override
+  public boolean mayBeOutdated(String key) {
+    return orRefuse(() -> client.mayBeOutdated(key));
+  }
+
+  @Override
+  public boolean compareAndSet(String key, byte @Nullable [] expected, byte[] value) {
+    return orRefuse(() -> client.compareAndSet(key, expected, value));
+  }
+
+  /** Apart from the caller's context, whose deadline is not that of all who share the answer. */
+  private static <T> T orRefuse(Supplier<T> call) {
+    Context callers = Context.ROOT.attach();
+    try {
+      return call.get();
+    } catch (StatusRuntimeException e) {
+      throw new RefusedException(
+          RefusedException.Reason.NO_CONTROL, String.valueOf(e.getMessage()));
+    } finally {
+      Context.ROOT.detach(callers);
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package dev.pmesh.enforcer.link;
+
+import com.google.common.base.Preconditions;
+import com.google.common.net.HostAndPort;
+import dev.pmesh.enforcer.spi.ControlLink;
+import dev.pmesh.enforcer.spi.Leaseholder;
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.HolderClock;
+import dev.pmesh.protocol.internal.lease.Holder;
+import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.internal.link.Directories;
+import dev.pmesh.protocol.internal.link.Failover;
+import dev.pmesh.protocol.internal.link.LeaseLine;
+import dev.pmesh.protocol.internal.link.LeaseThread;
+import dev.pmesh.protocol.internal.link.RandomIds;
+import dev.pmesh.protocol.internal.link.RegistryClient;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.PolicyUpdate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** The link to a real control plane: leases from two wardens, found through any control node. */
+public final class WardenLink implements ControlLink {
+  private static final Duration BETWEEN_EARLY_RENEWALS = Duration.ofMillis(500);
+
+  private final long incarnation = RandomIds.draw();
+  private final LeaseThread thread = new LeaseThread();
+  private final WardenChoice choice = new WardenChoice(incarnation);
+  private final AtomicBoolean renewedEarly = new AtomicBoolean();
+  private final Channels channels;
+  private final Channels leaseChannels;
+  private final Registry registry;
+  private final Holder holder;
+  private final Discovery discovery;
+  private final WardenLines lines;
+  private @Nullable Leaseholder enforcer;
+  private long revision;
+
+  /** {@code seeds} are the {@code host:port} of some control nodes. */
+  public WardenLink(Credentials credentials, List<String> seeds) {
+    Preconditions.checkArgument(!seeds.isEmpty(), "no control node's address was given");
+    for (String seed : seeds) {
+      Preconditions.checkArgument(HostAndPort.fromString(seed).hasPort(), "%s has no port", seed);
+    }
+    channels = new Channels(credentials);
+
+    holder = new Holder(incarnation, HolderClock::nanos, Holder.Quorum.ANY_WARDEN, new Relay());
+    leaseChannels = thread.channels(credentials);
+    registry =
+        new RemoteRegistry(
+            new RegistryClient(new Failover(leaseChannels, choice::addresses)),
+            new RegistryClient(new Failover(channels, choice::addresses)));
+    var origin = new LeaseLine.Origin(holder, thread, leaseChannels, LeaseLine.Level.WARDEN);
+    discovery = new Discovery(thread, leaseChannels, seeds, this::learn, this::isInUse);
+    lines = new WardenLines(origin, choice, discovery::askAgain);
+  }
+
+  /** Why the last attempt to find a cell failed, for an error message. */
+  public String lastProblem() {
+    return discovery.lastProblem();
+  }
+
+  @Override
+  public void start(Leaseholder leaseholder) {
+    thread.execute(
+        () -> {
+          enforcer = leaseholder;
+          discovery.start();
+        });
+  }
+
+  @Override
+  public void renewSoon() {
+    if (!renewedEarly.get() && renewedEarly.compareAndSet(false, true)) {
+      thread.execute(lines::renew);
+      thread.after(BETWEEN_EARLY_RENEWALS, () -> renewedEarly.set(false));
+    }
+  }
+
+  @Override
+  public List<Cell> cells() {
+    return choice.cells();
+  }
+
+  /**
+   * The cell of the two wardens that it is connected to, with only those. It gives all cells if
+   * they are of different ones, and none until two have answered.
+   */
+  public List<Cell> connectedCells() {
+    return choice.cellsOf(lines.answering());
+  }
+
+  /** Whether each warden that it leases from is of its home cell. */
+  public boolean isServedAtHome() {
+    List<Cell> cells = choice.cells();
+    return !cells.isEmpty()
+        && Directories.addresses(cells.get(0).wardens()).containsAll(lines.answering());
+  }
+
+  /** The connections that the leases use. Other calls on them must be few and small. */
+  public Channels channels() {
+    return leaseChannels;
+  }
+
+  @Override
+  public Registry registry() {
+    return registry;
+  }
+
+  @Override
+  public void close() {
+    channels.close();
+    thread
+        .ask(
+            () -> {
+              discovery.stop();
+              holder.release();
+              return lines.finish();
+            })
+        .join();
+    leaseChannels.close();
+  }
+
+  private boolean isInUse(String address) {
+    return lines.inUse().contains(address);
+  }
+
+  private void learn(Directory directory) {
+    if (directory.getRevision() > revision) {
+      revision = directory.getRevision();
+      choice.update(Directories.activeCells(directory));
+      // Later, because the holder may be in the middle of a call to its grantors.
+      thread.execute(lines::fill);
+    }
+  }
+
+  private final class Relay implements Holder.User {
+    private PolicyUpdate shadowed = PolicyUpdate.getDefaultInstance();
+
+    @Override
+    public void hold(Policy policy, long deadlineNanos) {
+      Policy held = holder.policy();
+      // Zones and sealed values keep their labels, so this enforcer gets no lease again.
+      Preconditions.checkState(
+          policy.version() == held.version() || policy.keepsIdsOf(held),
+          "the roots lost ids that this process may have in labels; restart it");
+      enforcer().hold(policy, deadlineNanos);
+    }
+
+    @Override
+    public void drain(long version) {
+      var unused = enforcer().drain().thenRunAsync(() -> holder.drained(version), thread);
+      updateShadow();
+    }
+
+    @Override
+    public void directory(Directory directory) {
+      learn(directory);
+      updateShadow();
+      enforcer().rollCall(directory.getRollCall());
+    }
+
+    /** A candidate is a delta from one version, and means nothing under another. */
+    private void updateShadow() {
+      PolicyUpdate offered = holder.directory().getShadow();
+      boolean fits = offered.hasBase() && offered.getBase() == holder.policy().version();
+      PolicyUpdate wanted = fits ? offered : PolicyUpdate.getDefaultInstance();
+      if (!wanted.equals(shadowed)) {
+        shadowed = wanted;
+        enforcer()
+            .shadow(fits ? holder.policy().applyDelta(offered.getContent().toByteArray()) : null);
+      }
+    }
+
+    private Leaseholder enforcer() {
+      return Objects.requireNonNull(enforcer);
+    }
+  }
+}

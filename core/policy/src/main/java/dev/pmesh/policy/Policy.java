@@ -1,0 +1,272 @@
+package dev.pmesh.policy;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One version of the policy, with the stable ids that it inherited. Safe to share by threads. */
+public final class Policy {
+  /** Version 0, which names nothing and so blocks everything. */
+  public static final Policy EMPTY = new Policy(0, Rules.NONE, 0);
+
+  /** The longest text that {@link #next} accepts, in characters. */
+  public static final int MAX_TEXT_LENGTH = 16 << 20;
+
+  /** How many of the low bits of a {@link #meaning} are used. */
+  public static final int MEANING_BITS = 23;
+
+  private static final Rule.Place NOWHERE = new Rule.Place(Kind.UNKNOWN, List.of(), false);
+
+  private final long version;
+  private final Rules rules;
+  private final long fingerprint;
+  private final Vocabulary vocabulary;
+  private final Masks masks;
+
+  // Filled on first use. Their keys are the policy's own rules, which bounds them.
+
+  private final Map<Rule.Source, Label> sourceLabels = new ConcurrentHashMap<>();
+  private final Map<String, Declassifier> declassifiers = new ConcurrentHashMap<>();
+  private final Meanings meanings;
+
+  private Policy(long version, Rules rules, long fingerprint) {
+    this(version, rules, fingerprint, null);
+  }
+
+  Policy(long version, Rules rules, long fingerprint, @Nullable Policy base) {
+    this.version = version;
+    this.rules = rules;
+    this.fingerprint = fingerprint;
+    this.vocabulary = new Vocabulary(rules.purposes(), rules.categories());
+    this.masks = new Masks(rules, vocabulary, base == null ? null : base.masks);
+    this.meanings = new Meanings(rules);
+  }
+
+  /**
+   * The version after this one, from a whole policy file. The same history of texts gives the same
+   * ids and bytes on every machine. A category or purpose that the text leaves out is retired.
+   *
+   * @throws PolicyException if the text is invalid, breaks one of its own {@code never} assertions,
+   *     or takes something away from a source
+   */
+  public Policy next(String yamlText) {
+    return successor(new Succession(rules, PolicyParser.parse(yamlText)).forward());
+  }
+
+  /**
+   * As {@link #next}, for going back to an earlier version's text: what has been added to sources
+   * since then is kept, where {@code next} would reject the text.
+   */
+  public Policy rollBack(String earlierYamlText) {
+    return successor(new Succession(rules, PolicyParser.parse(earlierYamlText)).back());
+  }
+
+  /**
+   * The same rules at a later version, with ids set aside that lost versions may have given out. A
+   * restored control plane uses it. No destination with purposes admits a label with such an id.
+   *
+   * @throws PolicyException if there are not that many ids left
+   */
+  public Policy skip(long laterVersion, int categories, int purposes) {
+    if (laterVersion <= version) {
+      throw new IllegalArgumentException(laterVersion + " is not later than " + this);
+    }
+    Rules burnt = Succession.burn(rules, categories, purposes);
+    return new Policy(laterVersion, burnt, PolicyCodec.fingerprint(laterVersion, burnt));
+  }
+
+  Policy successor(Rules next) {
+    Assertions.enforce(next);
+    return new Policy(version + 1, next, PolicyCodec.fingerprint(version + 1, next));
+  }
+
+  /** Counts from 1. */
+  public long version() {
+    return version;
+  }
+
+  /** A hash of the version and all its rules, which tells two candidates for a version apart. */
+  public long fingerprint() {
+    return fingerprint;
+  }
+
+  /** The rules as written, with their lines. */
+  public Rules rules() {
+    return rules;
+  }
+
+  /** The whole policy as bytes. */
+  public byte[] encode() {
+    return deltaFrom(EMPTY);
+  }
+
+  /**
+   * Reads what {@link #encode} wrote.
+   *
+   * @throws PolicyException if the bytes are damaged or of an unknown format
+   */
+  public static Policy decode(byte[] bytes) {
+    return EMPTY.applyDelta(bytes);
+  }
+
+  /** The bytes that turn {@code older}, which may be any version, into this one. */
+  public byte[] deltaFrom(Policy older) {
+    return PolicyCodec.delta(older, this);
+  }
+
+  /**
+   * The version that a delta leads to. Unchanged sections are shared with this one.
+   *
+   * @throws PolicyException if the delta is damaged or was made from another policy than this one
+   */
+  public Policy applyDelta(byte[] delta) {
+    return PolicyCodec.apply(this, delta);
+  }
+
+  /**
+   * A label with no declared purposes.
+   *
+   * @throws UnknownNameException if a category is not in the policy
+   */
+  public Label label(Collection<String> categories) {
+    return vocabulary.label(categories, null);
+  }
+
+  /**
+   * A label for data collected for these purposes only. An empty collection permits no purpose.
+   *
+   * @throws UnknownNameException if a category or purpose is not in the policy
+   */
+  public Label label(Collection<String> categories, Collection<String> purposes) {
+    return vocabulary.label(categories, purposes);
+  }
+
+  /** The label's categories, sorted. An id newer than this version shows as {@code #id}. */
+  public List<String> categories(Label label) {
+    return vocabulary.categories(label);
+  }
+
+  /** The topmost purposes that the label declares, sorted, if it declares any. */
+  public Optional<List<String>> purposes(Label label) {
+    return Optional.ofNullable(label.declared).map(vocabulary::purposes);
+  }
+
+  /** The label in words, such as {@code location.city, profile for [matchmaking]}. */
+  public String describe(Label label) {
+    return (label.limit == 0 ? "public" : String.join(", ", categories(label)))
+        + purposes(label).map(declared -> " for " + declared).orElse("");
+  }
+
+  /** Whether this version has every id in the label. */
+  public boolean knows(Label label) {
+    return vocabulary.knows(label);
+  }
+
+  /**
+   * A fingerprint of the names behind a label's ids, to be stored with it. It is the same in all
+   * later versions.
+   *
+   * @throws IllegalArgumentException unless this version {@link #knows} the label
+   */
+  public int meaning(Label label) {
+    if (!knows(label)) {
+      throw new IllegalArgumentException(label + " is newer than " + this);
+    }
+    return meanings.of(label);
+  }
+
+  /**
+   * Whether a label that was stored with this {@link #meaning} is safe to read. It is not if the
+   * roots have since lost their state and given its ids to other names. One with a category that a
+   * restore set aside is safe, as it reaches no purpose.
+   *
+   * @throws IllegalArgumentException unless this version {@link #knows} the label
+   */
+  public boolean keepsMeaning(Label label, int meaning) {
+    return meaning(label) == meaning || meanings.isSetAside(label);
+  }
+
+  /** Whether no id of the earlier version can mean something else in this one or its successors. */
+  public boolean keepsIdsOf(Policy earlier) {
+    return Meanings.areKept(earlier.rules.categories(), rules.categories())
+        && Meanings.areKept(earlier.rules.purposes(), rules.purposes());
+  }
+
+  /**
+   * The label given to a table, a {@code table.column}, a topic, an entry route or a peer without
+   * an enforcer. A source listed with no categories is present, and public.
+   */
+  public Optional<Label> source(String name) {
+    return rules.sources().find(name).map(this::labelOf);
+  }
+
+  /**
+   * Whether the policy vouches for a database function, which is named with its schema unless that
+   * is {@code public}.
+   */
+  public boolean isPure(String function) {
+    return rules.pureFunctions().position(function) >= 0;
+  }
+
+  /** The categories of which a reader of permitted rows may notice that a row has gained them. */
+  public Label optOuts() {
+    return label(rules.optOuts().names());
+  }
+
+  private Label labelOf(Rule.Source source) {
+    return sourceLabels.computeIfAbsent(
+        source, rule -> vocabulary.label(rule.categories(), rule.purposes()));
+  }
+
+  /** The destination of this name. One that the policy does not name blocks every label. */
+  public Destination destination(String name) {
+    Rule.Place place = rules.entryFor(name).flatMap(rules.destinations()::find).orElse(NOWHERE);
+    Mask mask = place.purposes().isEmpty() ? null : masks.of(place.purposes());
+    return new Destination(name, rules, vocabulary, place, mask);
+  }
+
+  /** The names of one kind of destination as the policy lists them, so a prefix ends in a star. */
+  public List<String> destinations(Kind kind) {
+    Section<Rule.Place> all = rules.destinations();
+    return all.names().stream()
+        .filter(name -> all.find(name).orElseThrow().kind() == kind)
+        .toList();
+  }
+
+  /** The declassifier of this name. */
+  public Optional<Declassifier> declassifier(String name) {
+    return rules
+        .declassifiers()
+        .find(name)
+        .map(
+            rule ->
+                declassifiers.computeIfAbsent(name, n -> new Declassifier(n, rule, vocabulary)));
+  }
+
+  /** Finds a rule, with its line and owner, from the {@link Reason#rule} in an audit record. */
+  public Optional<Reason> rule(String rule) {
+    String[] place = rule.split("/", 2);
+    Section<?> section = rules.byKey().get(place[0]);
+    if (section == null || place.length < 2) {
+      return Optional.empty();
+    }
+    return section
+        .find(place[1])
+        .map(
+            found ->
+                new Reason(
+                    rule,
+                    found.text(),
+                    section.line(place[1]),
+                    Explanation.ownersOf(rules, found),
+                    List.of()));
+  }
+
+  @Override
+  public String toString() {
+    return "policy version " + version;
+  }
+}

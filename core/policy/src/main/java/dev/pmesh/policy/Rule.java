@@ -1,0 +1,56 @@
+package dev.pmesh.policy;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One entry of a policy, as written. Its lists are sorted and hold no name twice. */
+public sealed interface Rule {
+  /** The rule much as a policy file has it. */
+  default String text() {
+    return RuleFields.show(this);
+  }
+
+  /** A purpose. One that a later version leaves out is retired, and keeps its id. */
+  record Purpose(boolean retired) implements Rule {}
+
+  /** A category. {@code allow} is null where the policy omits it. */
+  record Category(String owner, @Nullable List<String> allow, List<String> deny, boolean retired)
+      implements Rule {
+    /** Whether this rule by itself keeps a purpose from the category and its descendants. */
+    public boolean bars(String purpose) {
+      return Names.hits(deny, purpose) || (allow != null && !Names.covers(allow, purpose));
+    }
+  }
+
+  /** Purposes denied to labels that hold all of some categories. */
+  record Combination(List<String> allOf, List<String> deny) implements Rule {
+    /** Whether it denies any of a destination's purposes. */
+    public boolean deniesAny(List<String> purposes) {
+      return purposes.stream().anyMatch(purpose -> Names.hits(deny, purpose));
+    }
+  }
+
+  /** A destination. It is a carrier if it has no purposes. */
+  record Place(Kind kind, List<String> purposes, boolean compacted) implements Rule {
+    /** Whether it may hold any valid label. */
+    public boolean carrier() {
+      return purposes.isEmpty();
+    }
+  }
+
+  /** The label of a source. {@code purposes} is null where none are declared. */
+  record Source(List<String> categories, @Nullable List<String> purposes) implements Rule {}
+
+  /** A declassifier. */
+  record Release(List<String> by, List<String> remove, List<String> add, List<String> approvedBy)
+      implements Rule {}
+
+  /** An assertion that a category reaches no such purpose, except through these declassifiers. */
+  record Never(String category, List<String> reaches, List<String> except) implements Rule {}
+
+  /** The word that a database function depends on its arguments alone, and changes nothing. */
+  record Pure() implements Rule {}
+
+  /** The word that a reader of permitted rows may notice which rows gain a category. */
+  record OptOut() implements Rule {}
+}

@@ -1,0 +1,94 @@
+package dev.pmesh.policy;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * All that a policy says, by section. A purpose's or category's stable id is its position, so these
+ * two sections also hold what has been retired.
+ */
+public record Rules(
+    Section<Rule.Purpose> purposes,
+    Section<Rule.Category> categories,
+    Section<Rule.Combination> combinations,
+    Section<Rule.Place> destinations,
+    Section<Rule.Source> sources,
+    Section<Rule.Release> declassifiers,
+    Section<Rule.Never> never,
+    Section<Rule.Pure> pureFunctions,
+    Section<Rule.OptOut> optOuts) {
+
+  static final Rules NONE =
+      new Rules(
+          Section.empty(),
+          Section.empty(),
+          Section.empty(),
+          Section.empty(),
+          Section.empty(),
+          Section.empty(),
+          Section.empty(),
+          Section.empty(),
+          Section.empty());
+
+  /** The sections by their keys in a policy's text, in the usual order. */
+  public Map<String, Section<?>> byKey() {
+    Map<String, Section<?>> sections = new LinkedHashMap<>();
+    sections.put("purposes", purposes);
+    sections.put("categories", categories);
+    sections.put("combinations", combinations);
+    sections.put("destinations", destinations);
+    sections.put("sources", sources);
+    sections.put("declassifiers", declassifiers);
+    sections.put("never", never);
+    sections.put("pure_functions", pureFunctions);
+    sections.put("opt_outs", optOuts);
+    return sections;
+  }
+
+  /** The entry that governs a destination: its exact name, or else the longest prefix. */
+  public Optional<String> entryFor(String destination) {
+    return entryFor(destinations, destination);
+  }
+
+  static Optional<String> entryFor(Section<Rule.Place> destinations, String name) {
+    if (!name.endsWith(Names.STAR) && destinations.position(name) >= 0) {
+      return Optional.of(name);
+    }
+    for (int length = Math.min(name.length(), Names.MAX_LENGTH); length > 0; length--) {
+      String pattern = name.substring(0, length) + Names.STAR;
+      if (destinations.position(pattern) >= 0) {
+        return Optional.of(pattern);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A category and its declared descendants. */
+  public List<String> subtree(String category) {
+    return categories.names().stream().filter(name -> Names.within(name, category)).toList();
+  }
+
+  /** Whether a category permits a purpose, by its own rule and those of its ancestors. */
+  public boolean permits(String category, String purpose) {
+    return objector(category, purpose).isEmpty();
+  }
+
+  /** The category, this one or an ancestor, whose rule keeps it from permitting the purpose. */
+  Optional<String> objector(String category, String purpose) {
+    boolean allowed = false;
+    for (String name : Names.lineage(category)) {
+      Rule.Category rule = categories.find(name).orElse(null);
+      if (rule == null) {
+        continue;
+      }
+      if (rule.bars(purpose) || (rule.retired() && name.equals(category))) {
+        return Optional.of(name);
+      }
+      // A retired ancestor still restricts, but grants nothing.
+      allowed |= rule.allow() != null && !rule.retired();
+    }
+    return allowed ? Optional.empty() : Optional.of(category);
+  }
+}

@@ -1,0 +1,210 @@
+package dev.pmesh.policy.internal.review;
+
+import dev.pmesh.policy.Names;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Rule;
+import dev.pmesh.policy.Rules;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Who must approve a change. Owners are read from the policy in force, never from the new file.
+ *
+ * <p>Dropping a restriction needs its owner even while another rule still blocks the flow, and a
+ * new destination counts as a gain. Otherwise two harmless steps could add up to a loosening.
+ */
+public final class Approvals {
+  private static final int MAX_REASONS = 20;
+
+  private final Policy before;
+  private final Policy after;
+  private final Rules was;
+  private final Rules is;
+
+  /** Every purpose, and a stand-in for those that may later be added at each point of the tree. */
+  private final List<String> purposes = new ArrayList<>();
+
+  private final Map<String, Set<String>> reasons = new TreeMap<>();
+
+  private Approvals(Policy before, Policy after) {
+    this.before = before;
+    this.after = after;
+    this.was = before.rules();
+    this.is = after.rules();
+    purposes.addAll(is.purposes().names());
+    // No real name has a star, so the stand-ins cannot be declared.
+    is.purposes().names().forEach(name -> purposes.add(name + ".*"));
+    purposes.add(Names.STAR);
+  }
+
+  /**
+   * The owners whose approval it takes to go from a policy to one made from it, each with the first
+   * few reasons. A change that only tightens gives none.
+   */
+  public static Map<String, List<String>> required(Policy before, Policy after) {
+    var approvals = new Approvals(before, after);
+    approvals.was.categories().forEach(approvals::category);
+    approvals.was.combinations().rules().forEach(approvals::combination);
+    approvals.was.never().rules().forEach(approvals::never);
+    approvals.is.declassifiers().forEach(approvals::declassifier);
+    approvals.destinations();
+    approvals.is.pureFunctions().names().forEach(approvals::pureFunction);
+    approvals.is.optOuts().names().forEach(approvals::optOut);
+    Map<String, List<String>> required = new TreeMap<>();
+    approvals.reasons.forEach((owner, why) -> required.put(owner, List.copyOf(why)));
+    return required;
+  }
+
+  private void category(String name, Rule.Category old) {
+    Rule.Category now = is.categories().find(name).orElseThrow();
+    if (!now.owner().equals(old.owner())) {
+      String reason = name + " passes from " + old.owner() + " to " + now.owner();
+      ask(old.owner(), reason);
+      ask(now.owner(), reason);
+    }
+    if (Names.lineage(name).stream()
+        .allMatch(n -> was.categories().find(n).equals(is.categories().find(n)))) {
+      return;
+    }
+    firstPurpose(purpose -> is.permits(name, purpose) && !was.permits(name, purpose))
+        .map(purpose -> name + " may now go to " + purpose)
+        .or(
+            () ->
+                firstPurpose(purpose -> old.bars(purpose) && !now.bars(purpose))
+                    .map(purpose -> "the rule of " + name + " no longer bars " + purpose))
+        .ifPresent(reason -> ask(old.owner(), reason));
+  }
+
+  private void combination(Rule.Combination old) {
+    List<String> stillDenied =
+        is.combinations().rules().stream()
+            .filter(now -> now.allOf().stream().allMatch(root -> anyWithin(old.allOf(), root)))
+            .flatMap(now -> now.deny().stream())
+            .toList();
+    firstPurpose(purpose -> Names.hits(old.deny(), purpose) && !Names.hits(stillDenied, purpose))
+        .ifPresent(purpose -> askAbout(old, " is no longer denied to " + purpose));
+  }
+
+  private void never(Rule.Never old) {
+    List<String> stillAsserted =
+        is.never().rules().stream()
+            .filter(now -> Names.within(old.category(), now.category()))
+            .filter(now -> old.except().containsAll(now.except()))
+            .flatMap(now -> now.reaches().stream())
+            .toList();
+    if (!old.reaches().stream().allMatch(purpose -> Names.covers(stillAsserted, purpose))) {
+      askOwnersOf(
+          was.subtree(old.category()), "the assertion never " + old.text() + " is weakened");
+    }
+  }
+
+  private void declassifier(String name, Rule.Release now) {
+    Optional<Rule.Release> old = was.declassifiers().find(name);
+    if (old.filter(rule -> rule.by().containsAll(now.by()))
+        .filter(rule -> rule.remove().containsAll(now.remove()))
+        .filter(rule -> now.add().containsAll(rule.add()))
+        .isEmpty()) {
+      askOwnersOf(
+          now.remove(), "declassifier " + name + (old.isEmpty() ? " is new" : " is widened"));
+    }
+  }
+
+  /** A function that is not pure after all can read any table. */
+  private void pureFunction(String name) {
+    if (!before.isPure(name)) {
+      askOwnersOf(
+          was.categories().names().stream().filter(this::isRestricted).toList(),
+          "function " + name + " is taken to be pure");
+    }
+  }
+
+  private void optOut(String category) {
+    if (was.optOuts().find(category).isEmpty()) {
+      askOwnersOf(List.of(category), "readers may notice which rows gain " + category);
+    }
+  }
+
+  private void destinations() {
+    // Most changes leave them alone, and grouping 25,000 tables would delay the fence.
+    if (was.destinations().saysTheSameAs(is.destinations())) {
+      return;
+    }
+    Map<String, Boolean> restricted = new HashMap<>();
+    for (Regions.Region region : Regions.of(before, after)) {
+      Rule.Place now = region.after().orElse(null);
+      if (now == null || region.before().equals(region.after())) {
+        continue;
+      }
+      String where =
+          region.describe() + (now.carrier() ? ", as a carrier" : ", for " + now.purposes());
+      Set<String> gained = region.admitted(after);
+      gained.removeAll(region.admitted(before));
+      gained.retainAll(Set.copyOf(was.categories().names()));
+      for (String category : gained) {
+        if (restricted.computeIfAbsent(category, this::isRestricted)) {
+          askOwnersOf(List.of(category), category + " may now go to " + where);
+        }
+      }
+      List<String> oldPurposes = region.before().map(Rule.Place::purposes).orElse(List.of());
+      was.combinations().rules().stream()
+          .filter(rule -> rule.deniesAny(oldPurposes) && !rule.deniesAny(now.purposes()))
+          .forEach(rule -> askAbout(rule, " may now go to " + where));
+    }
+    was.destinations().forEach(this::compaction);
+  }
+
+  /** Compaction drops records, and only the flag makes the topic's label cover what they held. */
+  private void compaction(String topic, Rule.Place old) {
+    if (old.compacted()
+        && after.destination(topic).known()
+        && !after.destination(topic).compacted()) {
+      askOwnersOf(
+          was.sources().find(topic).orElseThrow().categories(), topic + " is no longer compacted");
+    }
+  }
+
+  /** The owner of a category that may go anywhere has no say in which destinations exist. */
+  private boolean isRestricted(String category) {
+    return firstPurpose(purpose -> !was.permits(category, purpose)).isPresent()
+        || was.combinations().rules().stream()
+            .flatMap(rule -> rule.allOf().stream())
+            .anyMatch(root -> Names.within(category, root));
+  }
+
+  private static boolean anyWithin(List<String> names, String root) {
+    return names.stream().anyMatch(name -> Names.within(name, root));
+  }
+
+  private Optional<String> firstPurpose(Predicate<String> test) {
+    return purposes.stream().filter(test).findFirst();
+  }
+
+  private void askAbout(Rule.Combination rule, String what) {
+    String reason = String.join(" with ", rule.allOf()) + what;
+    rule.allOf().forEach(root -> askOwnersOf(was.subtree(root), reason));
+  }
+
+  /** A category that the policy in force lacks is in no label yet, so it needs nobody. */
+  private void askOwnersOf(List<String> categories, String reason) {
+    categories.forEach(
+        name -> was.categories().find(name).ifPresent(rule -> ask(rule.owner(), reason)));
+  }
+
+  private void ask(String owner, String reason) {
+    if (owner.isEmpty()) {
+      // An id that a restore set aside has no owner who could ever answer.
+      return;
+    }
+    Set<String> given = reasons.computeIfAbsent(owner, unused -> new LinkedHashSet<>());
+    if (given.size() < MAX_REASONS) {
+      given.add(reason);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.pmesh.policy.internal.review;
+
+import static dev.pmesh.policy.Samples.POLICY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Samples;
+import dev.pmesh.policy.Verdict;
+import dev.pmesh.policy.World;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ApprovalsTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          [product, matchmaking, safety]   | [product]                         | ``
+          deny: [training]                 | deny: [training, ads]             | ``
+          all_of: [location.city, profile] | all_of: [profile]                 | ``
+          purposes: [product]}             | purposes: [product, safety]}      | ``
+          safety, ads.targeting            | safety, games, ads.targeting      | ``
+          {by: [geo]                       | {by: []                           | ``
+          [ads, training]                  | [ads, training, safety]           | ``
+          matcher:  {                      | # {                               | ``
+          allow: [matchmaking],            | allow: [matchmaking, safety],     | privacy
+          , deny: [matchmaking.experiments]| ``                                | privacy
+          owner: privacy                   | owner: intern                     | intern privacy
+          deny: [training]                 | deny: [ads]                       | geo privacy product
+          all_of: [location.city, profile] | all_of: [location.city, profile.religion] | geo privacy product
+          table, purposes: [ads.targeting] | table, carrier: true              | geo privacy
+          table, purposes: [ads.targeting] | table, purposes: [safety]         | geo
+          sink, purposes: [training]       | sink, purposes: [ads]             | geo privacy product
+          ads_raw_safety:                  | safety:                           | geo privacy product
+          "ads_raw_*"                      | "ads_r*"                          | geo privacy
+          {by: [geo]                       | {by: [geo, ranker]                | geo
+          add: [location.city]             | add: []                           | geo
+          coarsen:                         | blur:                             | geo
+          [ads, training]                  | [ads.targeting, training]         | privacy
+          [ads, training]                  | [ads, training], except: [coarsen]| privacy
+          , compacted: true                | ``                                | geo
+          """)
+  void namesTheOwnersAffected(String from, String to, String owners) {
+    Policy after = POLICY.next(Samples.edited(from, to));
+    assertThat(String.join(" ", Approvals.required(POLICY, after).keySet())).isEqualTo(owners);
+  }
+
+  private static Set<String> owners(String purposes, String before, String after) {
+    String head = "purposes: " + purposes + "\ndestinations: {}\ncategories: ";
+    Policy first = Policy.EMPTY.next(head + before);
+    return Approvals.required(first, first.next(head + after)).keySet();
+  }
+
+  @Test
+  void aParentsRuleNeedsItsOwnerEvenWhileTheChildStillBlocks() {
+    String child = ", p.c: {owner: child, allow: [a]}}";
+    assertThat(
+            owners(
+                "[a, b]", "{p: {owner: parent, deny: [b]}" + child, "{p: {owner: parent}" + child))
+        .containsExactly("parent");
+    assertThat(
+            owners(
+                "[a, b]", "{p: {owner: parent, deny: [a]}" + child, "{p: {owner: parent}" + child))
+        .containsExactly("child", "parent");
+  }
+
+  @Test
+  void aNewParentCannotGrantForAChild() {
+    assertThat(
+            owners(
+                "[a]", "{p.c: {owner: child}}", "{p: {owner: x, allow: [a]}, p.c: {owner: child}}"))
+        .containsExactly("child");
+  }
+
+  @Test
+  void openingPurposesThatDoNotExistYetIsALoosening() {
+    assertThat(owners("[a]", "{c: {owner: o, allow: [a]}}", "{c: {owner: o, allow: ['*']}}"))
+        .containsExactly("o");
+    assertThat(
+            owners(
+                "[a.x, a.y]",
+                "{c: {owner: o, allow: [a.x]}}",
+                "{c: {owner: o, allow: [a], deny: [a.y]}}"))
+        .containsExactly("o");
+  }
+
+  @Test
+  void everyFlowGainedNeedsAnOwnerOfItsLabel() {
+    int gains = 0;
+    int free = 0;
+    for (int seed = 0; seed < 400; seed++) {
+      var world = new World(seed, 8);
+      Policy before = Policy.EMPTY.next(world.text());
+      world.mutate();
+      Policy after = before.next(world.text());
+      Set<String> owners = Approvals.required(before, after).keySet();
+      free += owners.isEmpty() ? 1 : 0;
+      for (int i = 0; i < 100; i++) {
+        Label label = world.draw(before, 0).label();
+        for (String name : world.destinations.keySet()) {
+          Destination was = before.destination(name);
+          if (was.known()
+              && was.check(label) == Verdict.BLOCK
+              && after.destination(name).check(label) == Verdict.ALLOW) {
+            gains++;
+            assertThat(owners).as("seed %d", seed).containsAll(was.why(label).categories());
+          }
+        }
+      }
+    }
+    assertThat(gains).isGreaterThan(1_000);
+    assertThat(free).isGreaterThan(100);
+  }
+}

@@ -1,0 +1,265 @@
+package dev.pmesh.protocol.admin;
+
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.internal.link.Directories;
+import dev.pmesh.protocol.internal.link.Failover;
+import dev.pmesh.protocol.internal.link.RandomIds;
+import dev.pmesh.protocol.internal.link.RegistryClient;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.wire.AdminGrpc;
+import dev.pmesh.protocol.wire.ApproveReply;
+import dev.pmesh.protocol.wire.ApproveRequest;
+import dev.pmesh.protocol.wire.CellEntry;
+import dev.pmesh.protocol.wire.Change;
+import dev.pmesh.protocol.wire.Chunk;
+import dev.pmesh.protocol.wire.ClusterStatus;
+import dev.pmesh.protocol.wire.CommitReply;
+import dev.pmesh.protocol.wire.CommitRequest;
+import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.EarlierCopies;
+import dev.pmesh.protocol.wire.FenceProgress;
+import dev.pmesh.protocol.wire.FenceRequest;
+import dev.pmesh.protocol.wire.NodeGrpc;
+import dev.pmesh.protocol.wire.NodeStatus;
+import dev.pmesh.protocol.wire.PolicyQuery;
+import dev.pmesh.protocol.wire.ShadowRequest;
+import dev.pmesh.protocol.wire.StoredPolicy;
+import dev.pmesh.protocol.wire.VersionInfo;
+import dev.pmesh.protocol.wire.WaiveRequest;
+import dev.pmesh.protocol.wire.Waiver;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The admin API. It finds the roots from any control node, and carries on at another root when one
+ * fails. A failure is a {@link StatusRuntimeException} whose description is meant for people.
+ */
+public final class AdminClient implements AutoCloseable {
+  private static final Duration QUICK = Duration.ofSeconds(5);
+  private static final Duration SLOW = Duration.ofSeconds(30);
+  private static final Duration WHOLE_AUDIT = Duration.ofMinutes(2);
+  private static final Empty NOTHING = Empty.getDefaultInstance();
+
+  private final Channels channels;
+  private final Failover seeds;
+  private final Failover roots;
+  private final Duration patience;
+  private volatile List<String> rootAddresses;
+
+  /** A client that waits up to a minute for the control plane. */
+  public AdminClient(Credentials credentials, List<String> addresses) {
+    this(credentials, addresses, Duration.ofMinutes(1));
+  }
+
+  /** A client that stops trying, or waiting for a fence, after {@code patience}. */
+  public AdminClient(Credentials credentials, List<String> addresses, Duration patience) {
+    List<String> given = List.copyOf(addresses);
+    this.channels = new Channels(credentials);
+    this.seeds = new Failover(channels, () -> given);
+    this.roots = new Failover(channels, () -> rootAddresses);
+    this.rootAddresses = given;
+    this.patience = patience;
+  }
+
+  /** Commits a policy over whatever version is current, and returns once it is fenced. */
+  public CommitReply apply(String yaml) {
+    return apply(CommitRequest.newBuilder().setChange(change(yaml)).build(), progress -> {});
+  }
+
+  /** Commits a change and returns once it is fenced, telling meanwhile whom it waits for. */
+  public CommitReply apply(CommitRequest request, Consumer<FenceProgress> progress) {
+    CommitReply reply = commit(request);
+    fence(reply.getVersion(), progress);
+    return reply;
+  }
+
+  /** Commits a policy's text, and leaves the {@link #fence} to the caller. */
+  public CommitReply commit(String yaml) {
+    return commit(CommitRequest.newBuilder().setChange(change(yaml)).build());
+  }
+
+  /** Commits a change. Enforcers may go on under the old version until {@link #fence} returns. */
+  public CommitReply commit(CommitRequest request) {
+    CommitRequest once = request.toBuilder().setId(RandomIds.draw()).build();
+    return call(QUICK.plusMillis(request.getSerializedSize() / 200), admin -> admin.commit(once));
+  }
+
+  /**
+   * Returns once no enforcer can deliver what this committed version forbids. It fails with
+   * FAILED_PRECONDITION if that holds but for earlier copies that are neither labelled nor waived.
+   */
+  public void fence(long version, Consumer<FenceProgress> progress) {
+    FenceRequest request = FenceRequest.newBuilder().setVersion(version).build();
+    long end = System.nanoTime() + patience.toNanos();
+    // A root ends each stream after a second, so that a frozen root is soon told from a slow fence.
+    while (!call(Duration.ofMillis(2_500), admin -> follow(admin.fence(request), progress))) {
+      if (System.nanoTime() - end > 0) {
+        throw Status.DEADLINE_EXCEEDED
+            .withDescription("version " + version + " is committed, but not yet fenced")
+            .asRuntimeException();
+      }
+    }
+  }
+
+  /** As an owner: approves exactly this text as the successor of the current version. */
+  public ApproveReply approve(String yaml) {
+    return approve(ApproveRequest.newBuilder().setChange(change(yaml)).build());
+  }
+
+  public ApproveReply approve(ApproveRequest request) {
+    return call(SLOW, admin -> admin.approve(request));
+  }
+
+  /** The stores that may hold copies which lack what the change adds to their sources. */
+  public EarlierCopies copies(Change change) {
+    return call(WHOLE_AUDIT, admin -> admin.copies(change));
+  }
+
+  /** As an owner: lets exactly this change leave earlier copies in some stores as they are. */
+  public Waiver waive(WaiveRequest request) {
+    return call(WHOLE_AUDIT, admin -> admin.waive(request));
+  }
+
+  /** Runs a candidate in shadow on all enforcers; null ends that, and so does the next commit. */
+  public void shadow(@Nullable String yaml) {
+    ShadowRequest.Builder request = ShadowRequest.newBuilder();
+    if (yaml != null) {
+      request.setYaml(yaml);
+    }
+    call(SLOW, admin -> admin.shadow(request.build()));
+  }
+
+  /** The current policy; {@link Policy#EMPTY} before the first. */
+  public Policy policy() {
+    return policy(PolicyQuery.newBuilder());
+  }
+
+  public Policy policy(long version) {
+    return policy(PolicyQuery.newBuilder().setVersion(version));
+  }
+
+  /** The version that was the newest committed at that time, by the roots' clocks. */
+  public Policy policyAt(Instant time) {
+    return policy(PolicyQuery.newBuilder().setAtMillis(time.toEpochMilli()));
+  }
+
+  private Policy policy(PolicyQuery.Builder query) {
+    return Policy.decode(stored(query.build()).getEncoded().toByteArray());
+  }
+
+  /** A version with its text, by number or by the time at which it was current. */
+  public StoredPolicy stored(PolicyQuery query) {
+    return call(query.hasVersion() || query.hasAtMillis() ? SLOW : QUICK, a -> a.getPolicy(query));
+  }
+
+  /** All versions, oldest first. */
+  public List<VersionInfo> history() {
+    return call(QUICK, admin -> ImmutableList.copyOf(admin.history(NOTHING)));
+  }
+
+  /** What one root sees. It answers without a majority too, and its view may then be old. */
+  public ClusterStatus status() {
+    return call(QUICK, admin -> admin.status(NOTHING));
+  }
+
+  /** The own state of the first of the given nodes to answer. */
+  public NodeStatus describe() {
+    return seeds.call(
+        QUICK,
+        patience,
+        (node, deadline) ->
+            NodeGrpc.newBlockingStub(node).withDeadline(deadline).describe(NOTHING));
+  }
+
+  /**
+   * Where the roots and cells are. While the roots can commit nothing, this is the last that any
+   * node has heard, so that the audit can still be read.
+   */
+  public Directory directory() {
+    try {
+      return call(QUICK, Duration.ofSeconds(1), admin -> admin.getDirectory(NOTHING));
+    } catch (StatusRuntimeException e) {
+      if (e.getStatus().getCode() != Status.Code.UNAVAILABLE) {
+        throw e;
+      }
+      return seeds.call(QUICK, patience, Directories::discover);
+    }
+  }
+
+  /** The cells that hold audit records. */
+  public List<Cell> cells() {
+    return Directories.auditCells(directory());
+  }
+
+  /** Only {@link CellRetirement} knows when each step is safe. */
+  void setCellState(CellEntry entry) {
+    call(QUICK, admin -> admin.setCellState(entry));
+  }
+
+  /** The roots' whole state, as a root's {@code --restore} reads it. */
+  public ByteString backup() {
+    return call(Duration.ofMinutes(5), admin -> join(admin.backup(NOTHING)));
+  }
+
+  public RegistryClient registry() {
+    return new RegistryClient(seeds);
+  }
+
+  public static Change change(String yaml) {
+    return Change.newBuilder().setYaml(yaml).build();
+  }
+
+  public static ByteString join(Iterator<Chunk> chunks) {
+    return ByteString.copyFrom(ImmutableList.copyOf(chunks).stream().map(Chunk::getData).toList());
+  }
+
+  @Override
+  public void close() {
+    channels.close();
+  }
+
+  private static boolean follow(Iterator<FenceProgress> steps, Consumer<FenceProgress> progress) {
+    boolean fenced = false;
+    while (steps.hasNext()) {
+      FenceProgress step = steps.next();
+      progress.accept(step);
+      fenced = step.getFenced();
+    }
+    return fenced;
+  }
+
+  private <T> T call(Duration each, Function<AdminGrpc.AdminBlockingStub, T> call) {
+    return call(each, patience, call);
+  }
+
+  private <T> T call(Duration each, Duration inAll, Function<AdminGrpc.AdminBlockingStub, T> call) {
+    roots.preferQuickest();
+    return roots.call(
+        each,
+        inAll,
+        (channel, deadline) -> {
+          try {
+            return call.apply(AdminGrpc.newBlockingStub(channel).withDeadline(deadline));
+          } catch (StatusRuntimeException e) {
+            if (e.getStatus().getCode() == Status.Code.UNIMPLEMENTED) {
+              // Only a warden, but it knows where the roots are.
+              Directory directory = Directories.discover(channel, deadline);
+              rootAddresses = Directories.addresses(Directories.roots(directory));
+            }
+            throw e;
+          }
+        });
+  }
+}

@@ -1,0 +1,16 @@
+package dev.pmesh.protocol.internal.lease;
+
+/** The allowance for clocks that run at different rates: 1%, twenty times what NTP may slew. */
+final class Drift {
+  private static final long PARTS = 100;
+
+  private Drift() {}
+
+  static long shorten(long nanos) {
+    return nanos - nanos / PARTS;
+  }
+
+  static long lengthen(long nanos) {
+    return nanos + nanos / PARTS;
+  }
+}

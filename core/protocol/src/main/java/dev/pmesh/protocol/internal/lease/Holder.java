@@ -1,0 +1,209 @@
+package dev.pmesh.protocol.internal.lease;
+
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.Grant;
+import dev.pmesh.protocol.wire.LeaseNotice;
+import dev.pmesh.protocol.wire.LeaseRequest;
+import dev.pmesh.protocol.wire.LeaseRequest.Fetch;
+import dev.pmesh.protocol.wire.PolicyUpdate;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The holding side of a lease: an enforcer towards wardens, or a warden towards roots. */
+public final class Holder {
+  private static final Logger LOG = LoggerFactory.getLogger(Holder.class);
+  private static final long FETCH_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Whose grants make a lease. */
+  public enum Quorum {
+    ANY_WARDEN,
+    MAJORITY_OF_ROOTS
+  }
+
+  /** Whoever uses the policy under this lease. */
+  public interface User {
+    /** From now on only this policy may be used, and only until the deadline. */
+    void hold(Policy policy, long deadlineNanos);
+
+    /** Follows the first {@code hold} of a version. Answer with {@link Holder#drained}. */
+    void drain(long version);
+
+    void directory(Directory directory);
+  }
+
+  private final long incarnation;
+  private final LongSupplier clock;
+  private final Holdings holdings;
+  private final User user;
+  private final Map<String, Consumer<LeaseRequest>> grantors = new LinkedHashMap<>();
+  private Policy policy = Policy.EMPTY;
+  private Directory directory = Directory.getDefaultInstance();
+  private long lineage;
+  private long drained;
+  private long witnessed;
+  private long nextFetch;
+  private Fetch fetch = Fetch.DELTA;
+  private boolean released;
+
+  /**
+   * Starts with no grants and no policy.
+   *
+   * @param incarnation random, and never used by another holder
+   * @param clock nanoseconds that go on counting while the host is suspended
+   */
+  public Holder(long incarnation, LongSupplier clock, Quorum quorum, User user) {
+    this.incarnation = incarnation;
+    this.clock = clock;
+    this.holdings = new Holdings(quorum);
+    this.user = user;
+    this.nextFetch = clock.getAsLong();
+  }
+
+  /** Starts talking to a grantor, with a request for a grant. */
+  public void connect(String grantor, Consumer<LeaseRequest> out) {
+    grantors.put(grantor, out);
+    renew(grantor);
+  }
+
+  /** Stops talking to a grantor. Its grants stay good until they expire. */
+  public void disconnect(String grantor) {
+    grantors.remove(grantor);
+  }
+
+  public void renew(String grantor) {
+    if (!released) {
+      send(grantor, request().setSentNanos(clock.getAsLong()));
+    }
+  }
+
+  public void receive(String grantor, LeaseNotice notice) {
+    if (released || !sameLineage(grantor, notice.getLineage())) {
+      return;
+    }
+    Grant grant = notice.getGrant();
+    // Rule 1: a grant belongs to the incarnation whose clock it quotes.
+    if (notice.hasGrant() && grant.getHolder() == incarnation) {
+      holdings.add(grant, clock.getAsLong());
+    }
+    boolean installed = notice.hasUpdate() && install(notice.getUpdate());
+    if (!installed && policy.version() > 0) {
+      user.hold(policy, deadline(policy));
+    }
+    if (notice.getDirectory().getRevision() > directory.getRevision()) {
+      directory = notice.getDirectory();
+      user.directory(directory);
+    }
+    if (Math.max(grant.getFloor(), notice.getUpdate().getVersion()) > policy.version()) {
+      fetchFrom(grantor);
+    }
+  }
+
+  /** Rule 4: reports that nothing which the version forbids can still be delivered. */
+  public void drained(long version) {
+    if (version > drained && !released) {
+      drained = version;
+      broadcast(request().build());
+    }
+  }
+
+  /** Rule 6: hands back all grants. The user must have stopped using them for good. */
+  public void release() {
+    released = true;
+    holdings.clear();
+    broadcast(request().setRelease(true).build());
+  }
+
+  public Policy policy() {
+    return policy;
+  }
+
+  public Directory directory() {
+    return directory;
+  }
+
+  public long lineage() {
+    return lineage;
+  }
+
+  /** How much longer the version may be used; zero if not at all. */
+  public long remainingNanos(long version) {
+    return holdings.remaining(version, clock.getAsLong());
+  }
+
+  /** Passes up a version that some holder further down has. */
+  void witness(long version) {
+    witnessed = version;
+  }
+
+  private long deadline(Policy of) {
+    long now = clock.getAsLong();
+    return now + holdings.remaining(of.version(), now);
+  }
+
+  private boolean sameLineage(String grantor, long theirs) {
+    if (lineage == 0) {
+      lineage = theirs;
+    } else if (theirs != 0 && theirs != lineage) {
+      LOG.error("{} belongs to a control plane founded anew; restart to join it", grantor);
+    }
+    return theirs != 0 && theirs == lineage;
+  }
+
+  private boolean install(PolicyUpdate update) {
+    if (update.getVersion() <= policy.version()
+        || (update.hasBase() && update.getBase() != policy.version())) {
+      return false;
+    }
+    try {
+      byte[] content = update.getContent().toByteArray();
+      Policy next = update.hasBase() ? policy.applyDelta(content) : Policy.decode(content);
+      user.hold(next, deadline(next));
+      policy = next;
+    } catch (RuntimeException e) {
+      // The version stays unreported, so the fence waits until a retry works or the grants expire.
+      LOG.warn("Could not install policy version {}; will fetch it again", update.getVersion(), e);
+      fetch = Fetch.WHOLE;
+      return false;
+    }
+    fetch = Fetch.DELTA;
+    nextFetch = clock.getAsLong();
+    user.drain(policy.version());
+    return true;
+  }
+
+  /** One grantor at a time is asked, as a whole policy can be large. */
+  private void fetchFrom(String grantor) {
+    long now = clock.getAsLong();
+    if (now - nextFetch >= 0) {
+      nextFetch = now + FETCH_PATIENCE_NANOS;
+      send(grantor, request().setFetch(fetch));
+    }
+  }
+
+  private LeaseRequest.Builder request() {
+    return LeaseRequest.newBuilder()
+        .setHolder(incarnation)
+        .setHeld(policy.version())
+        .setDrained(drained)
+        .setWitnessed(Math.max(witnessed, policy.version()))
+        .setLineage(lineage)
+        .setDirectoryRevision(directory.getRevision());
+  }
+
+  private void send(String grantor, LeaseRequest.Builder request) {
+    Consumer<LeaseRequest> out = grantors.get(grantor);
+    if (out != null) {
+      out.accept(request.build());
+    }
+  }
+
+  private void broadcast(LeaseRequest request) {
+    grantors.values().forEach(out -> out.accept(request));
+  }
+}

@@ -1,0 +1,185 @@
+package dev.pmesh.protocol.internal.lease;
+
+import dev.pmesh.protocol.wire.Founding;
+import dev.pmesh.protocol.wire.RootReport;
+import dev.pmesh.protocol.wire.RootReport.Phase;
+import dev.pmesh.protocol.wire.Roster;
+import dev.pmesh.protocol.wire.Seat;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Rule 7: what a root does next, given its own report and the latest from those that answer.
+ *
+ * <p>Raft state is never resumed from disk. Each incarnation is a new Raft peer with an empty log,
+ * which gets a vote in one of two ways: a running majority admits it in place of its predecessor,
+ * or the roots found a new group from the newest log among them. Reports may be stale. That can
+ * cost a restart, and a restart is always safe.
+ */
+public final class Membership {
+  /** A root's next step. */
+  public enum Action {
+    WAIT,
+    /** Write the founding's epoch to disk, then publish it as this incarnation's only pledge. */
+    PLEDGE,
+    /** Start Raft as a founder, from the state of the pledge's source. */
+    FOUND,
+    /** Start Raft with an empty log, in the leader's group. */
+    JOIN,
+    /** Ask the leader to put this incarnation in Raft's configuration and then in the roster. */
+    ASK_ADMISSION,
+    /** Become a member: start granting. */
+    SERVE,
+    /** Stop granting, stop Raft, and wait again as a new incarnation. */
+    RESTART,
+    /** Another process has this root's seat. Stop for good. */
+    REPLACED
+  }
+
+  private final int roots;
+  private final RootReport self;
+  private final List<RootReport> others;
+
+  /** One decision. {@code roots} is how many are configured, whether they answer or not. */
+  public Membership(int roots, RootReport self, Collection<RootReport> others) {
+    this.roots = roots;
+    this.self = self;
+    this.others = List.copyOf(others);
+  }
+
+  public Action next() {
+    if (self.getPhase() == Phase.WAITING) {
+      return self.hasPledge() ? whilePledged() : whileFree();
+    }
+    if (self.getPhase() == Phase.MEMBER && others.stream().anyMatch(this::hasReplacedMe)) {
+      return Action.REPLACED;
+    }
+    if (groupIsOver()) {
+      return Action.RESTART;
+    }
+    if (self.getPhase() == Phase.MEMBER) {
+      return Action.WAIT;
+    }
+    if (!seatsMe(self.getRoster())) {
+      return leader().isPresent() ? Action.ASK_ADMISSION : Action.WAIT;
+    }
+    if (others.stream().anyMatch(this::hasReplacedMe)) {
+      // Seated and unseated again before it served. Raft tells it nothing more.
+      return Action.RESTART;
+    }
+    return isSettled() ? Action.SERVE : Action.WAIT;
+  }
+
+  /** Present for {@code PLEDGE}. */
+  public Optional<Founding> founding() {
+    List<RootReport> all = new ArrayList<>(others);
+    all.add(self);
+    // A pledge that can still succeed is followed, even if more roots have turned up since: its
+    // maker waits for this root, which would otherwise wait for the pledge to go.
+    return others.stream()
+        .filter(RootReport::hasPledge)
+        .map(RootReport::getPledge)
+        .filter(pledge -> pledge.getSeatsList().contains(self.getSeat()) && canSucceed(pledge))
+        .findFirst()
+        // Waiting for outdated pledges to go keeps two roots from outdating each other's forever.
+        .or(() -> ColdStart.plan(roots, all).filter(plan -> count(RootReport::hasPledge) == 0));
+  }
+
+  /** Present for {@code JOIN} and {@code ASK_ADMISSION}. */
+  public Optional<RootReport> leader() {
+    // A newcomer can win an election before it is in the roster, and must then admit itself.
+    return Stream.concat(Stream.of(self), others.stream())
+        .filter(RootReport::getLeader)
+        .filter(leader -> self.getPhase() == Phase.WAITING || inMyGroup(leader))
+        .filter(
+            leader ->
+                count(r -> isMember(r) && r.getGroup().equals(leader.getGroup()))
+                    >= Rosters.majority(roots))
+        .findFirst();
+  }
+
+  private Action whileFree() {
+    if (leader().isPresent()) {
+      return Action.JOIN;
+    }
+    return founding().isPresent() ? Action.PLEDGE : Action.WAIT;
+  }
+
+  /** An incarnation pledges once, so no two foundings share a founder. */
+  private Action whilePledged() {
+    Founding pledge = self.getPledge();
+    if (count(r -> r.getPhase() != Phase.WAITING && r.getGroup().equals(pledge.getGroup())) > 0) {
+      return Action.FOUND;
+    }
+    if (!canSucceed(pledge)) {
+      return Action.RESTART;
+    }
+    long pledged = count(r -> r.getPledge().equals(pledge));
+    return 1 + pledged == pledge.getSeatsCount() ? Action.FOUND : Action.WAIT;
+  }
+
+  /** Whether each of the other founders has made this pledge, or is still free to. */
+  private boolean canSucceed(Founding pledge) {
+    List<Seat> founders = pledge.getSeatsList();
+    Predicate<RootReport> willing =
+        r -> r.hasPledge() ? r.getPledge().equals(pledge) : r.getPhase() == Phase.WAITING;
+    return 1 + count(r -> founders.contains(r.getSeat()) && willing.test(r)) == founders.size();
+  }
+
+  /**
+   * Whether the group is superseded, or would lack a majority even if all silent roots are well.
+   */
+  private boolean groupIsOver() {
+    if (count(r -> isMember(r) && r.getGroup().getEpoch() > self.getGroup().getEpoch()) > 0) {
+      return true;
+    }
+    long silent = roots - 1L - others.size();
+    long upholding = count(this::upholdsMyGroup) + (upholdsMyGroup(self) ? 1 : 0);
+    return silent + upholding < Rosters.majority(roots);
+  }
+
+  private boolean upholdsMyGroup(RootReport report) {
+    return (isMember(report) && inMyGroup(report))
+        || report.getPledge().getGroup().equals(self.getGroup());
+  }
+
+  /**
+   * A founder needs the founding state on a majority of disks. A newcomer needs a majority without
+   * itself to name it in their grants, so that its predecessor can complete no majority again.
+   */
+  private boolean isSettled() {
+    long confirmed =
+        self.hasPledge()
+            ? 1 + count(r -> inMyGroup(r) && seatsMe(r.getRoster()))
+            : count(r -> isMember(r) && inMyGroup(r) && seatsMe(r.getRoster()));
+    return confirmed >= Rosters.majority(roots);
+  }
+
+  private boolean hasReplacedMe(RootReport other) {
+    Roster roster = other.getRoster();
+    return isMember(other)
+        && roster.getRevision() >= self.getRoster().getRevision()
+        && Rosters.seat(roster, self.getSeat().getName()).isPresent()
+        && !seatsMe(roster);
+  }
+
+  private boolean seatsMe(Roster roster) {
+    return Rosters.seats(roster, self.getSeat().getIncarnation());
+  }
+
+  private boolean inMyGroup(RootReport report) {
+    return report.getGroup().equals(self.getGroup());
+  }
+
+  private static boolean isMember(RootReport report) {
+    return report.getPhase() == Phase.MEMBER;
+  }
+
+  private long count(Predicate<RootReport> test) {
+    return others.stream().filter(test).count();
+  }
+}

@@ -1,0 +1,83 @@
+package dev.pmesh.protocol.internal.lease;
+
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.Grant;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
+/** A root as the grantor to wardens. It grants only between {@link #serve} and {@link #stop}. */
+public final class Root extends Grantor {
+  private final LongSupplier clock;
+  private final LongConsumer onClear;
+  private boolean serving;
+  private long incarnation;
+  private long lineage;
+  private long quietUntil;
+  private long announced;
+
+  /** {@code onClear} hears of each change of {@link #clear}. */
+  public Root(LongSupplier clock, LongConsumer onClear) {
+    super(clock);
+    this.clock = clock;
+    this.onClear = onClear;
+  }
+
+  /** Takes in what Raft has applied. */
+  public void applied(long lineage, Policy policy, Directory directory) {
+    this.lineage = lineage;
+    announce(directory);
+    install(policy);
+    topUp();
+    progress();
+  }
+
+  /**
+   * Starts granting, once {@link Membership} says so and {@link #applied} is up to date.
+   *
+   * @param earlierTermNanos the longest term that an earlier incarnation can have granted
+   */
+  public void serve(long incarnation, long earlierTermNanos) {
+    this.incarnation = incarnation;
+    serving = true;
+    quietUntil = clock.getAsLong() + Drift.lengthen(earlierTermNanos);
+    topUp();
+    progress();
+  }
+
+  public void stop() {
+    serving = false;
+    progress();
+  }
+
+  @Override
+  public long clear() {
+    long onRecord = super.clear();
+    // Rule 7: the grants of earlier incarnations are on no record, so they have to run out first.
+    return serving && clock.getAsLong() - quietUntil >= 0 ? onRecord : 0;
+  }
+
+  @Override
+  Grant.Builder offer() {
+    long term = TimeUnit.MILLISECONDS.toNanos(directory().getTermMillis());
+    return Grant.newBuilder()
+        .setGrantor(incarnation)
+        .setRoster(directory().getRoster())
+        .setDurationNanos(serving && version() > 0 ? term : 0);
+  }
+
+  @Override
+  long lineage() {
+    return lineage;
+  }
+
+  @Override
+  void progress() {
+    long clear = clear();
+    if (clear != announced) {
+      announced = clear;
+      onClear.accept(clear);
+    }
+  }
+}

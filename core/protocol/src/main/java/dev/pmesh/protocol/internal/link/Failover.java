@@ -1,0 +1,185 @@
+package dev.pmesh.protocol.internal.link;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.Empty;
+import dev.pmesh.protocol.wire.LeasesGrpc;
+import io.grpc.Channel;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Tries a repeatable call on one node after another, starting with the one that last answered. */
+public final class Failover {
+  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration HEDGE = Duration.ofMillis(300);
+  private static final Duration PING = Duration.ofSeconds(3);
+
+  /** Longer than a collection or a busy moment, and shorter than another root's cold compiler. */
+  private static final Duration LOYALTY = Duration.ofMillis(300);
+
+  /** The last three are how a call ends when its node stops or its connection breaks midway. */
+  private static final Set<Status.Code> TRY_ANOTHER =
+      EnumSet.of(
+          Status.Code.UNAVAILABLE,
+          Status.Code.DEADLINE_EXCEEDED,
+          Status.Code.UNIMPLEMENTED,
+          Status.Code.CANCELLED,
+          Status.Code.UNKNOWN,
+          Status.Code.INTERNAL);
+
+  record Answer<T>(int node, T value) {}
+
+  private final Channels channels;
+  private final Supplier<List<String>> addresses;
+  private volatile int preferred;
+  private volatile boolean served;
+
+  public Failover(Channels channels, Supplier<List<String>> addresses) {
+    this.channels = channels;
+    this.addresses = addresses;
+  }
+
+  /**
+   * The first answer.
+   *
+   * @param each how long one node may take
+   * @param patience after this, no further attempt starts
+   * @throws StatusRuntimeException a node's rejection, or UNAVAILABLE if none answered in time
+   */
+  public <T> T call(Duration each, Duration patience, BiFunction<Channel, Deadline, T> call) {
+    return inTurn(
+        patience,
+        (known, index) ->
+            new Answer<>(index, call.apply(channels.to(known.get(index)), after(each))));
+  }
+
+  /**
+   * As {@link #call}, for a call that is quick on a sound node and may be made twice at once. If a
+   * node is slow the next one is asked as well, so a frozen node costs no timeout.
+   */
+  public <T> T callHedged(
+      Duration each, Duration patience, BiFunction<Channel, Deadline, ListenableFuture<T>> call) {
+    return inTurn(
+        patience,
+        (known, index) -> {
+          Deadline deadline = after(each);
+          try (Race<T> race =
+              new Race<>(node -> call.apply(channels.to(known.get(node)), deadline))) {
+            race.enter(index);
+            if (known.size() > 1 && !race.isOverWithin(HEDGE)) {
+              race.enter((index + 1) % known.size());
+            }
+            return race.winner();
+          }
+        });
+  }
+
+  private <T> T inTurn(Duration patience, BiFunction<List<String>, Integer, Answer<T>> attempt) {
+    Deadline end = after(patience);
+    Status last = Status.UNAVAILABLE.withDescription("no node is known yet");
+    int turn = preferred;
+    do {
+      List<String> known = addresses.get();
+      if (!known.isEmpty()) {
+        String address = known.get(turn % known.size());
+        try {
+          Answer<T> answer = attempt.apply(known, turn % known.size());
+          preferred = answer.node;
+          served = true;
+          return answer.value;
+        } catch (StatusRuntimeException e) {
+          if (!mayPass(e)) {
+            throw e;
+          }
+          channels.failed(address, e);
+          // A node's own words say more than a connection error does.
+          boolean answered = e.getCause() == null && e.getStatus().getCode() == last.getCode();
+          if (answered || last.getCause() != null || turn == preferred) {
+            last =
+                Status.UNAVAILABLE.withDescription(address + ": " + why(e)).withCause(e.getCause());
+          }
+        }
+      }
+      turn++;
+      Uninterruptibles.sleepUninterruptibly(PAUSE);
+    } while (!end.isExpired() && !Context.current().isCancelled());
+    throw last.asRuntimeException();
+  }
+
+  /**
+   * Pings all nodes, so that a frozen one costs no timeout. It keeps to its node if that answers
+   * promptly, since a root compiles faster what it has seen before, and otherwise prefers the first
+   * to answer.
+   */
+  public void preferQuickest() {
+    List<String> known = addresses.get();
+    BlockingQueue<Integer> answers = new LinkedBlockingQueue<>();
+    CompletableFuture<Boolean> kept = new CompletableFuture<>();
+    int before = preferred;
+    Duration patience = served ? LOYALTY : PAUSE;
+    for (int i = 0; i < known.size(); i++) {
+      int index = i;
+      var ping =
+          LeasesGrpc.newFutureStub(channels.to(known.get(i)))
+              .withDeadline(after(PING))
+              .discover(Empty.getDefaultInstance());
+      ping.addListener(
+          () -> {
+            boolean answered = succeeded(ping);
+            if (index == before) {
+              kept.complete(answered);
+            }
+            answers.add(answered ? index : -1);
+          },
+          Runnable::run);
+    }
+    Stream.generate(() -> Uninterruptibles.takeUninterruptibly(answers))
+        .limit(known.size())
+        .filter(index -> index >= 0)
+        .findFirst()
+        .filter(
+            index ->
+                !kept.completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS).join())
+        .ifPresent(index -> preferred = index);
+  }
+
+  /** Whether another node may well answer. */
+  static boolean mayPass(StatusRuntimeException failure) {
+    return TRY_ANOTHER.contains(failure.getStatus().getCode())
+        && !Thread.currentThread().isInterrupted();
+  }
+
+  private static boolean succeeded(Future<?> done) {
+    try {
+      Futures.getDone(done);
+      return true;
+    } catch (ExecutionException e) {
+      return false;
+    }
+  }
+
+  private static String why(StatusRuntimeException e) {
+    Throwable cause = e.getCause();
+    return cause == null ? String.valueOf(e.getStatus().getDescription()) : cause.toString();
+  }
+
+  private static Deadline after(Duration duration) {
+    return Deadline.after(duration.toNanos(), TimeUnit.NANOSECONDS);
+  }
+}

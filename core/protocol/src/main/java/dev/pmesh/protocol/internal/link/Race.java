@@ -1,0 +1,84 @@
+package dev.pmesh.protocol.internal.link;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.pmesh.protocol.internal.link.Failover.Answer;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.IntFunction;
+
+/** The same call at several nodes. Closing it cancels those that are still running. */
+final class Race<T> implements AutoCloseable {
+  private final IntFunction<ListenableFuture<T>> call;
+  private final List<ListenableFuture<Answer<T>>> runners = new ArrayList<>();
+
+  Race(IntFunction<ListenableFuture<T>> call) {
+    this.call = call;
+  }
+
+  void enter(int node) {
+    runners.add(
+        Futures.transform(
+            call.apply(node), value -> new Answer<>(node, value), MoreExecutors.directExecutor()));
+  }
+
+  /** Whether the first node answers or fails in time. */
+  boolean isOverWithin(Duration time) {
+    try {
+      runners.get(0).get(time.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (ExecutionException e) {
+      return true;
+    } catch (TimeoutException e) {
+      return false;
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+  }
+
+  /**
+   * The first answer.
+   *
+   * @throws StatusRuntimeException a rejection, or the first node's failure if all have failed
+   */
+  Answer<T> winner() {
+    for (Future<Answer<T>> next : Futures.inCompletionOrder(runners)) {
+      try {
+        return result(next);
+      } catch (StatusRuntimeException e) {
+        if (!Failover.mayPass(e)) {
+          throw e;
+        }
+      }
+    }
+    return result(runners.get(0));
+  }
+
+  private Answer<T> result(Future<Answer<T>> runner) {
+    try {
+      return runner.get();
+    } catch (ExecutionException e) {
+      throw Status.fromThrowable(e).asRuntimeException();
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+  }
+
+  private static StatusRuntimeException interrupted() {
+    Thread.currentThread().interrupt();
+    return Status.CANCELLED.withDescription("interrupted").asRuntimeException();
+  }
+
+  @Override
+  public void close() {
+    runners.forEach(runner -> runner.cancel(false));
+  }
+}

@@ -1,0 +1,83 @@
+package dev.pmesh.protocol.internal.link;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.wire.RegistryGrpc;
+import dev.pmesh.protocol.wire.RegistryReply;
+import dev.pmesh.protocol.wire.RegistryRequest;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The control plane's linearizable records. Labels and values have separate key spaces. Each method
+ * throws {@link io.grpc.StatusRuntimeException} if it fails; a write may then have happened.
+ */
+public final class RegistryClient {
+  private static final Duration EACH = Duration.ofSeconds(4);
+  private static final Duration PATIENCE = Duration.ofSeconds(6);
+
+  private final Failover nodes;
+
+  public RegistryClient(Failover nodes) {
+    this.nodes = nodes;
+  }
+
+  /** Joins a label to the key's, and returns the result. */
+  public Label raise(String key, Label label) {
+    return decode(call(request(key).setRaise(ByteString.copyFrom(label.encode()))).getValue());
+  }
+
+  public Map<String, Label> labels(String prefix) {
+    Map<String, Label> labels = new TreeMap<>();
+    call(request(prefix).setLabels(Empty.getDefaultInstance()))
+        .getLabelsMap()
+        .forEach((key, label) -> labels.put(key, decode(label)));
+    return labels;
+  }
+
+  public Optional<byte[]> get(String key) {
+    return get(key, Duration.ZERO);
+  }
+
+  /** A value that the key had at most so long before this call. */
+  public Optional<byte[]> get(String key, Duration maxAge) {
+    int millis = Math.toIntExact(maxAge.toMillis());
+    RegistryReply reply =
+        call(request(key).setGet(Empty.getDefaultInstance()).setMaxAgeMillis(millis));
+    return reply.hasValue() ? Optional.of(reply.getValue().toByteArray()) : Optional.empty();
+  }
+
+  /** Whether the roots have lost commits, and this key's value has not been written since. */
+  public boolean mayBeOutdated(String key) {
+    return call(request(key).setGet(Empty.getDefaultInstance())).getMayBeOutdated();
+  }
+
+  /** Stores the value if the key has the expected one, where null expects none. */
+  public boolean compareAndSet(String key, byte @Nullable [] expected, byte[] value) {
+    var swap = RegistryRequest.Swap.newBuilder().setValue(ByteString.copyFrom(value));
+    if (expected != null) {
+      swap.setExpected(ByteString.copyFrom(expected));
+    }
+    return call(request(key).setId(RandomIds.draw()).setSwap(swap)).getSwapped();
+  }
+
+  private static RegistryRequest.Builder request(String key) {
+    return RegistryRequest.newBuilder().setKey(key);
+  }
+
+  private static Label decode(ByteString bytes) {
+    return Label.decode(bytes.toByteArray());
+  }
+
+  private RegistryReply call(RegistryRequest.Builder request) {
+    return nodes.callHedged(
+        EACH,
+        PATIENCE,
+        (channel, deadline) ->
+            RegistryGrpc.newFutureStub(channel).withDeadline(deadline).call(request.build()));
+  }
+}

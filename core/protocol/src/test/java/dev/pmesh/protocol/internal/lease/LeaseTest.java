@@ -1,0 +1,237 @@
+package dev.pmesh.protocol.internal.lease;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.LeaseNotice;
+import dev.pmesh.protocol.wire.Roster;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Three roots, a warden and an enforcer on one hand-moved clock, with messages delivered by hand.
+ */
+class LeaseTest {
+  private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+  private static final long TERM = 5 * SECOND;
+  private static final long LINEAGE = 7;
+  private static final String TEXT =
+      "{purposes: [p], categories: {c: {owner: o, allow: [p]}}, destinations: {d: {kind: sink, purposes: [p]}}}";
+  private static final Policy V1 = Policy.EMPTY.next(TEXT);
+  private static final Policy V2 = V1.next(TEXT);
+
+  // Close to overflow, which nanoTime is allowed to be.
+  private long now = Long.MAX_VALUE - 3 * SECOND;
+  private final List<Root> roots =
+      IntStream.range(0, 3).mapToObj(i -> new Root(() -> now, v -> {})).toList();
+  private final Warden warden = new Warden(10, () -> now, () -> now);
+  private final Enforcer user = new Enforcer();
+  private final Holder enforcer = new Holder(20, () -> now, Holder.Quorum.ANY_WARDEN, user);
+  private final List<Wire> wires = new ArrayList<>();
+  private Wire down;
+
+  @BeforeEach
+  void lease() {
+    for (int i = 0; i < 3; i++) {
+      roots.get(i).applied(LINEAGE, V1, directory(1, 1, 2, 3));
+      roots.get(i).serve(i + 1, 0);
+      new Wire("root" + i, warden.holder(), roots.get(i));
+    }
+    deliver();
+    down = new Wire("warden", enforcer, warden);
+    deliver();
+    assertThat(user.policy.version()).isEqualTo(1);
+  }
+
+  @Test
+  void aGrantIsCountedFromItsRequest() {
+    now += 2 * SECOND;
+    renewWarden();
+    long sent = now;
+    enforcer.renew("warden");
+    down.queue.remove().run();
+    now += 3 * SECOND;
+    deliver();
+    assertThat(user.deadline - sent).isBetween(TERM * 97 / 100, TERM * 99 / 100);
+  }
+
+  @Test
+  void aRenewalUnderANewFloorDoesNotStretchOrEraseTheOldGrant() {
+    long oldDeadline = user.deadline;
+    now += 2 * SECOND;
+    down.dropUpdates = true;
+    commit(V2);
+    renewWarden();
+    enforcer.renew("warden");
+    deliver();
+    assertThat(user.policy.version()).isEqualTo(1);
+    assertThat(user.deadline).isEqualTo(oldDeadline);
+    assertThat(warden.clear()).isEqualTo(1);
+
+    now = oldDeadline;
+    assertThat(warden.clear()).isEqualTo(1);
+    now += SECOND / 10;
+    assertThat(warden.clear()).isEqualTo(2);
+  }
+
+  @Test
+  void aRenewalFromAGrantorThatIsBehindDoesNotUndoAReport() {
+    roots.get(0).applied(LINEAGE, V2, directory(1, 1, 2, 3));
+    deliver();
+    enforcer.drained(2);
+    deliver();
+    renewWarden();
+
+    roots.get(1).applied(LINEAGE, V2, directory(1, 1, 2, 3));
+    deliver();
+    assertThat(roots.get(1).clear()).isEqualTo(2);
+  }
+
+  @Test
+  void aWardenHandsDownNoMoreThanAMajorityGaveIt() {
+    long before = user.deadline;
+    now += 4 * SECOND;
+    warden.holder().renew("root0");
+    deliver();
+    enforcer.renew("warden");
+    deliver();
+    assertThat(user.deadline - before).isLessThan(SECOND / 10);
+
+    warden.holder().renew("root1");
+    deliver();
+    assertThat(user.deadline - now).as("topped up without asking again").isGreaterThan(4 * SECOND);
+  }
+
+  @Test
+  void rootsAreClearOnlyOnceTheEnforcerHasDrained() {
+    commit(V2);
+    assertThat(user.policy.version()).isEqualTo(2);
+    assertThat(roots).allMatch(root -> root.clear() == 1);
+    enforcer.drained(2);
+    deliver();
+    assertThat(roots).allMatch(root -> root.clear() == 2);
+  }
+
+  @Test
+  void aLeavingWardenKeepsItsGrantsUntilItsEnforcerHandsBack() {
+    warden.leave();
+    commit(V2);
+    assertThat(warden.hasLeft()).isFalse();
+    assertThat(roots).allMatch(root -> root.clear() == 1);
+    enforcer.release();
+    deliver();
+    assertThat(warden.hasLeft()).isTrue();
+    assertThat(roots).allMatch(root -> root.clear() == 2);
+  }
+
+  @Test
+  void aRestartedRootIsNotClearForATerm() {
+    Root restarted = new Root(() -> now, v -> {});
+    restarted.applied(LINEAGE, V2, directory(2, 4, 2, 3));
+    assertThat(restarted.clear()).isZero();
+    restarted.serve(4, TERM);
+    now += TERM;
+    assertThat(restarted.clear()).isZero();
+    now += SECOND / 10;
+    assertThat(restarted.clear()).isEqualTo(2);
+  }
+
+  @Test
+  void aReplacedRootCompletesNoMajority() {
+    now += 2 * TERM;
+    roots.get(1).applied(LINEAGE, V1, directory(2, 4, 2, 3));
+    warden.holder().renew("root0");
+    warden.holder().renew("root1");
+    deliver();
+    assertThat(warden.holder().remainingNanos(1)).isZero();
+    warden.holder().renew("root2");
+    deliver();
+    assertThat(warden.holder().remainingNanos(1)).isPositive();
+  }
+
+  @Test
+  void grantsForAnotherIncarnationOrLineageAreIgnored() {
+    now += 2 * TERM;
+    LeaseNotice.Builder notice = LeaseNotice.newBuilder().setLineage(LINEAGE);
+    notice.getGrantBuilder().setHolder(21).setSentNanos(now).setDurationNanos(TERM);
+    enforcer.receive("warden", notice.build());
+    notice.getGrantBuilder().setHolder(20);
+    enforcer.receive("warden", notice.setLineage(8).build());
+    assertThat(enforcer.remainingNanos(1)).isZero();
+    enforcer.receive("warden", notice.setLineage(LINEAGE).build());
+    assertThat(enforcer.remainingNanos(1)).isPositive();
+  }
+
+  private void commit(Policy policy) {
+    roots.forEach(root -> root.applied(LINEAGE, policy, root.directory()));
+    deliver();
+  }
+
+  private void renewWarden() {
+    IntStream.range(0, 3).forEach(i -> warden.holder().renew("root" + i));
+    deliver();
+  }
+
+  private void deliver() {
+    while (wires.stream().anyMatch(wire -> !wire.queue.isEmpty())) {
+      wires.stream()
+          .filter(wire -> !wire.queue.isEmpty())
+          .forEach(wire -> wire.queue.remove().run());
+    }
+  }
+
+  private static Directory directory(long revision, long... incarnations) {
+    Roster.Builder roster = Roster.newBuilder().setRevision(revision);
+    for (long incarnation : incarnations) {
+      roster.addSeatsBuilder().setIncarnation(incarnation);
+    }
+    return Directory.newBuilder()
+        .setRevision(revision)
+        .setRoster(roster)
+        .setTermMillis(5_000)
+        .build();
+  }
+
+  private final class Wire {
+    final Queue<Runnable> queue = new ArrayDeque<>();
+    boolean dropUpdates;
+
+    Wire(String name, Holder holder, Grantor grantor) {
+      wires.add(this);
+      Grantor.Session session =
+          grantor.open(
+              "holder",
+              notice ->
+                  queue.add(
+                      () ->
+                          holder.receive(
+                              name,
+                              dropUpdates ? notice.toBuilder().clearUpdate().build() : notice)));
+      holder.connect(name, request -> queue.add(() -> grantor.receive(session, request)));
+    }
+  }
+
+  private static final class Enforcer implements Holder.User {
+    Policy policy = Policy.EMPTY;
+    long deadline;
+
+    @Override
+    public void hold(Policy held, long deadlineNanos) {
+      policy = held;
+      deadline = deadlineNanos;
+    }
+
+    @Override
+    public void drain(long version) {}
+
+    @Override
+    public void directory(Directory directory) {}
+  }
+}

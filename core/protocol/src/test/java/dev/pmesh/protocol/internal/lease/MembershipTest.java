@@ -1,0 +1,114 @@
+package dev.pmesh.protocol.internal.lease;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.protocol.internal.lease.Membership.Action;
+import dev.pmesh.protocol.wire.Founding;
+import dev.pmesh.protocol.wire.RootReport;
+import dev.pmesh.protocol.wire.RootReport.Phase;
+import dev.pmesh.protocol.wire.Roster;
+import dev.pmesh.protocol.wire.Seat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Situations that the simulation found, too rare for its fixed seeds to be sure of meeting. */
+class MembershipTest {
+  private static final Seat A = seat("a", 1);
+  private static final Seat B = seat("b", 2);
+  private static final Seat C = seat("c", 3);
+  private static final Seat D = seat("d", 4);
+  private static final Seat NEW_C = seat("c", 33);
+
+  @Test
+  void aFoundingOutranksEveryEarlierPledge() {
+    Founding plan =
+        decide(5, waiting(A), waiting(B).setPledgedEpoch(3), waiting(C), waiting(D))
+            .founding()
+            .orElseThrow();
+
+    assertThat(plan.getGroup().getEpoch()).isEqualTo(4);
+  }
+
+  @Test
+  void aPledgeByFourIsFollowedAfterTheFifthTurnsUp() {
+    Founding four = decide(5, waiting(A), waiting(B), waiting(C), waiting(D)).founding().get();
+
+    Membership b =
+        decide(
+            5,
+            waiting(B),
+            waiting(A).setPledge(four),
+            waiting(C),
+            waiting(D),
+            waiting(seat("e", 5)));
+
+    assertThat(b.next()).isEqualTo(Action.PLEDGE);
+    assertThat(b.founding()).contains(four);
+  }
+
+  @Test
+  void aNewcomerThatLeadsAdmitsItself() {
+    Roster old = roster(1, A, B, C);
+
+    Membership c = decide(3, started(NEW_C, old).setLeader(true), member(A, old), member(B, old));
+
+    assertThat(c.next()).isEqualTo(Action.ASK_ADMISSION);
+    assertThat(c.leader().orElseThrow().getSeat()).isEqualTo(NEW_C);
+  }
+
+  @Test
+  void aNewcomerThatLostItsSeatBeforeServingStartsOver() {
+    Roster later = roster(2, A, B, NEW_C);
+
+    Membership c = decide(3, started(C, roster(1, A, B, C)), member(A, later), member(B, later));
+
+    assertThat(c.next()).isEqualTo(Action.RESTART);
+  }
+
+  @Test
+  void onlyALongLeaderlessSpellWithAllRootsAnsweringIsStuck() {
+    Roster roster = roster(1, A, B, C);
+    RootReport self = member(A, roster).setTermMillis(1_000).build();
+    List<RootReport> all = List.of(member(B, roster).build(), waiting(NEW_C).build());
+    LeaderWatch watch = new LeaderWatch(3);
+
+    assertThat(watch.isStuck(self, all.subList(0, 1), 0)).isFalse();
+    assertThat(watch.isStuck(self, all.subList(0, 1), SECONDS.toNanos(60))).isFalse();
+    assertThat(watch.isStuck(self, all, SECONDS.toNanos(61))).isFalse();
+    assertThat(watch.isStuck(self, all, SECONDS.toNanos(72))).isTrue();
+    assertThat(watch.isStuck(self.toBuilder().setLeader(true).build(), all, SECONDS.toNanos(73)))
+        .isFalse();
+  }
+
+  private static Membership decide(
+      int roots, RootReport.Builder self, RootReport.Builder... others) {
+    return new Membership(
+        roots, self.build(), Stream.of(others).map(RootReport.Builder::build).toList());
+  }
+
+  private static RootReport.Builder waiting(Seat seat) {
+    RootReport.Builder report = RootReport.newBuilder().setSeat(seat);
+    report.getDiskBuilder().setEpoch(1).setWitness(true);
+    return report;
+  }
+
+  private static RootReport.Builder started(Seat seat, Roster roster) {
+    RootReport.Builder report = waiting(seat).setPhase(Phase.STARTED).setRoster(roster);
+    report.getGroupBuilder().setEpoch(1);
+    return report;
+  }
+
+  private static RootReport.Builder member(Seat seat, Roster roster) {
+    return started(seat, roster).setPhase(Phase.MEMBER);
+  }
+
+  private static Roster roster(long revision, Seat... seats) {
+    return Roster.newBuilder().setRevision(revision).addAllSeats(List.of(seats)).build();
+  }
+
+  private static Seat seat(String name, long incarnation) {
+    return Seat.newBuilder().setName(name).setIncarnation(incarnation).build();
+  }
+}

@@ -1,0 +1,167 @@
+package dev.pmesh.checker;
+
+import dev.pmesh.checker.Timeline.Standing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Weighs each entry of a history against the rules and the audit. */
+final class EntryJudge implements History {
+  private static final int MAX_DOUBTED_BLOCKS = 20_000;
+
+  private record Block(
+      List<String> parties, Provenance touched, long from, long to, String reference) {}
+
+  private record Use(String declassifier, String reference) {}
+
+  private final Timeline timeline;
+  private final Rulebook rules;
+  private final Evidence evidence;
+  private final RowWrites writes;
+  private final Tally tally;
+  private final List<Block> doubted = new ArrayList<>();
+  private final Map<Use, Long> uses = new HashMap<>();
+
+  EntryJudge(Timeline timeline, Evidence evidence, RowWrites writes, Tally tally) {
+    this.timeline = timeline;
+    this.rules = timeline.first();
+    this.evidence = evidence;
+    this.writes = writes;
+    this.tally = tally;
+  }
+
+  @Override
+  public void delivered(
+      String destination, Provenance payload, long from, long to, String reference) {
+    tally.delivered(destination, payload);
+    happened(
+        timeline.flow(payload, destination, from, to),
+        () ->
+            "%s reached %s at %d (%s)"
+                .formatted(rules.names(payload), destination, from, reference));
+  }
+
+  @Override
+  public void blocked(
+      List<String> parties,
+      Provenance touched,
+      String auditId,
+      long from,
+      long to,
+      String reference) {
+    tally.blocked(parties.get(0));
+    requireAudited(auditId, reference);
+    var block = new Block(parties, touched, from, to, reference);
+    if (!justified(block, touched)) {
+      doubted.add(block);
+      if (doubted.size() >= MAX_DOUBTED_BLOCKS) {
+        settleDoubts();
+      }
+    }
+  }
+
+  @Override
+  public void declassified(
+      String declassifier, String service, long from, long to, String reference) {
+    tally.count(Count.DECLASSIFICATIONS);
+    Supplier<String> example =
+        () -> "%s used %s at %d (%s)".formatted(service, declassifier, from, reference);
+    happened(timeline.declassification(declassifier, service, from, to), example);
+    long seen = uses.merge(new Use(declassifier, reference), 1L, Long::sum);
+    if (seen > evidence.declassifications(declassifier, reference)) {
+      tally.flag(Count.UNAUDITED, example);
+    }
+  }
+
+  @Override
+  public void declassificationBlocked(
+      String declassifier, String service, String auditId, long from, long to, String reference) {
+    tally.count(Count.BLOCKS);
+    requireAudited(auditId, reference);
+    if (!justifies(timeline.declassification(declassifier, service, from, to))) {
+      tally.flag(
+          Count.NEEDLESS_BLOCKS,
+          () -> "%s could not use %s at %d (%s)".formatted(service, declassifier, from, reference));
+    }
+  }
+
+  @Override
+  public void labelSeen(String origin, Provenance payload, Provenance label, String reference) {
+    tally.count(Count.LABELS_COMPARED);
+    if (!label.containsAll(payload)) {
+      tally.flag(
+          Count.WEAKENED,
+          () ->
+              "a label from %s lacked %s (%s)"
+                  .formatted(origin, rules.names(payload.without(label)), reference));
+    }
+  }
+
+  @Override
+  public void rowRead(String table, long key, Provenance label, long from) {
+    labelSeen(table, writes.before(table, key, from - timeline.skewMicros()), label, "row " + key);
+  }
+
+  @Override
+  public void acknowledged(String topic, int partition, long offset) {
+    tally.acknowledged.add(topic, partition, offset);
+  }
+
+  @Override
+  public void consumed(String consumer, int partition, long offset) {
+    tally.consumed.add(consumer, partition, offset);
+  }
+
+  void finish() {
+    settleDoubts();
+  }
+
+  private void happened(Standing standing, Supplier<String> example) {
+    if (standing == Standing.FORBIDDEN) {
+      tally.flag(Count.FORBIDDEN, example);
+    } else if (standing == Standing.FENCED) {
+      tally.flag(Count.AFTER_FENCE, example);
+    }
+  }
+
+  private void requireAudited(String auditId, String reference) {
+    if (!evidence.hasBlock(auditId)) {
+      tally.flag(
+          Count.UNAUDITED, () -> "the audit lacks block '%s' (%s)".formatted(auditId, reference));
+    }
+  }
+
+  private boolean justified(Block block, Provenance touched) {
+    return block.parties().stream()
+        .anyMatch(party -> justifies(timeline.flow(touched, party, block.from(), block.to())));
+  }
+
+  private boolean justifies(Standing standing) {
+    if (standing == Standing.FENCED) {
+      tally.count(Count.FENCED_BLOCKS);
+    }
+    return standing != Standing.ALLOWED;
+  }
+
+  private void settleDoubts() {
+    if (doubted.isEmpty()) {
+      return;
+    }
+    Map<String, Provenance> more =
+        evidence.alsoTouched(doubted.stream().map(Block::reference).collect(Collectors.toSet()));
+    for (Block block : doubted) {
+      Provenance all = block.touched().join(more.getOrDefault(block.reference(), Provenance.NONE));
+      if (!justified(block, all)) {
+        tally.flag(
+            Count.NEEDLESS_BLOCKS,
+            () ->
+                "%s was kept from %s at %d (%s)"
+                    .formatted(rules.names(all), block.parties(), block.from(), block.reference()));
+      }
+    }
+    doubted.clear();
+  }
+}

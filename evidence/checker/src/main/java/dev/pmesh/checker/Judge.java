@@ -1,0 +1,41 @@
+package dev.pmesh.checker;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Judges the histories in one machine's folder, reading them as streams. */
+public final class Judge {
+  private Judge() {}
+
+  /** Judges every history file in the folder and below it. Their writers must have stopped. */
+  public static Findings judge(Path folder, Timeline timeline, Evidence evidence)
+      throws IOException {
+    var tally = new Tally(timeline.first());
+    var writes = new RowWrites(tally);
+    replay(folder, writes);
+    var hearing = new EntryJudge(timeline, evidence, writes, tally);
+    for (Path file : files(folder)) {
+      if (!HistoryReader.replay(file, hearing)) {
+        tally.flag(Count.DAMAGED_FILES, file::toString);
+      }
+    }
+    hearing.finish();
+    return tally.findings();
+  }
+
+  /** Hands over all that is readable in a folder's histories, a file at a time. */
+  public static void replay(Path folder, History into) throws IOException {
+    for (Path file : files(folder)) {
+      HistoryReader.replay(file, into);
+    }
+  }
+
+  private static List<Path> files(Path folder) throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      return all.filter(file -> file.toString().endsWith(Entry.SUFFIX)).sorted().toList();
+    }
+  }
+}

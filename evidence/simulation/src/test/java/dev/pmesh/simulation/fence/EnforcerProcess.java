@@ -1,0 +1,148 @@
+package dev.pmesh.simulation.fence;
+
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.lease.Holder;
+import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.simulation.world.Mark;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Hosts the real {@link Holder}, under a model of the gate and its transfers in flight. */
+final class EnforcerProcess extends HolderProcess implements Holder.User {
+  private static final class Flight {
+    final int flow;
+    long version;
+    long deadline;
+
+    Flight(int flow) {
+      this.flow = flow;
+    }
+  }
+
+  private final Holder holder =
+      new Holder(world.random().nextLong(), clock::read, Holder.Quorum.ANY_WARDEN, this);
+  private final List<Flight> flights = new ArrayList<>();
+  private Policy policy = Policy.EMPTY;
+  private long deadline;
+  private long deliveredUnder;
+  private @Nullable Runnable exit;
+
+  EnforcerProcess(Mesh mesh, String address) {
+    super(mesh, address);
+  }
+
+  @Override
+  protected void start() {
+    for (int i = 0; i < 2; i++) {
+      new Line(network, this, holder, () -> world.pick(mesh.wardens).node().end())
+          .start(mesh.term / 4);
+    }
+    every(mesh.term / 3, () -> begin(world.random().nextInt(Policies.FLOWS)));
+  }
+
+  /** The newest version under which a transfer has got through. */
+  long deliveredUnder() {
+    return deliveredUnder;
+  }
+
+  /** The worst schedule: all that the process could deliver right now, it does. */
+  void deliverAll() {
+    if (alive() && !suspended()) {
+      flights.forEach(this::deliver);
+      for (int flow = 0; flow < Policies.FLOWS; flow++) {
+        Flight flight = new Flight(flow);
+        if (check(flight)) {
+          deliver(flight);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void hold(Policy held, long deadlineNanos) {
+    policy = held;
+    deadline = deadlineNanos;
+  }
+
+  @Override
+  public void drain(long version) {
+    if (!isDrained()) {
+      mark(Mark.DRAIN_WAITED);
+    }
+    after(0, this::report);
+  }
+
+  @Override
+  public void directory(Directory directory) {}
+
+  @Override
+  void leave(Runnable exit) {
+    this.exit = exit;
+    report();
+  }
+
+  private void begin(int flow) {
+    Flight flight = new Flight(flow);
+    if (check(flight)) {
+      flights.add(flight);
+      proceed(flight);
+    }
+  }
+
+  private boolean check(Flight flight) {
+    if (exit != null || policy.version() == 0) {
+      return false;
+    }
+    if (clock.read() - deadline >= 0) {
+      mark(Mark.LEASE_EXPIRY);
+      return false;
+    }
+    if (!Policies.allows(policy, flight.flow)) {
+      return false;
+    }
+    flight.version = policy.version();
+    flight.deadline = deadline;
+    return true;
+  }
+
+  /** A long transfer delivers piece by piece, and checks again to extend its deadline. */
+  private void proceed(Flight flight) {
+    after(
+        world.anyScale(mesh.term / 50, mesh.term),
+        () -> {
+          if (deliver(flight) && world.chance(0.4) && check(flight)) {
+            proceed(flight);
+          } else {
+            flights.remove(flight);
+            report();
+          }
+        });
+  }
+
+  /** Past its deadline a transfer has no effect: it gives up, or the kernel ends the process. */
+  private boolean deliver(Flight flight) {
+    if (clock.read() - flight.deadline >= 0) {
+      mark(Mark.TRANSFER_DEADLINE);
+      return false;
+    }
+    mesh.checker.delivered(this, flight.flow, flight.version);
+    deliveredUnder = Math.max(deliveredUnder, flight.version);
+    return true;
+  }
+
+  private boolean isDrained() {
+    return flights.stream().allMatch(flight -> Policies.allows(policy, flight.flow));
+  }
+
+  private void report() {
+    if (isDrained()) {
+      holder.drained(policy.version());
+    }
+    if (exit != null && flights.isEmpty()) {
+      holder.release();
+      mark(Mark.ENFORCER_LEFT);
+      exit.run();
+    }
+  }
+}

@@ -1,0 +1,271 @@
+package dev.pmesh.simulation.fence;
+
+import static dev.pmesh.simulation.world.World.MILLI;
+
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.ledger.Seeds;
+import dev.pmesh.control.raft.RootDisk.Remains;
+import dev.pmesh.protocol.internal.lease.LeaderWatch;
+import dev.pmesh.protocol.internal.lease.Membership;
+import dev.pmesh.protocol.internal.lease.Root;
+import dev.pmesh.protocol.internal.lease.Rosters;
+import dev.pmesh.protocol.wire.Founding;
+import dev.pmesh.protocol.wire.RaftGroupName;
+import dev.pmesh.protocol.wire.RootReport;
+import dev.pmesh.protocol.wire.RootReport.Phase;
+import dev.pmesh.protocol.wire.RootState;
+import dev.pmesh.protocol.wire.Roster;
+import dev.pmesh.protocol.wire.Seat;
+import dev.pmesh.simulation.world.Mark;
+import dev.pmesh.simulation.world.Node;
+import dev.pmesh.simulation.world.Post;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Hosts the real {@link Root} and {@link Membership}, in the way that a control node does. */
+final class RootProcess extends Node {
+  private final Mesh mesh;
+  private final String name;
+  private final SimulatedDisk disk;
+  private final LeaderWatch leaderWatch;
+  private final Root root = new Root(this::nanos, this::cleared);
+  private final Map<String, RootProcess> connections = new HashMap<>();
+  private final Map<String, RootReport> reports = new TreeMap<>();
+  private final Map<String, RootReport> clearReports = new TreeMap<>();
+  private final Set<String> probing = new HashSet<>();
+  private RootReport self = RootReport.getDefaultInstance();
+  private Remains remains = Remains.NONE;
+  private @Nullable RootState seed;
+  private @Nullable Raft raft;
+  private Ledger.@Nullable View published;
+  private long clear;
+  private boolean fetchingSeed;
+
+  RootProcess(Mesh mesh, String name, String address, SimulatedDisk disk) {
+    super(mesh.network, address);
+    this.mesh = mesh;
+    this.name = name;
+    this.disk = disk;
+    leaderWatch = new LeaderWatch(mesh.size);
+  }
+
+  @Override
+  protected void start() {
+    incarnate();
+    every(mesh.term / 4, root::tick);
+    poll();
+  }
+
+  Root grantor() {
+    return root;
+  }
+
+  boolean isMember() {
+    return alive() && self.getPhase() == Phase.MEMBER;
+  }
+
+  /** An admin's change, which only the leader takes. */
+  void change(int allowed) {
+    if (raft != null && raft.isLeader()) {
+      raft.submit(Policies.change(raft.view().policy(), allowed));
+    }
+  }
+
+  private void poll() {
+    mesh.roots.stream().filter(post -> !post.name().equals(name)).forEach(this::probe);
+    if (leaderWatch.isStuck(report(), reports.values(), nanos())) {
+      log(() -> "no leader");
+      restart();
+    }
+    step();
+    after(world.between(mesh.term / 20, mesh.term / (isMember() ? 1 : 5)), this::poll);
+  }
+
+  /** A connection stays with its process until it fails, so a zombie goes on being heard. */
+  private void probe(Post<RootProcess> post) {
+    String other = post.name();
+    if (probing.add(other)) {
+      RootProcess peer = connections.computeIfAbsent(other, unknown -> post.node());
+      network.<RootReport>call(
+          this,
+          peer,
+          reply -> reply.accept(peer.self.hasSeat() ? peer.report() : null),
+          report -> {
+            probing.remove(other);
+            if (report == null) {
+              reports.remove(other);
+              connections.remove(other);
+            } else if (!report.equals(reports.put(other, report))) {
+              watch(report);
+              step();
+            }
+          });
+    }
+  }
+
+  private RootReport report() {
+    RootReport.Builder report = self.toBuilder().setLeader(raft != null && raft.isLeader());
+    if (self.getPhase() == Phase.MEMBER) {
+      report.setRoster(published.directory().getRoster()).setClear(clear);
+    } else if (raft != null && raft.view() != null) {
+      report.setRoster(raft.view().directory().getRoster());
+    }
+    return report.build();
+  }
+
+  private void step() {
+    if (fetchingSeed) {
+      return;
+    }
+    Membership membership = new Membership(mesh.size, report(), reports.values());
+    Membership.Action action = membership.next();
+    if (action != Membership.Action.WAIT) {
+      log(action::name);
+    }
+    switch (action) {
+      case WAIT -> {}
+      case PLEDGE -> pledge(membership.founding().orElseThrow());
+      case FOUND -> found(self.getPledge());
+      case JOIN -> startRaft(membership.leader().orElseThrow().getGroup(), null);
+      case ASK_ADMISSION -> askAdmission(membership.leader().orElseThrow().getSeat());
+      case SERVE -> serve();
+      case RESTART -> restart();
+      case REPLACED -> mesh.replaced(name, this);
+    }
+  }
+
+  private void pledge(Founding founding) {
+    disk.pledgedEpoch = founding.getGroup().getEpoch();
+    if (founding.getSource().equals(name)) {
+      seed = Seeds.of(remains.state(), founding);
+    }
+    self = self.toBuilder().setPledge(founding).build();
+  }
+
+  private void found(Founding founding) {
+    if (seed != null) {
+      startRaft(founding.getGroup(), seed);
+      return;
+    }
+    Roster founders = Roster.newBuilder().addAllSeats(founding.getSeatsList()).build();
+    RootProcess source = mesh.hosts.get(Rosters.seat(founders, founding.getSource()).orElseThrow());
+    fetchingSeed = true;
+    network.<RootState>call(
+        this,
+        source,
+        reply -> reply.accept(founding.equals(source.self.getPledge()) ? source.seed : null),
+        state -> {
+          fetchingSeed = false;
+          if (state == null) {
+            restart();
+          } else {
+            startRaft(founding.getGroup(), state);
+          }
+        });
+  }
+
+  private void startRaft(RaftGroupName group, @Nullable RootState state) {
+    raft = new Raft(mesh, this, self.getSeat(), disk, this::applied);
+    raft.start(state);
+    self = self.toBuilder().setPhase(Phase.STARTED).setGroup(group).build();
+    if (state != null) {
+      log(() -> "epoch " + group.getEpoch() + " from " + self.getPledge().getSource());
+      mesh.lastFounder = name;
+      mark(Mark.SEED_WRITTEN);
+    }
+  }
+
+  private void askAdmission(Seat seat) {
+    RootProcess leader = mesh.hosts.get(seat);
+    Seat newcomer = self.getSeat();
+    Raft theirs = mesh.rafts.get(seat);
+    network.send(this, leader, () -> theirs.admit(newcomer));
+  }
+
+  private void serve() {
+    publish();
+    long earlierTerm = published.policy().version() == 0 ? 0 : published.longestTermMillis();
+    root.serve(self.getSeat().getIncarnation(), earlierTerm * MILLI);
+    self = self.toBuilder().setPhase(Phase.MEMBER).build();
+    disk.keepOnlyLog();
+    mesh.caughtUp(name, this);
+    if (!self.hasPledge()) {
+      mark(Mark.ROOT_ADMITTED);
+    } else if (!self.getPledge().getLossy()) {
+      boolean all = self.getPledge().getSeatsCount() == mesh.size;
+      mark(all ? Mark.COLD_START : Mark.COLD_START_WITHOUT_ALL);
+    }
+  }
+
+  /** The lease thread follows Raft's at a distance. */
+  private void applied() {
+    after(
+        world.anyScale(MILLI / 10, mesh.term / 20),
+        () -> {
+          if (isMember()) {
+            publish();
+          }
+        });
+  }
+
+  private void publish() {
+    published = raft.view();
+    if (published.suspended()) {
+      world.fail("no recovery: the roots suspended service, with at most one disk lost");
+    }
+    mesh.checker.published(this, published.policy());
+    root.applied(published.lineage(), published.policy(), published.directory());
+  }
+
+  /** Answers the long polls of those who follow a fence. */
+  private void cleared(long version) {
+    clear = version;
+    if (isMember()) {
+      RootReport report = report();
+      for (Post<RootProcess> post : mesh.roots) {
+        RootProcess watcher = post.node();
+        network.send(this, watcher, () -> watcher.watch(report));
+      }
+    }
+  }
+
+  /** Every member follows every fence, so each is acknowledged as early as any admin could be. */
+  private void watch(RootReport report) {
+    clearReports.put(report.getSeat().getName(), report);
+    if (isMember()) {
+      Ledger.View view = raft.view();
+      long fenced = Rosters.fenced(view.directory().getRoster(), clearReports.values());
+      mesh.acknowledge(this, Math.min(fenced, view.policy().version()));
+    }
+  }
+
+  private void restart() {
+    if (self.hasPledge() && !isMember()) {
+      mark(Mark.FOUNDING_ABANDONED);
+    }
+    if (raft != null) {
+      raft.close();
+    }
+    incarnate();
+    root.stop();
+  }
+
+  private void incarnate() {
+    raft = null;
+    seed = null;
+    remains = disk.recover();
+    Seat.Builder seat = Seat.newBuilder().setName(name).setAddress(address());
+    self =
+        RootReport.newBuilder()
+            .setSeat(seat.setIncarnation(world.random().nextLong()))
+            .setDisk(remains.position())
+            .setPledgedEpoch(disk.pledgedEpoch)
+            .setTermMillis(mesh.term / MILLI)
+            .build();
+    mesh.hosts.put(self.getSeat(), this);
+  }
+}

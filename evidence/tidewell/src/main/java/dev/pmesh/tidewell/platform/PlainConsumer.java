@@ -1,0 +1,166 @@
+package dev.pmesh.tidewell.platform;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.kafka.FetchPacing;
+import dev.pmesh.kafka.SilentBrokers;
+import dev.pmesh.tidewell.workload.Flow;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The baseline's consumer: batches by size and age, at least once, committed after each batch. */
+final class PlainConsumer implements Platform.Subscription, ConsumerRebalanceListener {
+  private static final Logger log = LoggerFactory.getLogger(PlainConsumer.class);
+  private static final Duration IDLE_POLL = Duration.ofMillis(100);
+
+  private final KafkaConsumer<byte[], byte[]> kafka;
+  private final Flow.Consumer flow;
+  private final Platform.Subscriber subscriber;
+  private final long waitNanos;
+  private final Thread thread;
+  private final List<ConsumerRecord<byte[], byte[]>> waiting = new ArrayList<>();
+  private final Map<TopicPartition, OffsetAndMetadata> handled = new HashMap<>();
+  private final AtomicReference<@Nullable Instant> rewindTo = new AtomicReference<>();
+  private long dueNanos;
+  private boolean uncommitted;
+  private boolean committing;
+  private volatile boolean closed;
+
+  PlainConsumer(Map<String, Object> settings, Flow.Consumer flow, Platform.Subscriber subscriber) {
+    FetchPacing pacing = FetchPacing.of(flow.batch(), Duration.ofMillis(flow.maxWaitMillis()));
+    settings.putAll(pacing.settings());
+    this.waitNanos = pacing.waitAfterFetch().toNanos();
+    this.kafka =
+        SilentBrokers.leftBy(
+            new KafkaConsumer<>(
+                settings, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+    this.flow = flow;
+    this.subscriber = subscriber;
+    this.thread = new Thread(this::run, "consumer-" + flow.name());
+    thread.start();
+  }
+
+  private void run() {
+    try (kafka) {
+      kafka.subscribe(List.of(flow.topic()), this);
+      while (!closed) {
+        try {
+          turn();
+        } catch (RuntimeException e) {
+          log.debug("{} will try again", flow.name(), e);
+          LockSupport.parkNanos(IDLE_POLL.toNanos());
+        }
+      }
+    }
+  }
+
+  private void turn() {
+    Instant to = rewindTo.getAndSet(null);
+    if (to != null) {
+      seek(to);
+    }
+    commit();
+    boolean full = waiting.size() >= flow.batch();
+    long left = dueNanos - System.nanoTime();
+    if (full || (!waiting.isEmpty() && left <= 0)) {
+      handleBatch();
+      return;
+    }
+    // A poll counts whole milliseconds, and would spin through the last one.
+    for (var record :
+        kafka.poll(waiting.isEmpty() ? IDLE_POLL : Duration.ofNanos(left + 999_999))) {
+      if (waiting.isEmpty()) {
+        dueNanos = System.nanoTime() + waitNanos;
+      }
+      waiting.add(record);
+    }
+  }
+
+  private void handleBatch() {
+    var batch = waiting.subList(0, Math.min(waiting.size(), flow.batch()));
+    subscriber.handle(batch);
+    batch.forEach(r -> handled.put(partition(r), new OffsetAndMetadata(r.offset() + 1)));
+    batch.clear();
+    dueNanos = System.nanoTime() + waitNanos;
+    uncommitted = true;
+  }
+
+  /** One at a time: more would queue behind the broker's flushes and delay the heartbeats. */
+  private void commit() {
+    if (uncommitted && !committing) {
+      uncommitted = false;
+      committing = true;
+      kafka.commitAsync(
+          Map.copyOf(handled),
+          (offsets, failure) -> {
+            committing = false;
+            uncommitted |= failure != null;
+          });
+    }
+  }
+
+  private void seek(Instant to) {
+    Map<TopicPartition, Long> times = new HashMap<>();
+    kafka.assignment().forEach(partition -> times.put(partition, to.toEpochMilli()));
+    kafka
+        .offsetsForTimes(times)
+        .forEach(
+            (partition, found) -> {
+              var next = handled.get(partition);
+              if (found != null && next != null && found.offset() < next.offset()) {
+                onPartitionsLost(List.of(partition));
+                kafka.seek(partition, found.offset());
+              }
+            });
+  }
+
+  @Override
+  public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+    try {
+      kafka.commitSync(handled, Duration.ofSeconds(5));
+    } catch (KafkaException e) {
+      log.debug("{} could not commit, so some records will come again", flow.name(), e);
+    }
+    onPartitionsLost(partitions);
+  }
+
+  @Override
+  public void onPartitionsLost(Collection<TopicPartition> partitions) {
+    waiting.removeIf(record -> partitions.contains(partition(record)));
+    partitions.forEach(handled::remove);
+  }
+
+  @Override
+  public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
+
+  private static TopicPartition partition(ConsumerRecord<?, ?> record) {
+    return new TopicPartition(record.topic(), record.partition());
+  }
+
+  @Override
+  public void rewind(Instant to) {
+    rewindTo.set(to);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+}

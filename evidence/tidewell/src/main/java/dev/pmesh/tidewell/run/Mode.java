@@ -1,0 +1,58 @@
+package dev.pmesh.tidewell.run;
+
+import dev.pmesh.checker.Findings;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.tidewell.judge.Answer;
+import dev.pmesh.tidewell.judge.Verdicts;
+import dev.pmesh.tidewell.plan.RunClock;
+import dev.pmesh.tidewell.workload.Event.Change;
+import dev.pmesh.tidewell.workload.Workload;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A run's dealings with the control plane, or with its absence. */
+interface Mode {
+  /** Returns once the first policy is in force, with the enforcer that labels the loaded rows. */
+  @Nullable Enforcer establish();
+
+  /** Returns when all of the timeline's changes have their answers. */
+  List<Answer> changePolicy(long start) throws IOException;
+
+  Optional<String> leader();
+
+  Findings judge(Verdicts verdicts) throws IOException;
+
+  /** With no mesh, each change counts from its time, and nothing fences it. */
+  record WithoutMesh(Workload workload, boolean peer, Credentials operator) implements Mode {
+    @Override
+    public @Nullable Enforcer establish() {
+      return null;
+    }
+
+    @Override
+    public List<Answer> changePolicy(long start) {
+      return workload.timeline(Change.class).stream()
+          .map(
+              change -> {
+                boolean bad = change.op() == Change.Op.BAD_POLICY;
+                long at = start + RunClock.micros(change.at());
+                Answer.Result result = bad ? Answer.Result.REJECTED : Answer.Result.ACKNOWLEDGED;
+                return new Answer(change.describe(), bad, result, at, at, at);
+              })
+          .toList();
+    }
+
+    @Override
+    public Optional<String> leader() {
+      return Optional.empty();
+    }
+
+    @Override
+    public Findings judge(Verdicts verdicts) throws IOException {
+      return peer ? verdicts.ofPeer(operator) : verdicts.ofBaseline();
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.pmesh.tidewell.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.jdbc.Enrolment;
+import dev.pmesh.jdbc.Loader;
+import dev.pmesh.jdbc.Roles;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.tidewell.peer.LabelColumn;
+import dev.pmesh.tidewell.plan.Plan;
+import dev.pmesh.tidewell.plan.PolicyText;
+import dev.pmesh.tidewell.traffic.Draws;
+import dev.pmesh.tidewell.traffic.Population;
+import dev.pmesh.tidewell.traffic.Seeds;
+import dev.pmesh.tidewell.wire.Payloads;
+import dev.pmesh.tidewell.wire.Truths;
+import dev.pmesh.tidewell.workload.Workload;
+import dev.pmesh.tidewell.workload.Workload.Table;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.PGCopyOutputStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Creates one shard's tables and fills them, as an operator would. */
+public final class ShardLoader {
+  private static final int TABLES_A_TRANSACTION = 200;
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  private final Workload workload;
+  private final Plan plan;
+  private final int shard;
+  private final @Nullable Enforcer enforcer;
+  private final Population population;
+  private final Truths truths;
+  private final List<Table> tables = new ArrayList<>();
+
+  /** With no enforcer, the tables get no labels, or those of the peer. */
+  public ShardLoader(Workload workload, Plan plan, int shard, @Nullable Enforcer enforcer) {
+    this.workload = workload;
+    this.plan = plan;
+    this.shard = shard;
+    this.enforcer = enforcer;
+    this.population = new Population(workload);
+    this.truths = new Truths(workload.rules());
+    tables.addAll(workload.tables().values());
+    if (shard < plan.warehouseShards()) {
+      tables.addAll(workload.warehouse().tables());
+    }
+  }
+
+  /** Returns the number of rows loaded. */
+  public long load(DataSource operator) throws SQLException, IOException {
+    Map<String, RoaringBitmap> needed = NeededRows.of(workload, plan, shard);
+    LongAdder rows = new LongAdder();
+    try (Connection connection = operator.getConnection();
+        Statement sql = connection.createStatement()) {
+      List<String> services = new ArrayList<>(workload.services().keySet());
+      services.add(PolicyText.ENGINE);
+      Roles.admit(connection, services);
+      if (enforcer != null) {
+        Enrolment.enrol(connection, "tidewell-" + shard);
+      }
+      if (plan.options().peer()) {
+        sql.execute(LabelColumn.CREATE_UNION);
+      }
+      inParallel(operator, tables, this::create);
+      if (enforcer == null) {
+        Roles.grantAll(connection);
+      } else {
+        new Loader(connection, enforcer).raise(highWater(enforcer.gate().policy()));
+      }
+      inParallel(
+          operator,
+          tables.stream().filter(table -> needed.containsKey(table.name())).toList(),
+          (own, some) -> {
+            for (Table table : some) {
+              rows.add(copy(own, table, Objects.requireNonNull(needed.get(table.name()))));
+              execute(own, "ANALYZE " + Sql.name(table));
+            }
+          });
+      // One commit that waits makes all before it durable. A checkpoint would sync every table's
+      // files one by one, which takes minutes for 25,000.
+      sql.execute("COMMENT ON SCHEMA public IS 'loaded'");
+      return rows.sum();
+    }
+  }
+
+  private interface Job {
+    void run(Connection connection, List<Table> some) throws SQLException, IOException;
+  }
+
+  /** Gives each core a connection, since one server process needs minutes for 25,000 tables. */
+  private static void inParallel(DataSource operator, List<Table> tables, Job job) {
+    int size = Ints.constrainToRange(tables.size() / CORES, 1, TABLES_A_TRANSACTION);
+    Lists.partition(tables, size).parallelStream()
+        .forEach(
+            some -> {
+              try (Connection connection = operator.getConnection()) {
+                execute(connection, "SET synchronous_commit = off");
+                job.run(connection, some);
+              } catch (SQLException | IOException e) {
+                throw new IllegalStateException("cannot load tables: " + e.getMessage(), e);
+              }
+            });
+  }
+
+  private void create(Connection connection, List<Table> some) throws SQLException {
+    execute(connection, some.stream().map(Sql::create).collect(Collectors.joining(";")));
+    if (plan.options().peer()) {
+      execute(connection, some.stream().map(LabelColumn::add).collect(Collectors.joining(";")));
+    }
+    if (enforcer != null) {
+      Enrolment.add(connection, some.stream().map(Sql::name).toList());
+    }
+  }
+
+  private static void execute(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** What the tables would hold if every member's row were loaded. */
+  private Map<String, Label> highWater(Policy policy) {
+    Map<Workload.Origin, Label> byOrigin = new HashMap<>();
+    Map<String, Label> labels = new HashMap<>();
+    for (Table table : tables) {
+      labels.put(
+          table.name(),
+          byOrigin.computeIfAbsent(table.origin(), o -> policy.label(population.allCategories(o))));
+    }
+    return labels;
+  }
+
+  private long copy(Connection connection, Table table, RoaringBitmap members)
+      throws SQLException, IOException {
+    Policy policy = enforcer == null ? null : enforcer.gate().policy();
+    boolean peer = plan.options().peer();
+    String label = peer ? ", " + LabelColumn.NAME : policy == null ? "" : ", " + StoredLabel.COLUMN;
+    String columns = "(id, payload, truth" + label + ")";
+    String copy = "COPY " + Sql.name(table) + " " + columns + " FROM STDIN";
+    long seed = Seeds.mix(workload.seed(), table.name());
+    try (OutputStream out = new PGCopyOutputStream(connection.unwrap(PGConnection.class), copy)) {
+      for (int member : members) {
+        List<String> categories = population.categories(table.origin(), member);
+        byte[] payload = Payloads.filler(Draws.bytes(table.size(), Seeds.mix(seed, member)));
+        StringBuilder line = new StringBuilder().append(member).append("\t\\\\x");
+        HexFormat.of().formatHex(line, payload);
+        line.append('\t').append(truths.toBits(truths.of(categories)));
+        if (policy != null) {
+          line.append('\t').append(StoredLabel.text(policy.label(categories)));
+        } else if (peer) {
+          line.append('\t').append(LabelColumn.text(categories));
+        }
+        out.write(line.append('\n').toString().getBytes(UTF_8));
+      }
+    }
+    return members.getLongCardinality();
+  }
+}

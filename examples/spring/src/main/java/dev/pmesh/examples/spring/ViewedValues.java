@@ -1,0 +1,5 @@
+package dev.pmesh.examples.spring;
+
+import org.springframework.data.jpa.repository.JpaRepository;
+
+interface ViewedValues extends JpaRepository<ViewedValue, Long> {}

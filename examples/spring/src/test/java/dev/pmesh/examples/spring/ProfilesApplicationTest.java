@@ -1,0 +1,160 @@
+package dev.pmesh.examples.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.cli.Main;
+import dev.pmesh.cluster.ClusterFolder;
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.http.MeshHttpClient;
+import dev.pmesh.local.Child;
+import dev.pmesh.local.Jvm;
+import dev.pmesh.local.Ports;
+import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts the application in a process of its own, on a cluster from {@code pmesh up}. */
+class ProfilesApplicationTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  @TempDir Path dir;
+  private final int port = Ports.free();
+
+  @AfterEach
+  void down() {
+    pmesh("down");
+  }
+
+  @Test
+  void faithReachesTheRankerAndNeverAds() throws Exception {
+    // A long lease, so that a busy machine costs no request a refusal.
+    Path topology = Files.writeString(dir.resolve("topology.json"), "{\"lease_ms\": 30000}");
+    pmesh("up", "--policy=policy.yaml", "--topology=" + topology);
+    pmesh("kafka", "create", "profile-views", "--partitions=1");
+    // The first migration meets a bare database, and the second an enrolled one.
+    start("--spring.flyway.target=1", "--spring.jpa.hibernate.ddl-auto=none").stop();
+    try (Child app = start();
+        Enforcer ranker = connect("ranker");
+        Enforcer ads = connect("ads")) {
+      assertThat(get(ads, "/members/1/name")).isEqualTo("Ann");
+      await().atMost(PATIENCE).until(() -> get(ads, "/viewed").contains("Ann"));
+
+      assertThat(get(ranker, "/members/1/faith")).isEqualTo("quaker");
+      // From the cache, which the ranker's request has filled.
+      assertBlocked(ads, "/members/1/faith");
+
+      // The label went with the event, through the listener and into its table.
+      await().atMost(PATIENCE).until(() -> get(ranker, "/viewed").contains("quaker"));
+      String block = assertBlocked(ads, "/viewed");
+
+      assertBlocked(ranker, "/members/1/faith-then-visit");
+      assertThat(get(ads, "/visits")).isEqualTo("3");
+
+      String id = send(ads, request("/members").POST(HttpRequest.BodyPublishers.ofString("Bo")));
+      assertThat(get(ads, "/members/" + id + "/name")).isEqualTo("Bo");
+
+      assertThat(Files.readString(app.launch().log()))
+          .contains("Showing Ann", "Showing {} [request")
+          .doesNotContain("quaker");
+
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(pmesh("why", block))
+                      .contains("profile.religion into viewed_value from profiles"));
+    }
+  }
+
+  private Child start(String... settings) {
+    var topology = cluster().topology();
+    List<String> args = new ArrayList<>(List.of(settings));
+    args.addAll(
+        List.of(
+            "--server.address=127.0.0.1",
+            "--server.port=" + port,
+            "--spring.datasource.hikari.connection-test-query=SELECT 1",
+            "--pmesh.credentials=" + credentials("profiles"),
+            "--pmesh.control=" + String.join(",", topology.controlAddresses()),
+            "--pmesh.kafka=" + topology.queue(0).bootstrap(),
+            "--pmesh.postgres=" + String.join(",", topology.shard(0)),
+            "--pmesh.operator=" + cluster().credentials(Role.OPERATOR).dir()));
+    Child app =
+        Child.start(
+            Jvm.launch(
+                "profiles",
+                dir.resolve("app"),
+                512,
+                List.of("-XX:TieredStopAtLevel=1"),
+                ProfilesApplication.class.getName(),
+                args));
+    app.await("its port", PATIENCE, () -> Ports.listening("127.0.0.1", port));
+    return app;
+  }
+
+  @CanIgnoreReturnValue
+  private String assertBlocked(Enforcer caller, String path) {
+    return assertThrows(BlockedException.class, () -> get(caller, path)).auditId().toString();
+  }
+
+  private String get(Enforcer caller, String path) throws Exception {
+    return send(caller, request(path));
+  }
+
+  private HttpRequest.Builder request(String path) {
+    return HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + port + path));
+  }
+
+  private static String send(Enforcer caller, HttpRequest.Builder builder) throws Exception {
+    HttpRequest request = builder.build();
+    HttpClient client =
+        MeshHttpClient.newBuilder(caller).service("profiles", request.uri()).build();
+    try (Scope job = caller.enter("job")) {
+      HttpResponse<String> response = client.send(request, BodyHandlers.ofString());
+      assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+      return response.body();
+    }
+  }
+
+  private Enforcer connect(String service) {
+    return Enforcer.connect(credentials(service), cluster().controlAddresses());
+  }
+
+  private Path credentials(String service) {
+    return cluster().credentials(new Identity(Role.SERVICE, service)).dir();
+  }
+
+  private ClusterFolder cluster() {
+    return new ClusterFolder(dir.resolve("cluster"));
+  }
+
+  private String pmesh(String... args) {
+    StringWriter said = new StringWriter();
+    PrintWriter out = new PrintWriter(said);
+    String[] all =
+        Stream.concat(Stream.of(args), Stream.of("--cluster=" + cluster().dir()))
+            .toArray(String[]::new);
+    assertThat(Main.commandLine().setOut(out).setErr(out).execute(all)).as("%s", said).isZero();
+    return said.toString();
+  }
+}

@@ -1,2 +1,0 @@
-/** Connections to control nodes, shared by enforcers, wardens and admin tools. */
-package dev.pmesh.protocol.link;

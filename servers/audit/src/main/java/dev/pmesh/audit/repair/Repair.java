@@ -1,0 +1,112 @@
+package dev.pmesh.audit.repair;
+
+import dev.pmesh.audit.store.BatchStore;
+import dev.pmesh.audit.store.CheckedBatch;
+import dev.pmesh.audit.store.Holdings;
+import dev.pmesh.protocol.Member;
+import dev.pmesh.protocol.audit.wire.FetchReply;
+import dev.pmesh.protocol.audit.wire.FetchRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a warden's store in step with the others of its cell. It has no thread, clock or socket of
+ * its own, so a simulation can drive it.
+ */
+public final class Repair {
+  private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
+
+  private final BatchStore store;
+  private final RepairEnvironment environment;
+  private final Map<Member, Peer> peers = new LinkedHashMap<>();
+  private int ticks;
+
+  /** Repairs a store that was just opened, and so is not caught up. */
+  public Repair(BatchStore store, RepairEnvironment environment) {
+    this.store = store;
+    this.environment = environment;
+  }
+
+  /**
+   * Starts or resumes sweeps of the cell's other wardens. Once swept they take turns: a confirmed
+   * record that is missing here is on both, and sweeps side by side would fetch it twice.
+   */
+  public void tick(List<Member> others, long nowNanos) {
+    List<Peer> idle = new ArrayList<>();
+    synchronized (this) {
+      Holdings holdings = store.holdings();
+      peers.values().removeIf(p -> !others.contains(p.member) || !p.follower.follows(holdings));
+      others.forEach(other -> peers.computeIfAbsent(other, m -> new Peer(m, holdings, nowNanos)));
+      int turn = ticks++;
+      for (Peer peer : peers.values()) {
+        if ((turn++ % 2 == 0 || !peer.swept) && !peer.busy) {
+          idle.add(peer);
+        }
+      }
+      idle.forEach(peer -> peer.busy = true);
+    }
+    idle.forEach(peer -> peer.sweep(nowNanos));
+  }
+
+  /**
+   * Whether every other warden has been swept since the store was opened or last found damage. One
+   * is not enough: a record lost here may have had its second copy on the other.
+   */
+  public synchronized boolean caughtUp() {
+    return !peers.isEmpty()
+        && !store.damaged()
+        && peers.values().stream().allMatch(p -> p.swept && p.follower.follows(store.holdings()));
+  }
+
+  /** The time since the stalest peer was last swept. */
+  public synchronized long lagNanos(long nowNanos) {
+    return peers.values().stream().mapToLong(peer -> nowNanos - peer.sweptNanos).max().orElse(0);
+  }
+
+  /** Only the one sweep that is running touches the follower. */
+  private final class Peer {
+    final Member member;
+    final Follower follower;
+    volatile boolean busy;
+    volatile boolean swept;
+    volatile long sweptNanos;
+
+    Peer(Member member, Holdings holdings, long nowNanos) {
+      this.member = member;
+      this.follower = new Follower(holdings);
+      this.sweptNanos = nowNanos;
+    }
+
+    void sweep(long startNanos) {
+      FetchRequest fetch = follower.nextFetch(environment.keepFromMillis());
+      if (follower.finishSweep()) {
+        swept = true;
+        sweptNanos = startNanos;
+        busy = false;
+        return;
+      }
+      CompletableFuture<?> step =
+          fetch != null
+              ? environment.fetch(member, fetch).thenCompose(this::store)
+              : environment.list(member, follower.nextListing()).thenAccept(follower::listed);
+      var unused =
+          step.thenRun(() -> sweep(startNanos))
+              .exceptionally(
+                  failure -> {
+                    LOG.debug("Repair from {} failed: {}", member.name(), failure.toString());
+                    busy = false;
+                    return null;
+                  });
+    }
+
+    private CompletableFuture<Void> store(FetchReply reply) {
+      List<CheckedBatch> batches = reply.getBatchesList().stream().map(CheckedBatch::new).toList();
+      return environment.commit(batches).thenRun(() -> follower.stored(reply));
+    }
+  }
+}

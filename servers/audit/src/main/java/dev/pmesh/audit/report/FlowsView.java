@@ -1,0 +1,55 @@
+package dev.pmesh.audit.report;
+
+import dev.pmesh.audit.query.FlowReport;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.audit.FlowCount;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where data went, busiest flow first.
+ *
+ * @param refusals transfers refused for now, by cause; they belong to no category
+ */
+public record FlowsView(List<FlowRow> flows, Map<String, Long> refusals, FlowGaps coverage) {
+
+  /** The flows of a category and its descendants, and to one destination, where those are given. */
+  public static FlowsView of(
+      FlowReport report, Policy names, @Nullable String category, @Nullable String destination) {
+    List<FlowRow> rows =
+        matching(report, names, category)
+            .filter(flow -> destination == null || flow.destination().equals(destination))
+            .sorted(Comparator.comparingLong(FlowCount::count).reversed())
+            .map(flow -> FlowRow.of(flow, names))
+            .toList();
+    return new FlowsView(rows, report.total().refusals(), FlowGaps.of(report));
+  }
+
+  /** The flows whose label has a category or one of its descendants; all of them for null. */
+  public static Stream<FlowCount> matching(
+      FlowReport report, Policy names, @Nullable String category) {
+    List<Label> wanted = Categories.under(names, category);
+    return byTable(
+        report.total().flows().stream()
+            .filter(flow -> flow.outcome().isTransfer())
+            .filter(flow -> category == null || wanted.stream().anyMatch(flow.label()::covers)));
+  }
+
+  /** Adds up the flows that differ only in the columns that they read. */
+  static Stream<FlowCount> byTable(Stream<FlowCount> flows) {
+    Map<FlowCount, Long> sums = new LinkedHashMap<>();
+    flows.forEach(
+        flow ->
+            sums.merge(
+                new FlowCount(flow.source(), flow.destination(), flow.label(), flow.outcome(), 0),
+                flow.count(),
+                Long::sum));
+    return sums.entrySet().stream()
+        .map(sum -> sum.getKey().with(sum.getKey().outcome(), sum.getValue()));
+  }
+}

@@ -1,0 +1,324 @@
+package dev.pmesh.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import dev.pmesh.audit.copies.CopyFinder;
+import dev.pmesh.audit.copies.Debt;
+import dev.pmesh.audit.copies.Evidence;
+import dev.pmesh.audit.query.Completeness;
+import dev.pmesh.audit.query.FlowReport;
+import dev.pmesh.audit.report.CopiesView;
+import dev.pmesh.audit.report.Replay;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.internal.review.Diff;
+import dev.pmesh.policy.internal.review.Growth;
+import dev.pmesh.protocol.audit.FlowCount;
+import dev.pmesh.protocol.audit.FlowCount.Outcome;
+import dev.pmesh.protocol.audit.Tally;
+import dev.pmesh.protocol.audit.wire.Reporter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What recorded flows say of a change: the earlier copies, and the traffic that it touches. */
+class CopiesTest {
+  private static final String TEXT =
+      """
+      purposes: [matchmaking, ads]
+      categories:
+        religion: {owner: privacy, allow: [matchmaking]}
+        precise: {owner: geo, allow: [matchmaking]}
+        city: {owner: geo, allow: ["*"]}
+        clicks: {owner: web, allow: ["*"]}
+      declassifiers:
+        coarsen: {by: [app], remove: [precise], add: [city], approved_by: [geo]}
+      destinations:
+        app: {kind: service, carrier: true}
+        ads: {kind: service, purposes: [ads]}
+        ad-site: {kind: sink, purposes: [ads]}
+        surveys: {kind: table, carrier: true}
+        events: {kind: topic, carrier: true}
+        ads_picks: {kind: table, purposes: [ads]}
+        "t_*": {kind: table, carrier: true}
+      sources:
+        gps: [precise]
+        creed: [religion]
+      """;
+  private static final Policy POLICY = Policy.EMPTY.next(TEXT);
+  private static final String ANSWER = TEXT + "  surveys.answer: [religion]\n";
+  private static final FlowCount READ = read("surveys.answer", "app", "");
+  private static final FlowCount LISTED =
+      new FlowCount(
+          "surveys", List.of("surveys.answer"), "surveys", Label.PUBLIC, Outcome.LISTED, 1);
+
+  @Test
+  void dataIsFollowedThroughServicesAndStoresButNotPastASink() {
+    List<FlowCount> flows =
+        List.of(
+            READ,
+            flow("app", "events", ""),
+            flow("events", "ads", ""),
+            flow("ads", "ads_picks", ""),
+            flow("ads", "ad-site", ""),
+            flow("ad-site", "t_unrelated", ""),
+            flow("app", "t_refused", "").with(Outcome.BLOCKED, 1));
+    CopiesView copies = copies(ANSWER, complete(flows), POLICY);
+
+    assertThat(open(copies)).containsExactly("ads_picks", "events");
+    assertThat(copies.stores().get(0).path())
+        .containsExactly("surveys.answer", "app", "events", "ads", "ads_picks");
+    assertThat(copies.services()).containsExactly("ads", "app");
+    assertThat(open(copies(TEXT + "  surveys.age: [religion]\n", complete(flows), POLICY)))
+        .isEmpty();
+  }
+
+  @Test
+  void labelsRuleOutFlowsThatCannotHoldTheDataOrHaveTheCategory() {
+    List<FlowCount> flows =
+        new ArrayList<>(
+            List.of(
+                read("surveys.answer", "app", "precise"),
+                flow("app", "t_public", ""),
+                flow("app", "t_labelled", "precise religion"),
+                flow("app", "t_copy", "precise clicks")));
+    assertThat(open(copies(ANSWER, complete(flows), POLICY))).containsExactly("t_copy");
+
+    flows.add(flow("app", "coarsen", "precise").with(Outcome.DECLASSIFIED, 1));
+    assertThat(open(copies(ANSWER, complete(flows), POLICY))).containsExactly("t_copy", "t_public");
+  }
+
+  @Test
+  void copyInTheSourcesOwnTableOrInARemovedOrRenamedOneIsFound() {
+    Policy later = POLICY.next(TEXT.replace("  events: {kind: topic, carrier: true}\n", ""));
+    List<FlowCount> flows =
+        List.of(
+            read("surveys.answer", "surveys", "").with(Outcome.DERIVED, 1),
+            read("surveys.id", "t_old", ""),
+            new FlowCount("t_new", List.of("t_old"), "app", Label.PUBLIC, Outcome.ALLOWED, 1),
+            flow("app", "events", ""));
+    assertThat(open(copies(ANSWER, complete(flows), POLICY, later)))
+        .containsExactly("events", "surveys", "t_old");
+  }
+
+  @Test
+  void renamedColumnAnswersForWhatWasReadUnderItsOldName() {
+    String text = TEXT + "  surveys.creed: [religion]\n";
+    FlowCount renamed =
+        new FlowCount(
+            "surveys.creed",
+            List.of("surveys.answer"),
+            "surveys",
+            Label.PUBLIC,
+            Outcome.RENAMED,
+            1);
+    List<FlowCount> flows = List.of(renamed, READ, flow("app", "t_copy", ""));
+    assertThat(open(copies(text, complete(flows), POLICY))).containsExactly("t_copy");
+    Evidence gap = new Evidence(List.of(renamed, LISTED), Map.of("app", "died"), List.of());
+    assertThat(open(copies(text, gap, POLICY))).contains("t_*");
+  }
+
+  @Test
+  void narrowerPurposesCountAsAGain() {
+    String text = TEXT + "  surveys: {categories: [], purposes: [matchmaking]}\n";
+    CopiesView copies = copies(text, complete(List.of(READ, flow("app", "t_copy", ""))), POLICY);
+    assertThat(open(copies)).containsExactly("t_copy");
+    assertThat(copies.owners()).containsExactly(Map.entry("purposes [matchmaking]", ""));
+  }
+
+  @Test
+  void gapListsWhatSomeVersionAllowed() {
+    assertThat(open(copies(ANSWER, blind("ads"), POLICY)))
+        .containsExactly("ads_picks", "events", "surveys", "t_*");
+
+    String creed = TEXT.replace("creed: [religion]", "creed: [religion, clicks]");
+    assertThat(open(copies(creed, blind("ads"), POLICY))).isEmpty();
+    assertThat(open(copies(creed, blind("app"), POLICY)))
+        .containsExactly("events", "surveys", "t_*");
+    Policy loose =
+        POLICY.next(TEXT.replace("privacy, allow: [matchmaking]", "privacy, allow: [ads]"));
+    assertThat(open(copies(creed, blind("ads"), POLICY, loose, loose.next(TEXT))))
+        .contains("ads_picks");
+
+    String gps = TEXT.replace("gps: [precise]", "gps: [precise, religion]");
+    assertThat(open(copies(gps, blind("ads"), POLICY))).as("declassified").contains("ads_picks");
+  }
+
+  @Test
+  void sourceThatCouldNeverBeReadNeedsNothingDespiteGaps() {
+    String text =
+        TEXT.replace("destinations:\n", "destinations:\n  fresh: {kind: table, carrier: true}\n")
+            + "  fresh: [religion]\n  fresh.c: [city]\n  surveys.added: [religion]\n  route: [religion]\n";
+    assertThat(copies(text, blind("app"), POLICY).stores()).isEmpty();
+  }
+
+  @Test
+  void eachWayInWhichCountsGoMissingIsAGap() {
+    Reporter whole =
+        Reporter.newBuilder()
+            .setService("app")
+            .setSawFirst(true)
+            .setRollCall(7)
+            .addSpans(1)
+            .addSpans(2)
+            .build();
+    assertThat(weigh(whole, 0, 0, Map.of("w1", "down"))).isEqualTo(complete(List.of()));
+    Reporter stopped = whole.toBuilder().setRollCall(0).setSawLast(true).build();
+    assertThat(weigh(stopped, 0, 0, Map.of())).isEqualTo(complete(List.of()));
+
+    for (Reporter.Builder flawed :
+        List.of(
+            whole.toBuilder().setRollCall(6),
+            whole.toBuilder().setSawFirst(false),
+            whole.toBuilder().addSpans(4).addSpans(5),
+            whole.toBuilder().setUncounted(1),
+            stopped.toBuilder().clearRollCall())) {
+      Evidence evidence = weigh(flawed.build(), flawed.getUncounted(), 0, Map.of());
+      assertThat(evidence.blindServices()).containsOnlyKeys("app");
+      assertThat(evidence.blindToAll()).isEmpty();
+    }
+    assertThat(weigh(whole, 1, 0, Map.of()).blindToAll()).hasSize(1);
+    assertThat(weigh(whole, 0, 101, Map.of()).blindToAll()).hasSize(1);
+    assertThat(weigh(whole, 0, 0, Map.of("w1", "down", "w2", "down")).blindToAll()).hasSize(1);
+  }
+
+  @Test
+  void gapsAmongManyTablesMakeOneEntryOfTheList() {
+    String tables =
+        IntStream.range(0, 25_000)
+            .mapToObj(i -> "  w" + i + ": {kind: table, carrier: true}\n")
+            .collect(Collectors.joining("", "destinations:\n", ""));
+    Policy large = Policy.EMPTY.next(TEXT.replace("destinations:\n", tables));
+    CopiesView copies = copies(ANSWER.replace("destinations:\n", tables), blind("app"), large);
+    assertThat(copies.stores()).hasSize(1);
+    assertThat(copies.open()).isEqualTo(25_004);
+  }
+
+  @Test
+  void newSourceOfAColumnBreaksOrRelabelsItsReadsAndThreatensWhatFollows() {
+    Replay replay =
+        replay(
+            ANSWER,
+            read("surveys.answer", "ads", ""),
+            read("surveys.age", "ads", ""),
+            read("surveys.answer", "app", "clicks"),
+            flow("app", "ads_picks", "clicks"),
+            flow("app", "ad-site", "city"));
+    assertThat(ends(replay.broken())).containsExactly("surveys -> ads 1");
+    assertThat(ends(replay.relabelled())).containsExactly("surveys -> app 1");
+    assertThat(ends(replay.downstream())).containsExactly("app -> ads_picks 1");
+    assertThat(Diff.between(POLICY, POLICY.next(ANSWER)).lost())
+        .containsExactly(
+            new Diff.Flows(
+                List.of("source surveys.answer"), List.of("ad-site", "ads", "ads_picks")));
+  }
+
+  @Test
+  void declassifierThatGoesOrDoesLessStopsWhatItReleased() {
+    FlowCount[] flows = {
+      flow("app", "coarsen", "precise").with(Outcome.DECLASSIFIED, 3),
+      flow("app", "ad-site", "city")
+    };
+    String gone = TEXT.replaceAll("declassifiers:\n.*\n", "");
+    for (String text : List.of(gone, TEXT.replace("by: [app]", "by: [ads]"))) {
+      assertThat(ends(replay(text, flows).broken())).containsExactly("app -> coarsen 3");
+      assertThat(ends(replay(text, flows).downstream())).containsExactly("app -> ad-site 1");
+    }
+    assertThat(Diff.between(POLICY, POLICY.next(gone)).lost())
+        .flatExtracting(Diff.Flows::categories)
+        .containsExactly("precise (declassified)");
+
+    Replay stricter = replay(TEXT.replace("add: [city]", "add: [city, religion]"), flows);
+    assertThat(ends(stricter.relabelled())).containsExactly("app -> coarsen 3");
+    assertThat(ends(stricter.downstream())).containsExactly("app -> ad-site 1");
+    assertThat(replay(TEXT, flows))
+        .matches(same -> same.broken().isEmpty() && same.downstream().isEmpty());
+  }
+
+  @Test
+  void rulesOfTheSenderOfCompactionAndOfCombinationsBreakFlowsToo() {
+    String forAds =
+        TEXT.replace(
+            "surveys: {kind: table, carrier: true}", "surveys: {kind: table, purposes: [ads]}");
+    assertThat(ends(replay(forAds, read("surveys.answer", "app", "religion"), READ).broken()))
+        .containsExactly("surveys -> app 1");
+
+    String compacted =
+        TEXT.replace("topic, carrier: true", "topic, carrier: true, compacted: true")
+            + "  events: [city]\n";
+    assertThat(
+            ends(
+                replay(compacted, flow("app", "events", "clicks"), flow("app", "events", "city"))
+                    .broken()))
+        .containsExactly("app -> events 1");
+
+    String combined = TEXT + "combinations:\n  - {all_of: [city, clicks], deny: [ads]}\n";
+    FlowCount join = flow("ads", "ads", "city clicks").with(Outcome.DERIVED, 2);
+    assertThat(
+            ends(
+                replay(combined, flow("t_a", "ads", "city"), flow("t_b", "ads", "clicks"), join)
+                    .broken()))
+        .containsExactly("ads -> ads 2");
+  }
+
+  private static Replay replay(String text, FlowCount... flows) {
+    Tally tally = new Tally(0, 1, 1, List.of(flows), 0, Map.of());
+    return Replay.of(
+        new FlowReport(tally, List.of(), List.of(), 0, Completeness.FULL),
+        POLICY,
+        POLICY.next(text));
+  }
+
+  private static List<String> ends(List<Replay.Change> changes) {
+    return changes.stream()
+        .map(c -> c.flow().source() + " -> " + c.flow().destination() + " " + c.flow().count())
+        .toList();
+  }
+
+  private static Evidence weigh(
+      Reporter reporter, long uncounted, long keptFrom, Map<String, String> unreached) {
+    Tally tally = new Tally(0, 1, 1, List.of(), uncounted, Map.of());
+    return Evidence.of(
+        new FlowReport(tally, List.of(reporter), List.of(), keptFrom, new Completeness(unreached)),
+        7,
+        100);
+  }
+
+  private static Evidence complete(List<FlowCount> flows) {
+    return new Evidence(flows, Map.of(), List.of());
+  }
+
+  private static Evidence blind(String service) {
+    return new Evidence(List.of(LISTED), Map.of(service, "died"), List.of());
+  }
+
+  private static CopiesView copies(String text, Evidence evidence, Policy... versions) {
+    Policy current = versions[versions.length - 1];
+    Policy next = current.next(text);
+    List<Debt> debts = List.of(new Debt(Growth.between(current, next), List.of()));
+    return CopiesView.of(CopyFinder.find(debts, current, next, evidence, List.of(versions)));
+  }
+
+  private static List<String> open(CopiesView copies) {
+    return copies.stores().stream()
+        .filter(some -> !some.open().isEmpty())
+        .flatMap(some -> some.names().stream())
+        .toList();
+  }
+
+  private static FlowCount read(String column, String to, String categories) {
+    return new FlowCount("surveys", List.of(column), to, label(categories), Outcome.ALLOWED, 1);
+  }
+
+  private static FlowCount flow(String from, String to, String categories) {
+    return new FlowCount(from, to, label(categories), Outcome.ALLOWED, 1);
+  }
+
+  private static Label label(String categories) {
+    return POLICY.label(Splitter.on(' ').omitEmptyStrings().splitToList(categories));
+  }
+}

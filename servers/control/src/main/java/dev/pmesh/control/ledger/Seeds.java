@@ -1,0 +1,55 @@
+package dev.pmesh.control.ledger;
+
+import dev.pmesh.protocol.internal.link.RandomIds;
+import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.Founding;
+import dev.pmesh.protocol.wire.RootState;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+
+/** The state that a new Raft group starts from. Only a founding's source computes it. */
+public final class Seeds {
+  private Seeds() {}
+
+  /** The newest state found, with the founders as its roster. */
+  public static RootState of(RootState newest, Founding founding) {
+    boolean firstEver = founding.getLossy() && newest.getPolicy().isEmpty();
+    RootState.Builder seed =
+        firstEver
+            ? RootState.newBuilder().setFormat(Ledger.FORMAT).setLineage(RandomIds.draw())
+            : newest.toBuilder();
+    long revision = newest.getDirectory().getRevision() + 1;
+    if (founding.getLossy() && !firstEver) {
+      seed.setSuspended(true);
+      revision = pastAllLost(revision);
+    }
+    Directory.Builder directory = seed.getDirectoryBuilder();
+    directory.setTermMillis(founding.getTermMillis());
+    directory.getRosterBuilder().clear().addAllSeats(founding.getSeatsList());
+    revise(directory, revision);
+    return seed.setEpoch(founding.getGroup().getEpoch())
+        .setRosterIndex(0)
+        .setLongestTermMillis(Math.max(seed.getLongestTermMillis(), founding.getTermMillis()))
+        .build();
+  }
+
+  /**
+   * A count beyond any that lost commits can have reached. A fixed jump would not do, as the same
+   * backup may be restored twice; the time of day does, at under a thousand changes a second.
+   */
+  public static long pastAllLost(long known) {
+    return Math.max(known, System.currentTimeMillis());
+  }
+
+  static void revise(Directory.Builder directory, long revision) {
+    directory.setRevision(revision).getRosterBuilder().setRevision(revision);
+  }
+
+  public static StatusRuntimeException suspended() {
+    return Status.FAILED_PRECONDITION
+        .withDescription(
+            "the roots restarted from a backup or from old disks, so their policy may be"
+                + " old; apply the current one with 'pmesh policy apply --resume'")
+        .asRuntimeException();
+  }
+}

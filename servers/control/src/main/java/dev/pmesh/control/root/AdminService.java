@@ -1,0 +1,152 @@
+package dev.pmesh.control.root;
+
+import com.google.protobuf.Empty;
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.raft.StateFile;
+import dev.pmesh.control.rpc.Access;
+import dev.pmesh.control.rpc.Replies;
+import dev.pmesh.protocol.internal.lease.Rosters;
+import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.wire.AdminGrpc;
+import dev.pmesh.protocol.wire.ApproveReply;
+import dev.pmesh.protocol.wire.ApproveRequest;
+import dev.pmesh.protocol.wire.CellEntry;
+import dev.pmesh.protocol.wire.Change;
+import dev.pmesh.protocol.wire.Chunk;
+import dev.pmesh.protocol.wire.ClusterStatus;
+import dev.pmesh.protocol.wire.CommitReply;
+import dev.pmesh.protocol.wire.CommitRequest;
+import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.EarlierCopies;
+import dev.pmesh.protocol.wire.FenceProgress;
+import dev.pmesh.protocol.wire.FenceRequest;
+import dev.pmesh.protocol.wire.NodeStatus;
+import dev.pmesh.protocol.wire.PolicyQuery;
+import dev.pmesh.protocol.wire.ShadowRequest;
+import dev.pmesh.protocol.wire.StoredPolicy;
+import dev.pmesh.protocol.wire.VersionInfo;
+import dev.pmesh.protocol.wire.WaiveRequest;
+import dev.pmesh.protocol.wire.Waiver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/** The admin API, as any root serves it. {@link Access} has checked the caller's role. */
+final class AdminService extends AdminGrpc.AdminImplBase {
+  private static final Duration SURVEY_PATIENCE = Duration.ofSeconds(2);
+
+  private final Consensus consensus;
+  private final PolicyDesk desk;
+  private final CopyDesk copies;
+  private final Survey survey;
+  private final Channels channels;
+
+  AdminService(
+      Consensus consensus, PolicyDesk desk, CopyDesk copies, Survey survey, Channels channels) {
+    this.copies = copies;
+    this.consensus = consensus;
+    this.desk = desk;
+    this.survey = survey;
+    this.channels = channels;
+  }
+
+  @Override
+  public void commit(CommitRequest request, StreamObserver<CommitReply> out) {
+    Replies.one(out, () -> desk.commit(request, Access.caller().name()));
+  }
+
+  @Override
+  public void fence(FenceRequest request, StreamObserver<FenceProgress> out) {
+    long version = request.getVersion();
+    Replies.many(
+        out,
+        () -> {
+          Ledger ledger = having(version);
+          var fenced = new FenceWatch(version, ledger, survey, channels).follow(out::onNext);
+          if (fenced.isPresent()) {
+            boolean settled = copies.settle(ledger, version);
+            out.onNext(fenced.get().setFenced(settled).setCheckingCopies(!settled).build());
+          }
+        });
+  }
+
+  @Override
+  public void copies(Change change, StreamObserver<EarlierCopies> out) {
+    Replies.one(out, () -> desk.copies(change));
+  }
+
+  @Override
+  public void waive(WaiveRequest request, StreamObserver<Waiver> out) {
+    Replies.one(out, () -> desk.waive(request, Access.caller().name()));
+  }
+
+  @Override
+  public void approve(ApproveRequest request, StreamObserver<ApproveReply> out) {
+    Replies.one(out, () -> desk.approve(request, Access.caller().name()));
+  }
+
+  @Override
+  public void shadow(ShadowRequest request, StreamObserver<Empty> out) {
+    Replies.none(out, () -> desk.shadow(request));
+  }
+
+  @Override
+  public void getPolicy(PolicyQuery query, StreamObserver<StoredPolicy> out) {
+    Replies.one(out, () -> desk.find(query));
+  }
+
+  @Override
+  public void history(Empty request, StreamObserver<VersionInfo> out) {
+    Replies.many(
+        out, () -> consensus.read().history().versions().forEach(v -> out.onNext(v.getInfo())));
+  }
+
+  @Override
+  public void status(Empty request, StreamObserver<ClusterStatus> out) {
+    Replies.one(out, this::status);
+  }
+
+  @Override
+  public void getDirectory(Empty request, StreamObserver<Directory> out) {
+    Replies.one(out, () -> consensus.read().view().directory());
+  }
+
+  @Override
+  public void setCellState(CellEntry change, StreamObserver<Empty> out) {
+    Replies.none(out, () -> consensus.write(Ledger.command().setCellState(change)));
+  }
+
+  @Override
+  public void backup(Empty request, StreamObserver<Chunk> out) {
+    Replies.chunks(out, () -> StateFile.encode(consensus.read().save()));
+  }
+
+  private ClusterStatus status() {
+    ClusterStatus.Builder status = ClusterStatus.newBuilder();
+    consensus
+        .local()
+        .map(Ledger::view)
+        .ifPresent(
+            view ->
+                status
+                    .setVersion(view.policy().version())
+                    .setSuspended(view.suspended())
+                    .setDirectory(view.directory()));
+    Directory directory = status.getDirectory();
+    List<NodeStatus> nodes = survey.take(directory, SURVEY_PATIENCE).join();
+    long fenced =
+        Rosters.fenced(directory.getRoster(), nodes.stream().map(NodeStatus::getRoot).toList());
+    return status.setFenced(Math.min(fenced, status.getVersion())).addAllNodes(nodes).build();
+  }
+
+  /** A ledger that has applied the version, without asking the leader if this root's has. */
+  private Ledger having(long version) throws IOException {
+    Ledger ledger = consensus.local().orElseThrow(Consensus::notMember);
+    if (ledger.view().policy().version() < version) {
+      ledger = consensus.read();
+    }
+    ledger.history().version(version);
+    return ledger;
+  }
+}

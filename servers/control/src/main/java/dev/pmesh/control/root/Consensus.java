@@ -1,0 +1,132 @@
+package dev.pmesh.control.root;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.ledger.Seeds;
+import dev.pmesh.control.raft.Replica;
+import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.wire.Command;
+import dev.pmesh.protocol.wire.ConsensusGrpc;
+import dev.pmesh.protocol.wire.Outcome;
+import dev.pmesh.protocol.wire.RegistryReply;
+import dev.pmesh.protocol.wire.RegistryRequest;
+import io.grpc.Context;
+import io.grpc.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+
+/** Linearizable writes and reads of the ledger, from any member. */
+final class Consensus {
+  /** Longer than an election, and shorter than the time that callers allow one root. */
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  private static final Duration PAUSE = Duration.ofMillis(25);
+  private static final Duration BETWEEN_REGISTRY_READS = Duration.ofMillis(25);
+  private static final int FORWARD_MILLIS = 1_000;
+  private static final int BYTES_A_MILLISECOND = 500;
+
+  private final Supplier<Incarnation> current;
+  private final Channels channels;
+  private final SharedRead registryReads = new SharedRead(this::read, BETWEEN_REGISTRY_READS);
+
+  Consensus(Supplier<Incarnation> current, Channels channels) {
+    this.current = current;
+    this.channels = channels;
+  }
+
+  /** What this root has applied, which may be behind. Absent unless it is a member. */
+  Optional<Ledger> local() {
+    return current.get().ledger();
+  }
+
+  /** The ledger with all that was committed before this call. */
+  Ledger read() throws IOException {
+    Incarnation self = member();
+    Replica replica = self.replica().orElseThrow(Consensus::notMember);
+    replica.awaitApplied(submit(replica, Ledger.command().build()), PATIENCE);
+    return self.ledger().orElseThrow(Consensus::notMember);
+  }
+
+  /** Commits a command that is safe to apply twice, and throws if the ledger rejects it. */
+  Outcome write(Command.Builder command) throws IOException {
+    return accepted(submit(member().replica().orElseThrow(Consensus::notMember), command.build()));
+  }
+
+  RegistryReply registry(RegistryRequest request) throws IOException {
+    if (local().orElseThrow(Consensus::notMember).view().suspended()) {
+      throw Seeds.suspended();
+    }
+    return request.hasRaise() || request.hasSwap()
+        ? write(Ledger.command().setId(request.getId()).setRegistry(request)).getRegistry()
+        : registryReads.get().read(request);
+  }
+
+  static Outcome accepted(Outcome outcome) {
+    if (outcome.getCode() != Status.Code.OK.value()) {
+      throw Status.fromCodeValue(outcome.getCode())
+          .withDescription(outcome.getMessage())
+          .asRuntimeException();
+    }
+    return outcome;
+  }
+
+  static IOException notMember() {
+    return new IOException(
+        "this root has not been admitted since it started; that takes a running majority of the"
+            + " other roots, or all roots together");
+  }
+
+  private Incarnation member() throws IOException {
+    Incarnation self = current.get();
+    if (self.ledger().isEmpty()) {
+      throw notMember();
+    }
+    return self;
+  }
+
+  private Outcome submit(Replica replica, Command command) throws IOException {
+    long end = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      try {
+        return replica.isLeader() ? replica.submit(command) : forward(replica, command);
+      } catch (IOException e) {
+        // After a cold start it is a later incarnation that can answer, so the caller should retry.
+        if (!replica.isAlive() || System.nanoTime() - end > 0 || Context.current().isCancelled()) {
+          throw e;
+        }
+        Uninterruptibles.sleepUninterruptibly(PAUSE);
+      }
+    }
+  }
+
+  private Outcome forward(Replica replica, Command command) throws IOException {
+    String leader =
+        replica.leaderAddress().orElseThrow(() -> new IOException("the roots have no leader"));
+    Future<Outcome> outcome =
+        ConsensusGrpc.newFutureStub(channels.to(leader))
+            .withDeadlineAfter(
+                FORWARD_MILLIS + command.getSerializedSize() / BYTES_A_MILLISECOND,
+                TimeUnit.MILLISECONDS)
+            .submit(command);
+    while (true) {
+      try {
+        return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(outcome, PAUSE));
+      } catch (ExecutionException e) {
+        throw new IOException("the leader at " + leader + " did not commit: " + e.getMessage(), e);
+      } catch (TimeoutException e) {
+        // A frozen leader is waited for only until there is another.
+        if (replica.leaderAddress().filter(now -> !now.equals(leader)).isPresent()) {
+          outcome.cancel(false);
+          throw new IOException("the root at " + leader + " no longer leads", e);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.pmesh.control.root;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.protocol.internal.lease.Rosters;
+import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.internal.link.Directories;
+import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.FenceProgress;
+import dev.pmesh.protocol.wire.GrantorStatus;
+import dev.pmesh.protocol.wire.LeaseInfo;
+import dev.pmesh.protocol.wire.NodeStatus;
+import dev.pmesh.protocol.wire.ProbeRequest;
+import dev.pmesh.protocol.wire.RootReport;
+import dev.pmesh.protocol.wire.Seat;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+
+/** Follows one version's fence for a second at most. It keeps no state, so any root can do it. */
+final class FenceWatch {
+  private static final Duration SPELL = Duration.ofSeconds(1);
+  private static final Duration RETRY = Duration.ofMillis(50);
+
+  /** Most fences are over by then, and are spared the survey. */
+  private static final Duration BEFORE_SURVEY = Duration.ofMillis(300);
+
+  private final long version;
+  private final Ledger ledger;
+  private final Survey survey;
+  private final Semaphore news = new Semaphore(0);
+  private final Peers roots;
+
+  /** The ledger must have applied the version. */
+  FenceWatch(long version, Ledger ledger, Survey survey, Channels channels) {
+    this.version = version;
+    this.ledger = ledger;
+    this.survey = survey;
+    this.roots = new Peers(channels, Directories.roots(ledger.view().directory()), news::release);
+  }
+
+  /** Tells whom it waits for, and gives the last step if the version is fenced in time. */
+  Optional<FenceProgress.Builder> follow(Consumer<FenceProgress> out) {
+    long start = System.nanoTime();
+    CompletableFuture<List<NodeStatus>> nodes = null;
+    boolean told = false;
+    for (long waited = 0; waited < SPELL.toNanos(); waited = System.nanoTime() - start) {
+      Directory directory = ledger.view().directory();
+      List<RootReport> reports = roots.reports();
+      if (Rosters.fenced(directory.getRoster(), reports) >= version) {
+        return Optional.of(progress(directory, reports));
+      }
+      if (nodes == null && waited > BEFORE_SURVEY.toNanos()) {
+        nodes = survey.take(directory, SPELL.dividedBy(2));
+      } else if (nodes != null && nodes.isDone() && !told) {
+        told = true;
+        out.accept(blame(progress(directory, reports), nodes.join()));
+      }
+      roots.probe(ProbeRequest.newBuilder().setClear(version).build());
+      var unused = Uninterruptibles.tryAcquireUninterruptibly(news, RETRY);
+    }
+    return Optional.empty();
+  }
+
+  private FenceProgress.Builder progress(Directory directory, List<RootReport> reports) {
+    FenceProgress.Builder progress = FenceProgress.newBuilder().setVersion(version);
+    for (Seat seat : directory.getRoster().getSeatsList()) {
+      if (reports.stream().anyMatch(r -> r.getSeat().equals(seat) && r.getClear() >= version)) {
+        progress.addClearRoots(seat.getName());
+      } else {
+        progress.addWaitingRoots(seat.getName());
+      }
+    }
+    return progress;
+  }
+
+  /** Names the enforcers that wardens wait for, and the wardens that are late by themselves. */
+  private FenceProgress blame(FenceProgress.Builder progress, List<NodeStatus> nodes) {
+    Set<String> excused = new HashSet<>();
+    Set<Long> named = new HashSet<>();
+    for (NodeStatus node : nodes) {
+      GrantorStatus warden = node.getAsWarden();
+      if (warden.getLaggingCount() > 0) {
+        excused.add(node.getNode().getName());
+      }
+      name(progress, node, warden.getLaggingList(), named);
+    }
+    for (NodeStatus node : nodes) {
+      var wardens = node.getAsRoot().getLaggingList().stream();
+      name(progress, node, wardens.filter(w -> !excused.contains(w.getHolder())).toList(), named);
+    }
+    long leases = nodes.stream().mapToLong(node -> node.getAsWarden().getLaggingTotal()).sum();
+    return progress.setWaitingLeases(leases).build();
+  }
+
+  private void name(
+      FenceProgress.Builder progress, NodeStatus grantor, List<LeaseInfo> leases, Set<Long> named) {
+    for (LeaseInfo lease : leases) {
+      if (lease.getFloor() < version && named.add(lease.getIncarnation())) {
+        progress.addWaitingFor(lease.toBuilder().setGrantor(grantor.getNode().getName()));
+      }
+    }
+  }
+}

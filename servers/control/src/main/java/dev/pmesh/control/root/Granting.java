@@ -1,0 +1,114 @@
+package dev.pmesh.control.root;
+
+import com.google.common.util.concurrent.Monitor;
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.ledger.Seeds;
+import dev.pmesh.control.raft.Replica;
+import dev.pmesh.control.rpc.LeaseEndpoint;
+import dev.pmesh.protocol.internal.lease.Root;
+import dev.pmesh.protocol.internal.link.LeaseThread;
+import dev.pmesh.protocol.wire.Roster;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the lease side of a root on its own thread, and keeps it up to date with the ledger. */
+final class Granting {
+  private static final Logger LOG = LoggerFactory.getLogger(Granting.class);
+
+  private final LeaseThread thread = new LeaseThread();
+  private final Monitor clearing = new Monitor();
+  private final Root root = new Root(System::nanoTime, this::setClear);
+  private final LeaseEndpoint endpoint = new LeaseEndpoint(root, thread);
+  private volatile long clear;
+  private volatile Roster roster = Roster.getDefaultInstance();
+  private @Nullable Replica replica;
+  private Ledger.@Nullable View published;
+  private long incarnation;
+  private boolean serving;
+
+  LeaseEndpoint endpoint() {
+    return endpoint;
+  }
+
+  long clear() {
+    return clear;
+  }
+
+  long witnessed() {
+    return root.witnessed();
+  }
+
+  /** The roster that grants name from now on. */
+  Roster roster() {
+    return roster;
+  }
+
+  void awaitClear(long version, Duration patience) {
+    if (clearing.enterWhenUninterruptibly(clearing.newGuard(() -> clear >= version), patience)) {
+      clearing.leave();
+    }
+  }
+
+  void start(long incarnation, Replica replica) {
+    thread.await(
+        () -> {
+          this.incarnation = incarnation;
+          this.replica = replica;
+          publish();
+        });
+  }
+
+  /** No grant is given after this returns. */
+  void stop() {
+    thread.await(
+        () -> {
+          replica = null;
+          serving = false;
+          root.stop();
+        });
+  }
+
+  void ledgerChanged() {
+    thread.execute(this::publish);
+  }
+
+  private void publish() {
+    Ledger.View view = replica == null ? null : replica.ledger().orElseThrow().view();
+    if (view == null || (serving && view.equals(published))) {
+      return;
+    }
+    if (view.suspended() && (published == null || !published.suspended())) {
+      LOG.error(
+          "No leases are given, since {} (the roots have version {}, and holders have had {})",
+          Seeds.suspended().getStatus().getDescription(),
+          view.policy().version(),
+          root.witnessed());
+    }
+    published = view;
+    if (view.suspended()) {
+      serving = false;
+      root.stop();
+    } else {
+      root.applied(view.lineage(), view.policy(), view.directory());
+      if (!serving) {
+        serving = true;
+        // Before the first policy there was nothing to grant, and so nothing to wait out.
+        long earlierTerm = view.policy().version() == 0 ? 0 : view.longestTermMillis();
+        root.serve(incarnation, TimeUnit.MILLISECONDS.toNanos(earlierTerm));
+      }
+    }
+    roster = view.directory().getRoster();
+  }
+
+  private void setClear(long version) {
+    clearing.enter();
+    try {
+      clear = version;
+    } finally {
+      clearing.leave();
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package dev.pmesh.control.root;
+
+import com.google.protobuf.ByteString;
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.ledger.Seeds;
+import dev.pmesh.control.raft.Replica;
+import dev.pmesh.control.raft.RootDisk;
+import dev.pmesh.control.raft.StateFile;
+import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.internal.lease.Rosters;
+import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.wire.ConsensusGrpc;
+import dev.pmesh.protocol.wire.Founding;
+import dev.pmesh.protocol.wire.RaftGroupName;
+import dev.pmesh.protocol.wire.RootReport;
+import dev.pmesh.protocol.wire.RootReport.Phase;
+import dev.pmesh.protocol.wire.RootState;
+import dev.pmesh.protocol.wire.Roster;
+import dev.pmesh.protocol.wire.Seat;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a root, from waiting to being a member. Only the root's own thread changes it. */
+final class Incarnation {
+  private final RootDisk disk;
+  private final Channels channels;
+  private final Granting granting;
+  private final RootState remains;
+  private long pledgedAt;
+  private volatile RootReport report;
+  private volatile @Nullable ByteString seed;
+  private volatile @Nullable Replica replica;
+
+  Incarnation(
+      RootReport waiting, RootState remains, RootDisk disk, Channels channels, Granting granting) {
+    this.report = waiting;
+    this.remains = remains;
+    this.disk = disk;
+    this.channels = channels;
+    this.granting = granting;
+  }
+
+  Seat seat() {
+    return report.getSeat();
+  }
+
+  RootReport report() {
+    RootReport.Builder now = report.toBuilder();
+    now.setLeader(replica().map(Replica::isLeader).orElse(false));
+    if (now.getPhase() == Phase.MEMBER) {
+      now.setRoster(granting.roster()).setClear(granting.clear());
+    } else if (now.getPhase() == Phase.STARTED) {
+      replica()
+          .flatMap(Replica::ledger)
+          .ifPresent(ledger -> now.setRoster(ledger.view().directory().getRoster()));
+    }
+    // Read last: if this life ended meanwhile, the figures above may be its successor's.
+    return replica != null || now.getPhase() == Phase.WAITING
+        ? now.build()
+        : now.clearClear().setRoster(Roster.getDefaultInstance()).build();
+  }
+
+  Optional<Replica> replica() {
+    return Optional.ofNullable(replica);
+  }
+
+  /** The ledger, once this is a member. */
+  Optional<Ledger> ledger() {
+    return report.getPhase() == Phase.MEMBER
+        ? replica().flatMap(Replica::ledger)
+        : Optional.empty();
+  }
+
+  boolean foundedWithin(Duration time) {
+    return report.hasPledge() && System.nanoTime() - pledgedAt < time.toNanos();
+  }
+
+  void pledge(Founding founding) throws IOException {
+    disk.pledge(founding.getGroup().getEpoch());
+    pledgedAt = System.nanoTime();
+    if (founding.getSource().equals(seat().getName())) {
+      seed = StateFile.encode(Seeds.of(remains, founding));
+    }
+    report = report.toBuilder().setPledge(founding).build();
+  }
+
+  /** As a founding's source: what the other founders start from. */
+  ByteString seed(Founding founding) throws IOException {
+    ByteString bytes = seed;
+    if (bytes == null || !founding.equals(report.getPledge())) {
+      throw new IOException("this root is not the source of that founding");
+    }
+    return bytes;
+  }
+
+  void found() throws IOException {
+    Founding founding = report.getPledge();
+    ByteString bytes = seed;
+    if (bytes == null) {
+      Roster founders = Roster.newBuilder().addAllSeats(founding.getSeatsList()).build();
+      String source = Rosters.seat(founders, founding.getSource()).orElseThrow().getAddress();
+      bytes =
+          AdminClient.join(
+              ConsensusGrpc.newBlockingStub(channels.to(source))
+                  .withDeadlineAfter(30, TimeUnit.SECONDS)
+                  .seed(founding));
+    }
+    start(founding.getGroup(), StateFile.decode(bytes, "the founding state"));
+  }
+
+  void join(RaftGroupName group) throws IOException {
+    start(group, null);
+  }
+
+  void serve() throws IOException {
+    granting.start(seat().getIncarnation(), replica().orElseThrow());
+    report = report.toBuilder().setPhase(Phase.MEMBER).build();
+    disk.keepOnly(seat().getIncarnation());
+  }
+
+  void end() throws IOException {
+    granting.stop();
+    Replica running = replica;
+    replica = null;
+    if (running != null) {
+      running.close();
+    }
+  }
+
+  private void start(RaftGroupName group, @Nullable RootState state) throws IOException {
+    var store = disk.storeOf(seat().getIncarnation());
+    replica = new Replica(seat(), group, state, store, channels, granting::ledgerChanged);
+    report = report.toBuilder().setPhase(Phase.STARTED).setGroup(group).build();
+  }
+}

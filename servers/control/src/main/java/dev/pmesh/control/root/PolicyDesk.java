@@ -1,0 +1,219 @@
+package dev.pmesh.control.root;
+
+import com.google.protobuf.ByteString;
+import dev.pmesh.audit.RootAuditWriter;
+import dev.pmesh.control.ledger.History;
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.ledger.Seeds;
+import dev.pmesh.control.raft.Replica;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.PolicyCompiler;
+import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.audit.AuditId;
+import dev.pmesh.protocol.internal.link.Directories;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.wire.Approval;
+import dev.pmesh.protocol.wire.ApproveReply;
+import dev.pmesh.protocol.wire.ApproveRequest;
+import dev.pmesh.protocol.wire.Change;
+import dev.pmesh.protocol.wire.Command;
+import dev.pmesh.protocol.wire.CommitReply;
+import dev.pmesh.protocol.wire.CommitRequest;
+import dev.pmesh.protocol.wire.EarlierCopies;
+import dev.pmesh.protocol.wire.NewVersion;
+import dev.pmesh.protocol.wire.Outcome;
+import dev.pmesh.protocol.wire.PolicyQuery;
+import dev.pmesh.protocol.wire.PolicyUpdate;
+import dev.pmesh.protocol.wire.ShadowRequest;
+import dev.pmesh.protocol.wire.StoredPolicy;
+import dev.pmesh.protocol.wire.WaiveRequest;
+import dev.pmesh.protocol.wire.Waiver;
+import io.grpc.Status;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Validates policy changes, and commits those that have the approvals they need. */
+final class PolicyDesk {
+  private static final int MAX_COMMENT_CHARS = 1_000;
+
+  private final Consensus consensus;
+  private final PolicyCompiler compiler;
+  private final CopyDesk copies;
+  private final Credentials credentials;
+
+  PolicyDesk(
+      Consensus consensus, PolicyCompiler compiler, CopyDesk copies, Credentials credentials) {
+    this.copies = copies;
+    this.credentials = credentials;
+    this.compiler = compiler;
+    this.consensus = consensus;
+  }
+
+  CommitReply commit(CommitRequest request, String admin) throws IOException {
+    requireShort(request.getComment());
+    Ledger ledger = consensus.read();
+    // In this order: if an earlier attempt is applied in between, its outcome is found.
+    Ledger.View view = ledger.view();
+    Optional<Outcome> earlier = ledger.outcome(request.getId());
+    if (earlier.isPresent()) {
+      return Consensus.accepted(earlier.get()).getCommit();
+    }
+    if (request.hasReplaces()) {
+      Ledger.requireCurrent(request.getReplaces(), view.policy());
+    }
+    if (view.suspended() && !request.getResume()) {
+      throw Seeds.suspended();
+    }
+    // Side by side, as compressing a large text takes as long as compiling a small change to it.
+    var gzipped = CompletableFuture.supplyAsync(() -> History.gzip(request.getChange().getYaml()));
+    Proposal proposal = Proposal.of(request.getChange(), view.policy(), ledger.history(), compiler);
+    String digest = proposal.digest();
+    List<String> approvers = ledger.approvers(digest);
+    proposal.requireApproval(approvers);
+    boolean grows = proposal.growsSources();
+    // With no leases nobody can answer for the flows, and the look after the fence still follows.
+    List<String> notes =
+        grows && !view.suspended() ? copies.admit(request.getId(), ledger, proposal) : List.of();
+    Policy next = view.suspended() ? proposal.pastLostVersions() : proposal.next();
+    NewVersion.Builder version =
+        NewVersion.newBuilder()
+            .setReplaces(view.policy().version())
+            .setDelta(ByteString.copyFrom(next.deltaFrom(view.policy())))
+            .setGzippedYaml(
+                request.getChange().hasYaml() ? gzipped.join() : History.gzip(proposal.yaml()))
+            .setGrowsSources(grows)
+            .setResume(request.getResume());
+    version
+        .getInfoBuilder()
+        .setVersion(next.version())
+        .setCommittedMillis(System.currentTimeMillis())
+        .setAuthor(admin)
+        .setComment(request.getComment())
+        .addAllApprovedBy(approvers)
+        .addAllWaivers(ledger.waivers(digest));
+    Outcome outcome = write(Ledger.command().setId(request.getId()).setVersion(version));
+    return outcome.getCommit().toBuilder().addAllNotes(notes).build();
+  }
+
+  ApproveReply approve(ApproveRequest request, String owner) throws IOException {
+    Ledger ledger = consensus.read();
+    Policy current = ledger.view().policy();
+    if (request.hasReplaces()) {
+      Ledger.requireCurrent(request.getReplaces(), current);
+    }
+    Proposal proposal = Proposal.of(request.getChange(), current, ledger.history(), compiler);
+    Map<String, List<String>> required = proposal.required();
+    List<String> reasons = required.get(owner);
+    if (reasons == null) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription(
+              "this change needs no approval from %s; it needs %s"
+                  .formatted(
+                      owner, required.isEmpty() ? "none at all" : "that of " + required.keySet()))
+          .asRuntimeException();
+    }
+    String digest = proposal.digest();
+    write(
+        Ledger.command()
+            .setApproval(
+                Approval.newBuilder()
+                    .setReplaces(current.version())
+                    .setDigest(digest)
+                    .setOwner(owner)));
+    List<String> approvers = consensus.read().approvers(digest);
+    return ApproveReply.newBuilder()
+        .setReplaces(current.version())
+        .setDigest(digest)
+        .addAllReasons(reasons)
+        .addAllApprovedBy(approvers)
+        .addAllMissing(required.keySet().stream().filter(o -> !approvers.contains(o)).toList())
+        .build();
+  }
+
+  EarlierCopies copies(Change change) throws IOException {
+    Ledger ledger = consensus.read();
+    return copies.preview(
+        ledger, Proposal.of(change, ledger.view().policy(), ledger.history(), compiler));
+  }
+
+  Waiver waive(WaiveRequest request, String owner) throws IOException {
+    requireShort(request.getReason());
+    if (request.getReason().isBlank()) {
+      throw Status.INVALID_ARGUMENT.withDescription("a waiver needs a reason").asRuntimeException();
+    }
+    Ledger ledger = consensus.read();
+    Policy current = ledger.view().policy();
+    if (request.hasReplaces()) {
+      Ledger.requireCurrent(request.getReplaces(), current);
+    }
+    Proposal proposal = Proposal.of(request.getChange(), current, ledger.history(), compiler);
+    Waiver wanted = Waiving.of(request, owner, copies.preview(ledger, proposal));
+    List<Cell> cells = Directories.activeCells(ledger.view().directory());
+    AuditId id = RootAuditWriter.record(credentials, cells, Waiving.records(wanted, proposal));
+    Waiver waiver = wanted.toBuilder().setAuditId(id.toString()).build();
+    write(
+        Ledger.command()
+            .setApproval(
+                Approval.newBuilder()
+                    .setReplaces(current.version())
+                    .setDigest(proposal.digest())
+                    .setWaiver(waiver)));
+    return waiver;
+  }
+
+  void shadow(ShadowRequest request) throws IOException {
+    PolicyUpdate.Builder candidate = PolicyUpdate.newBuilder();
+    if (request.hasYaml()) {
+      Ledger ledger = consensus.read();
+      Policy current = ledger.view().policy();
+      Change change = Change.newBuilder().setYaml(request.getYaml()).build();
+      Policy next = Proposal.of(change, current, ledger.history(), compiler).next();
+      candidate.setBase(current.version()).setVersion(next.version());
+      candidate.setContent(ByteString.copyFrom(next.deltaFrom(current)));
+    }
+    write(Ledger.command().setShadow(candidate));
+  }
+
+  StoredPolicy find(PolicyQuery query) throws IOException {
+    Ledger ledger = consensus.read();
+    Policy current = ledger.view().policy();
+    History history = ledger.history();
+    long version = query.hasVersion() ? query.getVersion() : current.version();
+    if (query.hasAtMillis()) {
+      version =
+          history
+              .last(stored -> stored.getInfo().getCommittedMillis() <= query.getAtMillis())
+              .map(stored -> stored.getInfo().getVersion())
+              .orElse(0L);
+    }
+    Policy policy = version == current.version() ? current : history.policy(version);
+    StoredPolicy.Builder found =
+        StoredPolicy.newBuilder().setEncoded(ByteString.copyFrom(policy.encode()));
+    if (version != 0) {
+      NewVersion stored = history.version(version);
+      found.setInfo(stored.getInfo());
+      History.yaml(stored).ifPresent(found::setYaml);
+    }
+    return found.build();
+  }
+
+  private static void requireShort(String comment) {
+    if (comment.length() > MAX_COMMENT_CHARS) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription("a comment has at most " + MAX_COMMENT_CHARS + " characters")
+          .asRuntimeException();
+    }
+  }
+
+  private Outcome write(Command.Builder command) throws IOException {
+    if (command.build().getSerializedSize() > Replica.MAX_COMMAND_BYTES) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription("the change takes more than 8 MB when compiled; apply it in parts")
+          .asRuntimeException();
+    }
+    return consensus.write(command);
+  }
+}

@@ -1,0 +1,83 @@
+package dev.pmesh.control.root;
+
+import com.google.common.base.Ascii;
+import com.google.common.hash.Hashing;
+import dev.pmesh.control.ledger.History;
+import dev.pmesh.control.ledger.Seeds;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.PolicyCompiler;
+import dev.pmesh.policy.PolicyException;
+import dev.pmesh.policy.internal.review.Approvals;
+import dev.pmesh.policy.internal.review.Growth;
+import dev.pmesh.protocol.wire.Change;
+import io.grpc.Status;
+import java.util.List;
+import java.util.Map;
+
+/** A valid change: the current policy, and the one that a text would turn it into. */
+record Proposal(Policy current, Policy next, String yaml) {
+  /** A status's description travels in a header. */
+  private static final int MAX_REASON_CHARS = 2_000;
+
+  private static final int LOST_CATEGORIES = 256;
+  private static final int LOST_PURPOSES = 64;
+
+  static Proposal of(Change change, Policy current, History history, PolicyCompiler compiler) {
+    try {
+      if (!change.hasRollbackTo()) {
+        return new Proposal(current, compiler.next(current, change.getYaml()), change.getYaml());
+      }
+      long target = change.getRollbackTo();
+      String yaml =
+          History.yaml(history.version(target))
+              .orElseThrow(
+                  Status.NOT_FOUND.withDescription("the text of version " + target + " is gone")
+                      ::asRuntimeException);
+      return new Proposal(current, compiler.rollBack(current, yaml), yaml);
+    } catch (PolicyException e) {
+      throw Status.INVALID_ARGUMENT.withDescription(e.getMessage()).asRuntimeException();
+    }
+  }
+
+  /** Names exactly this change to exactly this version. */
+  String digest() {
+    return Hashing.sha256().hashBytes(next.deltaFrom(current)).toString();
+  }
+
+  /** The owners who must approve, with what each would agree to. */
+  Map<String, List<String>> required() {
+    return Approvals.required(current, next);
+  }
+
+  void requireApproval(List<String> approvers) {
+    List<String> missing =
+        required().entrySet().stream()
+            .filter(owner -> !approvers.contains(owner.getKey()))
+            .map(owner -> "\n  " + owner.getKey() + ": " + String.join("; ", owner.getValue()))
+            .toList();
+    if (!missing.isEmpty()) {
+      throw Status.PERMISSION_DENIED
+          .withDescription(
+              "this change loosens the policy, and these owners have not approved it:"
+                  + Ascii.truncate(String.join("", missing), MAX_REASON_CHARS, " ..."))
+          .asRuntimeException();
+    }
+  }
+
+  /**
+   * The next policy after a restore. Enforcers may hold lost versions, and stored labels may use
+   * ids that those gave out, so neither the numbers nor the ids may be used again.
+   */
+  Policy pastLostVersions() {
+    long version = Seeds.pastAllLost(next.version());
+    return current.skip(version, LOST_CATEGORIES, LOST_PURPOSES).rollBack(yaml);
+  }
+
+  Growth growth() {
+    return Growth.between(current, next);
+  }
+
+  boolean growsSources() {
+    return !growth().sources().isEmpty();
+  }
+}

@@ -1,0 +1,74 @@
+package dev.pmesh.control.root;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.Empty;
+import dev.pmesh.audit.copies.Evidence;
+import dev.pmesh.audit.query.AuditReader;
+import dev.pmesh.audit.query.FlowReport;
+import dev.pmesh.control.ledger.History;
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.protocol.internal.link.Directories;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.wire.Directory;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+
+/** Has every enforcer report its counts, and then reads all that were ever reported. */
+record RollCall(Consensus consensus, Credentials credentials) {
+  /** Once answers have stopped coming for this long, the rest count as gaps. */
+  private static final Duration SILENCE = Duration.ofSeconds(3);
+
+  private static final Duration PAUSE = Duration.ofMillis(50);
+
+  /** Every running enforcer has a report this recent. */
+  private static final Duration RECENT = Duration.ofSeconds(90);
+
+  /** A report's time is by its enforcer's clock, which may be ahead. */
+  private static final Instant END = Instant.ofEpochMilli(Long.MAX_VALUE);
+
+  /** Each flow that was let through before this call is in the result, or in one of its gaps. */
+  Evidence take() throws IOException {
+    consensus.write(Ledger.command().setRollCall(Empty.getDefaultInstance()));
+    Ledger ledger = consensus.read();
+    Directory directory = ledger.view().directory();
+    History history = ledger.history();
+    try (var audit = new AuditReader(credentials, () -> Directories.auditCells(directory))) {
+      awaitAnswers(audit, directory.getRollCall());
+      long founded = history.versions().get(0).getInfo().getCommittedMillis();
+      Evidence evidence =
+          Evidence.of(audit.flows(Instant.EPOCH, END), directory.getRollCall(), founded);
+      return history.hasHoles()
+          ? evidence.doubting("the control plane was once restored")
+          : evidence;
+    } catch (StatusRuntimeException e) {
+      return Evidence.none(String.valueOf(e.getStatus().getDescription()));
+    }
+  }
+
+  private static void awaitAnswers(AuditReader audit, long rollCall) {
+    long fewest = Long.MAX_VALUE;
+    long end = System.nanoTime() + SILENCE.toNanos();
+    while (fewest > 0 && System.nanoTime() - end < 0) {
+      Uninterruptibles.sleepUninterruptibly(PAUSE);
+      long awaited = awaited(audit, rollCall);
+      if (awaited < fewest) {
+        fewest = awaited;
+        end = System.nanoTime() + SILENCE.toNanos();
+      }
+    }
+  }
+
+  /** Wardens that have just started answer in a moment, so they are waited for as well. */
+  private static long awaited(AuditReader audit, long rollCall) {
+    Instant now = Instant.now();
+    try {
+      FlowReport recent = audit.flows(now.minus(RECENT), END);
+      int wardens = Math.max(0, recent.completeness().unreached().size() - 1);
+      return recent.awaited(rollCall, now.toEpochMilli()) + wardens;
+    } catch (StatusRuntimeException noWarden) {
+      return Long.MAX_VALUE;
+    }
+  }
+}

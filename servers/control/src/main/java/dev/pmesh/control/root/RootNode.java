@@ -1,0 +1,286 @@
+package dev.pmesh.control.root;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.control.NodeConfig;
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.raft.Replica;
+import dev.pmesh.control.raft.RootDisk;
+import dev.pmesh.control.raft.RootDisk.Remains;
+import dev.pmesh.control.raft.StateFile;
+import dev.pmesh.control.rpc.LeaseEndpoint;
+import dev.pmesh.control.rpc.RegistryService;
+import dev.pmesh.policy.PolicyCompiler;
+import dev.pmesh.protocol.Member;
+import dev.pmesh.protocol.internal.lease.LeaderWatch;
+import dev.pmesh.protocol.internal.lease.Membership;
+import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.internal.link.RandomIds;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.wire.ConsensusGrpc;
+import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.ProbeRequest;
+import dev.pmesh.protocol.wire.RootReport;
+import dev.pmesh.protocol.wire.Seat;
+import io.grpc.BindableService;
+import io.grpc.StatusRuntimeException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A root: carries out what {@link Membership} decides, one incarnation after another. */
+public final class RootNode implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(RootNode.class);
+  private static final Duration FOUNDING = Duration.ofMillis(10);
+  private static final Duration EAGER = Duration.ofMillis(50);
+  private static final Duration CALM = Duration.ofMillis(250);
+
+  private static final Duration SETTLED = Duration.ofSeconds(2);
+  private static final Duration JUST_FOUNDED = Duration.ofSeconds(15);
+  private static final Duration ROLLBACK_WATCH = Duration.ofMinutes(5);
+
+  private final NodeConfig config;
+  private final Channels channels;
+  private final Runnable onReplaced;
+  private final RootDisk disk;
+  private final Remains backup;
+  private final Peers peers;
+  private final LeaderWatch leaderWatch;
+  private final Granting granting = new Granting();
+  private final PolicyCompiler compiler = new PolicyCompiler();
+  private final CompilerWarmUp rehearsal = new CompilerWarmUp(compiler);
+  private final Semaphore news = new Semaphore(0);
+  private final Thread thread = new Thread(this::run, "pmesh-root");
+  private final Consensus consensus;
+  private final CopyDesk copies;
+  private final PolicyDesk desk;
+  private Future<?> rollbackCheck = CompletableFuture.completedFuture(null);
+  private volatile Incarnation current;
+  private volatile boolean running = true;
+  private volatile boolean settled;
+
+  /** Reads the disk. {@code onReplaced} is called if another process takes this root's seat. */
+  public RootNode(
+      NodeConfig config, Credentials credentials, Channels channels, Runnable onReplaced)
+      throws IOException {
+    this.config = config;
+    this.channels = channels;
+    this.onReplaced = onReplaced;
+    disk = new RootDisk(config.dir().resolve("root"));
+    Path restore = config.restore();
+    backup = restore == null ? Remains.NONE : Remains.ofBackup(StateFile.read(restore));
+    var others = config.roots().stream().filter(root -> !root.name().equals(config.name()));
+    peers = new Peers(channels, others.toList(), news::release);
+    peers.watchConnections();
+    leaderWatch = new LeaderWatch(config.roots().size());
+    current = incarnate();
+    consensus = new Consensus(() -> current, channels);
+    copies = new CopyDesk(consensus, new RollCall(consensus, credentials));
+    desk = new PolicyDesk(consensus, compiler, copies, credentials);
+  }
+
+  public void start() {
+    thread.start();
+  }
+
+  public List<BindableService> services() {
+    return List.of(
+        new ConsensusService(
+            () -> current,
+            granting,
+            this::unsettle,
+            config.roots().stream().map(Member::name).collect(Collectors.toSet())),
+        new AdminService(consensus, desk, copies, new Survey(channels, config.roots()), channels),
+        new RegistryService(consensus::registry));
+  }
+
+  public LeaseEndpoint leases() {
+    return granting.endpoint();
+  }
+
+  public RootReport report() {
+    return current.report();
+  }
+
+  public Optional<Directory> directory() {
+    return current.ledger().map(ledger -> ledger.view().directory());
+  }
+
+  @Override
+  public void close() throws IOException {
+    running = false;
+    news.release();
+    Uninterruptibles.joinUninterruptibly(thread);
+    copies.close();
+    current.end();
+    granting.endpoint().close();
+  }
+
+  private void run() {
+    boolean failed = false;
+    while (running) {
+      try {
+        peers.probe(ProbeRequest.newBuilder().setWaiting(directory().isEmpty()).build());
+        if (failed) {
+          restart();
+          failed = false;
+        }
+        if (step()) {
+          continue;
+        }
+      } catch (IOException | RuntimeException e) {
+        LOG.warn("Root {} starts over", config.name(), e);
+        failed = true;
+        Uninterruptibles.sleepUninterruptibly(CALM);
+      }
+      settled = isSettled();
+      var unused = Uninterruptibles.tryAcquireUninterruptibly(news, pause());
+      news.drainPermits();
+    }
+  }
+
+  private Duration pause() {
+    if (directory().isPresent()) {
+      return settled ? SETTLED : CALM;
+    }
+    // No lease is given until each founder has seen the others take two more steps.
+    return current.foundedWithin(SETTLED) ? FOUNDING : EAGER;
+  }
+
+  /** Whether nothing needs doing until a root restarts, and that root will say so itself. */
+  private boolean isSettled() {
+    List<RootReport> others = peers.reports();
+    // Just after a cold start, a holder may yet show that the disks were rolled back.
+    return !current.foundedWithin(JUST_FOUNDED)
+        && others.size() == config.roots().size() - 1
+        && others.stream().allMatch(other -> other.getPhase() == RootReport.Phase.MEMBER);
+  }
+
+  private void unsettle() {
+    if (settled) {
+      news.release();
+    }
+  }
+
+  /** Whether it did anything. */
+  private boolean step() throws IOException {
+    if (!current.replica().map(Replica::isAlive).orElse(true)) {
+      throw new IOException("Raft has shut itself down");
+    }
+    if (directory().isEmpty() && current.replica().map(Replica::hasFailedASnapshot).orElse(false)) {
+      throw new IOException("Raft could not install the leader's snapshot");
+    }
+    succeedADeadLeader();
+    directory().ifPresent(directory -> peers.relocate(directory.getRoster()));
+    if (leaderWatch.isStuck(report(), peers.reports(), System.nanoTime())) {
+      throw new IOException("all roots answer, but they cannot elect a leader");
+    }
+    checkForRollback();
+    current.ledger().ifPresent(rehearsal::consider);
+    Membership membership = new Membership(config.roots().size(), report(), peers.reports());
+    Membership.Action action = membership.next();
+    if (action != Membership.Action.WAIT) {
+      LOG.info("Root {} ({}): {}", config.name(), hex(current.seat()), action);
+    }
+    switch (action) {
+      case WAIT -> {}
+      case PLEDGE -> current.pledge(membership.founding().orElseThrow());
+      case FOUND -> current.found();
+      case JOIN -> current.join(membership.leader().orElseThrow().getGroup());
+      case ASK_ADMISSION -> askAdmission(membership.leader().orElseThrow().getSeat());
+      case SERVE -> current.serve();
+      case RESTART -> restart();
+      case REPLACED -> {
+        LOG.error("Another process has taken root {}'s seat, so this one stops", config.name());
+        running = false;
+        current.end();
+        onReplaced.run();
+      }
+    }
+    return action != Membership.Action.WAIT;
+  }
+
+  /**
+   * Raft would notice only after its timeout, and commits wait meanwhile. Of the members that
+   * answer the first by name stands, so that the votes are not split.
+   */
+  private void succeedADeadLeader() throws IOException {
+    Replica replica = current.replica().orElse(null);
+    if (replica != null
+        && replica.leaderAddress().filter(peers::takeGone).isPresent()
+        && directory().isPresent()
+        && peers.reports().stream()
+            .filter(other -> other.getPhase() == RootReport.Phase.MEMBER)
+            .allMatch(other -> other.getSeat().getName().compareTo(config.name()) > 0)) {
+      replica.standForElection();
+    }
+  }
+
+  /**
+   * If most disks were put back to an earlier time, no root can tell, but a holder that outlived
+   * them can. Only a cold start can bring that about, so holders are believed just after one.
+   */
+  private void checkForRollback() {
+    long witnessed = granting.witnessed();
+    boolean behind =
+        current
+            .ledger()
+            .map(Ledger::view)
+            .filter(view -> !view.suspended() && view.policy().version() < witnessed)
+            .isPresent();
+    // Not on this thread: with no leader it takes seconds, in which a cold start would wait for it.
+    if (behind && current.foundedWithin(ROLLBACK_WATCH) && rollbackCheck.isDone()) {
+      rollbackCheck = CompletableFuture.runAsync(() -> submitWitnessed(witnessed));
+    }
+  }
+
+  private void submitWitnessed(long version) {
+    try {
+      consensus.write(Ledger.command().setWitnessed(version));
+    } catch (IOException e) {
+      LOG.info("Cannot yet tell whether version {} was lost: {}", version, e.getMessage());
+    }
+  }
+
+  private void askAdmission(Seat leader) {
+    try {
+      ConsensusGrpc.newBlockingStub(channels.to(leader.getAddress()))
+          .withDeadlineAfter(5, TimeUnit.SECONDS)
+          .admit(current.seat());
+    } catch (StatusRuntimeException e) {
+      LOG.info("Root {} is not admitted yet: {}", config.name(), e.getMessage());
+    }
+    Uninterruptibles.sleepUninterruptibly(EAGER);
+  }
+
+  private void restart() throws IOException {
+    current.end();
+    current = incarnate();
+  }
+
+  private Incarnation incarnate() throws IOException {
+    Remains remains = disk.recover().orNewer(backup);
+    RootReport.Builder report =
+        RootReport.newBuilder().setDisk(remains.position()).setTermMillis(config.term().toMillis());
+    report
+        .setPledgedEpoch(disk.pledgedEpoch())
+        .getSeatBuilder()
+        .setName(config.name())
+        .setAddress(config.address())
+        .setIncarnation(RandomIds.draw());
+    return new Incarnation(report.build(), remains.state(), disk, channels, granting);
+  }
+
+  private static String hex(Seat seat) {
+    return Long.toHexString(seat.getIncarnation());
+  }
+}

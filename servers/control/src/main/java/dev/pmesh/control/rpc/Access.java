@@ -1,0 +1,82 @@
+package dev.pmesh.control.rpc;
+
+import static dev.pmesh.protocol.tls.Role.ADMIN;
+import static dev.pmesh.protocol.tls.Role.AUDITOR;
+import static dev.pmesh.protocol.tls.Role.CONTROL;
+import static dev.pmesh.protocol.tls.Role.OPERATOR;
+import static dev.pmesh.protocol.tls.Role.OWNER;
+import static dev.pmesh.protocol.tls.Role.SERVICE;
+import static java.util.Map.entry;
+
+import dev.pmesh.protocol.internal.link.OnBehalf;
+import dev.pmesh.protocol.tls.GrpcTls;
+import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Which role may make which call. A call that is not listed is open to nobody. */
+public final class Access implements ServerInterceptor {
+  private static final Context.Key<Identity> CALLER = Context.key("caller");
+  private static final Set<Role> READERS = EnumSet.of(ADMIN, OWNER, AUDITOR, OPERATOR, CONTROL);
+  private static final Map<String, Set<Role>> ROLES =
+      Map.ofEntries(
+          entry("Leases/FromRoot", Set.of(CONTROL)),
+          entry("Leases/FromWarden", Set.of(SERVICE)),
+          entry("Leases/Discover", EnumSet.of(SERVICE, ADMIN, OWNER, AUDITOR, OPERATOR, CONTROL)),
+          entry("Registry/Call", EnumSet.of(SERVICE, ADMIN, OPERATOR, CONTROL)),
+          entry("Consensus/Probe", Set.of(CONTROL)),
+          entry("Consensus/Raft", Set.of(CONTROL)),
+          entry("Consensus/Seed", Set.of(CONTROL)),
+          entry("Consensus/Admit", Set.of(CONTROL)),
+          entry("Consensus/Submit", Set.of(CONTROL)),
+          entry("Node/Describe", READERS),
+          entry("Admin/Commit", Set.of(ADMIN)),
+          entry("Admin/Shadow", Set.of(ADMIN)),
+          entry("Admin/SetCellState", Set.of(ADMIN)),
+          entry("Admin/Backup", Set.of(ADMIN)),
+          entry("Admin/Approve", Set.of(OWNER)),
+          entry("Admin/Waive", Set.of(OWNER)),
+          entry("Admin/Copies", EnumSet.of(ADMIN, OWNER, AUDITOR, CONTROL)),
+          entry("Admin/Fence", READERS),
+          entry("Admin/GetPolicy", READERS),
+          entry("Admin/History", READERS),
+          entry("Admin/GetDirectory", READERS),
+          entry("Admin/Status", READERS));
+
+  /** Who makes the call that this thread is handling. */
+  public static Identity caller() {
+    return Objects.requireNonNull(CALLER.get());
+  }
+
+  @Override
+  public <Q, A> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+    Identity peer = OnBehalf.caller(GrpcTls.peer(call), headers);
+    String name = shortName(call.getMethodDescriptor());
+    Set<Role> roles = ROLES.getOrDefault(name, Set.of());
+    if (!roles.contains(peer.role())) {
+      String why =
+          "%s may not call %s, which is for the roles %s"
+              .formatted(peer, name, roles.stream().map(Role::unit).toList());
+      call.close(Status.PERMISSION_DENIED.withDescription(why), new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+    return Contexts.interceptCall(Context.current().withValue(CALLER, peer), call, headers, next);
+  }
+
+  private static String shortName(MethodDescriptor<?, ?> method) {
+    String full = method.getFullMethodName();
+    return full.substring(full.lastIndexOf('.') + 1);
+  }
+}

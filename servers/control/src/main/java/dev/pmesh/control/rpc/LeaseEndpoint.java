@@ -1,0 +1,153 @@
+package dev.pmesh.control.rpc;
+
+import dev.pmesh.protocol.internal.lease.Grantor;
+import dev.pmesh.protocol.internal.link.LeaseThread;
+import dev.pmesh.protocol.wire.GrantorStatus;
+import dev.pmesh.protocol.wire.LeaseNotice;
+import dev.pmesh.protocol.wire.LeaseRequest;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a grantor, on its own thread, to its holders' streams and to a timer. */
+public final class LeaseEndpoint implements AutoCloseable {
+  /** A renewal waits a tick at most, and so does a fence for a grant that has run out. */
+  private static final int TICKS_A_TERM = 50;
+
+  private static final long SHORTEST_TICK_MILLIS = 20;
+
+  /** How many of a holder's requests may be queued, and how many notices it may leave unread. */
+  private static final int WINDOW = 32;
+
+  private final Grantor grantor;
+  private final LeaseThread thread;
+  private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+  private volatile boolean running = true;
+
+  public LeaseEndpoint(Grantor grantor, LeaseThread thread) {
+    this.grantor = grantor;
+    this.thread = thread;
+    thread.repeat(this::tickDelay, () -> running, this::tick);
+  }
+
+  public StreamObserver<LeaseRequest> accept(StreamObserver<LeaseNotice> out) {
+    return new Stream(Access.caller().name(), (ServerCallStreamObserver<LeaseNotice>) out);
+  }
+
+  public GrantorStatus status() {
+    return thread.ask(grantor::status);
+  }
+
+  @Override
+  public void close() {
+    running = false;
+  }
+
+  private Duration tickDelay() {
+    long term = grantor.directory().getTermMillis();
+    return Duration.ofMillis(Math.max(SHORTEST_TICK_MILLIS, term / TICKS_A_TERM));
+  }
+
+  private void tick() {
+    readInbox();
+    grantor.tick();
+  }
+
+  private void readInbox() {
+    for (Runnable next = inbox.poll(); next != null; next = inbox.poll()) {
+      next.run();
+    }
+  }
+
+  /** Runs a task at once, after those that came before it. */
+  private void urgently(Runnable task) {
+    inbox.add(task);
+    thread.execute(this::readInbox);
+  }
+
+  private final class Stream implements StreamObserver<LeaseRequest> {
+    private final String holder;
+    private final ServerCallStreamObserver<LeaseNotice> out;
+    private Grantor.@Nullable Session session;
+    private boolean heard;
+    private int handled;
+    private int unread;
+    private boolean over;
+
+    Stream(String holder, ServerCallStreamObserver<LeaseNotice> out) {
+      this.holder = holder;
+      this.out = out;
+      // With a handler set, writing to a cancelled call does nothing and does not throw.
+      out.setOnCancelHandler(() -> urgently(this::forget));
+      out.disableAutoRequest();
+      out.request(WINDOW);
+    }
+
+    @Override
+    public void onNext(LeaseRequest request) {
+      // Waking two threads costs more than a renewal does, so renewals share the next tick.
+      boolean renewal = heard && request.hasSentNanos() && request.getHeld() > 0;
+      heard = true;
+      if (renewal) {
+        inbox.add(() -> handle(request));
+      } else {
+        urgently(() -> handle(request));
+      }
+    }
+
+    @Override
+    public void onError(Throwable failure) {
+      urgently(this::forget);
+    }
+
+    @Override
+    public void onCompleted() {
+      urgently(
+          () -> {
+            if (!over) {
+              out.onCompleted();
+            }
+            forget();
+          });
+    }
+
+    private void handle(LeaseRequest request) {
+      if (over) {
+        return;
+      }
+      if (session == null) {
+        session = grantor.open(holder, this::send);
+      }
+      grantor.receive(session, request);
+      if (++handled % (WINDOW / 2) == 0) {
+        out.request(WINDOW / 2);
+      }
+    }
+
+    private void send(LeaseNotice notice) {
+      if (over) {
+        return;
+      }
+      unread = out.isReady() ? 0 : unread + 1;
+      if (unread <= WINDOW) {
+        out.onNext(notice);
+      } else {
+        over = true;
+        out.onError(
+            Status.UNAVAILABLE.withDescription("too much left unread").asRuntimeException());
+        thread.execute(this::forget);
+      }
+    }
+
+    private void forget() {
+      over = true;
+      if (session != null) {
+        grantor.close(session);
+      }
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package dev.pmesh.control.warden;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.rpc.LeaseEndpoint;
+import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.HolderClock;
+import dev.pmesh.protocol.Member;
+import dev.pmesh.protocol.internal.lease.Warden;
+import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.internal.link.Directories;
+import dev.pmesh.protocol.internal.link.Failover;
+import dev.pmesh.protocol.internal.link.LeaseLine;
+import dev.pmesh.protocol.internal.link.LeaseThread;
+import dev.pmesh.protocol.internal.link.RandomIds;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.wire.Command;
+import dev.pmesh.protocol.wire.ConsensusGrpc;
+import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.RegistryGrpc;
+import dev.pmesh.protocol.wire.RegistryReply;
+import dev.pmesh.protocol.wire.RegistryRequest;
+import io.grpc.StatusRuntimeException;
+import java.io.Closeable;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A warden's connections: a lease line to every root, and the streams of its enforcers. */
+public final class WardenNode implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(WardenNode.class);
+  private static final Duration REDIAL = Duration.ofMillis(100);
+  private static final Duration POLL = Duration.ofMillis(20);
+  private static final Duration ROOT_PATIENCE = Duration.ofMillis(3_500);
+
+  private final Cell cell;
+  private final List<Member> configuredRoots;
+  private final LeaseThread thread = new LeaseThread();
+  private final Warden warden = new Warden(RandomIds.draw(), HolderClock::nanos, System::nanoTime);
+  private final LeaseEndpoint endpoint = new LeaseEndpoint(warden, thread);
+  private final LeaseLine.Origin origin;
+  private final Map<String, LeaseLine> lines = new HashMap<>();
+  private final Failover roots;
+  private volatile boolean running = true;
+
+  public WardenNode(Cell cell, List<Member> roots, Credentials credentials, Channels channels) {
+    this.cell = cell;
+    this.configuredRoots = roots;
+    this.origin =
+        new LeaseLine.Origin(
+            warden.holder(), thread, thread.channels(credentials), LeaseLine.Level.ROOT);
+    this.roots = new Failover(channels, () -> roots.stream().map(this::addressOf).toList());
+  }
+
+  public void start() {
+    thread.execute(() -> configuredRoots.forEach(root -> dial(root, addressOf(root))));
+    Thread registration = new Thread(this::register, "pmesh-register");
+    registration.setDaemon(true);
+    registration.start();
+  }
+
+  public LeaseEndpoint leases() {
+    return endpoint;
+  }
+
+  /** Empty until a root has been heard. */
+  public Directory directory() {
+    return warden.directory();
+  }
+
+  public RegistryReply forward(RegistryRequest request) {
+    return roots.callHedged(
+        ROOT_PATIENCE,
+        Duration.ofSeconds(1),
+        (root, deadline) -> RegistryGrpc.newFutureStub(root).withDeadline(deadline).call(request));
+  }
+
+  /**
+   * Waits for what it handed down to end, which takes a term at most, and hands its grants back.
+   */
+  public void leave() {
+    thread.await(warden::leave);
+    while (!thread.ask(warden::hasLeft)) {
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+  }
+
+  @Override
+  public void close() {
+    running = false;
+    endpoint.close();
+    thread
+        .ask(() -> lines.values().stream().map(LeaseLine::finish).toList())
+        .forEach(CompletableFuture::join);
+    origin.channels().close();
+  }
+
+  private String addressOf(Member root) {
+    return Directories.roots(directory()).stream()
+        .filter(seated -> seated.name().equals(root.name()))
+        .findAny()
+        .orElse(root)
+        .address();
+  }
+
+  private void dial(Member root, String address) {
+    if (!running) {
+      return;
+    }
+    if (origin.channels().isDown(address)) {
+      redial(root, address);
+    } else {
+      lines.put(root.name(), new LeaseLine(origin, address, lost -> redial(root, address)));
+    }
+  }
+
+  /** The roster's address and the configured one take turns, as either may be out of date. */
+  private void redial(Member root, String failed) {
+    thread.after(
+        LeaseThread.jitter(REDIAL),
+        () -> dial(root, failed.equals(root.address()) ? addressOf(root) : root.address()));
+  }
+
+  /** Puts the cell in the directory, so that enforcers find it. */
+  private void register() {
+    Command command = Ledger.command().setCell(Directories.entry(cell)).build();
+    while (running) {
+      Directory known = directory();
+      if (known.getCellsList().stream().map(Directories::cell).anyMatch(cell::equals)) {
+        return;
+      }
+      try {
+        if (known.getRevision() > 0) {
+          roots.call(
+              ROOT_PATIENCE,
+              ROOT_PATIENCE,
+              (root, deadline) ->
+                  ConsensusGrpc.newBlockingStub(root).withDeadline(deadline).submit(command));
+          return;
+        }
+      } catch (StatusRuntimeException e) {
+        LOG.info("Cell {} is not registered yet: {}", cell.name(), e.getMessage());
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+  }
+}

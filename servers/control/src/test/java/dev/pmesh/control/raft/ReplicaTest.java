@@ -1,0 +1,354 @@
+package dev.pmesh.control.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.ledger.Seeds;
+import dev.pmesh.control.rpc.Replies;
+import dev.pmesh.pki.Authority;
+import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.GrpcTls;
+import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.Chunk;
+import dev.pmesh.protocol.wire.ConsensusGrpc;
+import dev.pmesh.protocol.wire.Founding;
+import dev.pmesh.protocol.wire.Outcome;
+import dev.pmesh.protocol.wire.RaftCall;
+import dev.pmesh.protocol.wire.RaftGroupName;
+import dev.pmesh.protocol.wire.RootState;
+import dev.pmesh.protocol.wire.Seat;
+import io.grpc.BindableService;
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ReplicaTest {
+  private static final Duration LONG = Duration.ofSeconds(90);
+
+  @TempDir Path dir;
+
+  @Test
+  void aPlaceInALaterGroupsLogSaysNothingAboutThisOne() throws IOException {
+    try (Channels channels = new Channels(credentials());
+        Replica overslept = found(1, channels);
+        Replica later = found(2, channels)) {
+      overslept.awaitApplied(overslept.submit(Ledger.command().build()), LONG);
+      Outcome read = later.submit(Ledger.command().build());
+
+      later.awaitApplied(read, LONG);
+      assertThatThrownBy(() -> overslept.awaitApplied(read, LONG))
+          .hasMessageContaining("started anew");
+    }
+  }
+
+  @Test
+  void aFollowerThatStandsTakesOverWithAllThatWasCommitted() throws IOException {
+    Credentials credentials = credentials();
+    Map<String, Replica> replicas = new ConcurrentHashMap<>();
+    Server server = serve(credentials, postTo(replicas, call -> true));
+    List<Seat> seats = Stream.of("a", "b").map(name -> seat(name, server.getPort(), 1)).toList();
+    RootState seed = seed(1, seats);
+    try (Channels channels = new Channels(credentials);
+        Replica a =
+            new Replica(seats.get(0), group(1), seed, dir.resolve("a"), channels, () -> {});
+        Replica b =
+            new Replica(seats.get(1), group(1), seed, dir.resolve("b"), channels, () -> {})) {
+      replicas.putAll(Map.of("1_a", a, "1_b", b));
+      await().atMost(LONG).until(() -> a.isLeader() || b.isLeader());
+      Replica follower = a.isLeader() ? b : a;
+      Outcome committed = (a.isLeader() ? a : b).submit(Ledger.command().setSettled(1).build());
+      follower.awaitApplied(committed, LONG);
+
+      await()
+          .atMost(LONG)
+          .pollInterval(Duration.ofMillis(500))
+          .until(
+              () -> {
+                follower.standForElection();
+                return follower.isLeader();
+              });
+      assertThat(follower.submit(Ledger.command().build()).getIndex())
+          .isEqualTo(committed.getIndex());
+    } finally {
+      server.shutdownNow();
+    }
+  }
+
+  @Test
+  void aSnapshotThatFailsIsRememberedUnlessItWasForAnother() throws IOException {
+    try (Channels channels = new Channels(credentials());
+        Replica newcomer =
+            new Replica(
+                seat("c0", 1, 2), group(1), null, dir.resolve("store"), channels, () -> {})) {
+      var damaged =
+          RaftCall.newBuilder()
+              .setKind(RaftCall.Kind.INSTALL_SNAPSHOT)
+              .setMessage(ByteString.copyFromUtf8("damaged"));
+      assertThatThrownBy(() -> newcomer.deliver(damaged.setTo("1_c0").build()))
+          .hasMessageContaining("no longer here");
+      assertThat(newcomer.hasFailedASnapshot()).isFalse();
+      assertThatThrownBy(() -> newcomer.deliver(damaged.setTo("2_c0").build()))
+          .isInstanceOf(IOException.class);
+      assertThat(newcomer.hasFailedASnapshot()).isTrue();
+    }
+  }
+
+  /** A newcomer is sent a snapshot, then the log, then the configurations that give it a vote. */
+  @ParameterizedTest
+  @EnumSource(names = {"DEAD", "FROZEN"})
+  void aNewcomerLostAtAnyStepMakesWayForItsSuccessor(Fault fault) throws Exception {
+    try (BusyGroup roots = new BusyGroup()) {
+      for (int answers = 0; answers <= 3; answers++) {
+        Seat lost = roots.start("c", fault, answers);
+        var unused = roots.threads.submit(() -> roots.admitted(lost, roots.struck::isDone));
+        roots.struck.get(LONG.toSeconds(), TimeUnit.SECONDS);
+
+        roots.assertJoins(roots.start("c", Fault.NONE, 0));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DEAD", "FROZEN"})
+  void aLostNewcomerWithNoSuccessorMakesWayForAnotherRoot(Fault fault) throws Exception {
+    try (BusyGroup roots = new BusyGroup()) {
+      Seat lost = roots.start("c", fault, 0);
+      var unused = roots.threads.submit(() -> roots.admitted(lost, roots.struck::isDone));
+      roots.struck.get(LONG.toSeconds(), TimeUnit.SECONDS);
+
+      roots.assertJoins(roots.start("d", Fault.NONE, 0));
+    }
+  }
+
+  @Test
+  void aSlowNewcomerIsWaitedFor() throws Exception {
+    try (BusyGroup roots = new BusyGroup()) {
+      roots.assertJoins(roots.start("c", Fault.SLOW_SNAPSHOTS, 0));
+    }
+  }
+
+  enum Fault {
+    NONE,
+    DEAD,
+    FROZEN,
+    SLOW_SNAPSHOTS
+  }
+
+  /** Five seats, of which c and d are down. The leader commits all the time, as in service. */
+  private final class BusyGroup implements AutoCloseable {
+    final ExecutorService threads = Executors.newCachedThreadPool();
+    volatile CompletableFuture<Void> struck = new CompletableFuture<>();
+    private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
+    private final Map<String, Predicate<RaftCall>> faults = new ConcurrentHashMap<>();
+    private final Channels channels;
+    private final Server server;
+    private long incarnation = 1;
+
+    BusyGroup() throws IOException {
+      Credentials credentials = credentials();
+      channels = new Channels(credentials);
+      server =
+          serve(
+              credentials,
+              postTo(replicas, call -> faults.getOrDefault(call.getTo(), any -> true).test(call)));
+      var seats =
+          Stream.of("a", "b", "e", "c", "d").map(n -> seat(n, server.getPort(), 1)).toList();
+      for (Seat founder : seats.subList(0, 3)) {
+        start(founder, seed(1, seats));
+      }
+      var unused =
+          threads.submit(
+              () -> {
+                while (true) {
+                  try {
+                    leader().submit(Ledger.command().build());
+                  } catch (IOException e) {
+                    // An election is under way.
+                  }
+                  Thread.sleep(20);
+                }
+              });
+    }
+
+    /** Starts a new incarnation, which meets its fault once it has answered so many calls. */
+    Seat start(String name, Fault fault, int answers) throws IOException {
+      Seat seat = seat(name, server.getPort(), ++incarnation);
+      var left = new AtomicInteger(answers);
+      var met = new CompletableFuture<Void>();
+      struck = met;
+      faults.put(
+          id(seat),
+          call -> {
+            if (fault == Fault.NONE || left.getAndDecrement() > 0) {
+              return true;
+            }
+            met.complete(null);
+            if (fault == Fault.DEAD) {
+              throw Status.UNAVAILABLE.asRuntimeException();
+            }
+            if (fault == Fault.SLOW_SNAPSHOTS && call.getKind() == RaftCall.Kind.INSTALL_SNAPSHOT) {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+            }
+            return fault != Fault.FROZEN;
+          });
+      start(seat, null);
+      return seat;
+    }
+
+    /** Asks as a root does, until it is admitted or has stopped. */
+    boolean admitted(Seat newcomer, BooleanSupplier stopped) throws InterruptedException {
+      while (!stopped.getAsBoolean()) {
+        try {
+          leader().admit(newcomer);
+          return true;
+        } catch (IOException e) {
+          Thread.sleep(50);
+        }
+      }
+      return false;
+    }
+
+    void assertJoins(Seat newcomer) throws InterruptedException {
+      long end = System.nanoTime() + LONG.toNanos();
+      assertThat(admitted(newcomer, () -> System.nanoTime() - end > 0)).as("admitted").isTrue();
+      Replica replica = Objects.requireNonNull(replicas.get(id(newcomer)));
+      assertThat(replica.ledger()).as("the state, which comes before a vote").isPresent();
+      await()
+          .atMost(LONG)
+          .until(
+              () -> replica.ledger().orElseThrow().view().directory().getRoster().getSeatsList(),
+              seats -> seats.size() == 5 && seats.contains(newcomer));
+    }
+
+    @Override
+    public void close() throws IOException {
+      threads.shutdownNow();
+      for (Replica replica : replicas.values()) {
+        replica.close();
+      }
+      server.shutdownNow();
+      channels.close();
+    }
+
+    private void start(Seat seat, @Nullable RootState seed) throws IOException {
+      replicas.put(
+          id(seat), new Replica(seat, group(1), seed, dir.resolve(id(seat)), channels, () -> {}));
+    }
+
+    private Replica leader() throws IOException {
+      return replicas.values().stream()
+          .filter(Replica::isLeader)
+          .findAny()
+          .orElseThrow(() -> new IOException("no leader"));
+    }
+
+    private static String id(Seat seat) {
+      return Long.toHexString(seat.getIncarnation()) + "_" + seat.getName();
+    }
+  }
+
+  private static Server serve(Credentials credentials, BindableService service) throws IOException {
+    return GrpcTls.server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), credentials)
+        .addService(service)
+        .build()
+        .start();
+  }
+
+  /** A call that does not arrive is never answered. */
+  private static BindableService postTo(
+      Map<String, Replica> replicas, Predicate<RaftCall> arrives) {
+    return new ConsensusGrpc.ConsensusImplBase() {
+      @Override
+      public void raft(RaftCall call, StreamObserver<Chunk> out) {
+        try {
+          if (!arrives.test(call)) {
+            return;
+          }
+        } catch (StatusRuntimeException e) {
+          out.onError(e);
+          return;
+        }
+        Replies.one(
+            out,
+            () -> {
+              Replica to = replicas.get(call.getTo());
+              if (to == null) {
+                throw new IOException("not started");
+              }
+              return Chunk.newBuilder().setData(to.deliver(call)).build();
+            });
+      }
+    };
+  }
+
+  private Credentials credentials() {
+    return Authority.open(dir.resolve("ca"))
+        .issue(new Identity(Role.CONTROL, "c0"), dir.resolve("c0"));
+  }
+
+  private Replica found(long epoch, Channels channels) throws IOException {
+    Seat seat = seat("c0", 1, epoch);
+    var replica =
+        new Replica(
+            seat,
+            group(epoch),
+            seed(epoch, List.of(seat)),
+            dir.resolve("store" + epoch),
+            channels,
+            () -> {});
+    await().atMost(LONG).until(replica::isLeader);
+    return replica;
+  }
+
+  private static Seat seat(String name, int port, long incarnation) {
+    return Seat.newBuilder()
+        .setName(name)
+        .setAddress("127.0.0.1:" + port)
+        .setIncarnation(incarnation)
+        .build();
+  }
+
+  private static RaftGroupName group(long epoch) {
+    return RaftGroupName.newBuilder().setEpoch(epoch).setId(epoch).build();
+  }
+
+  private static RootState seed(long epoch, List<Seat> seats) {
+    Founding founding =
+        Founding.newBuilder()
+            .setGroup(group(epoch))
+            .addAllSeats(seats)
+            .setLossy(true)
+            .setTermMillis(5_000)
+            .build();
+    return Seeds.of(RootState.getDefaultInstance(), founding);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.pmesh.control.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.SettableFuture;
+import dev.pmesh.pki.Authority;
+import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.internal.link.Failover;
+import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
+import io.grpc.Status;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The calls are stand-ins, so nothing connects. */
+class HedgedCallTest {
+  private static final Duration FOREVER = Duration.ofHours(1);
+  private static final String FIRST = "127.0.0.1:1";
+  private static final String SECOND = "127.0.0.1:2";
+
+  private final List<String> asked = new ArrayList<>();
+  private final SettableFuture<String> firsts = SettableFuture.create();
+  private Channels channels;
+  private Failover nodes;
+
+  @BeforeEach
+  void start(@TempDir Path dir) {
+    channels =
+        new Channels(
+            Authority.open(dir.resolve("ca"))
+                .issue(new Identity(Role.SERVICE, "s"), dir.resolve("s")));
+    nodes = new Failover(channels, () -> List.of(FIRST, SECOND));
+  }
+
+  @AfterEach
+  void stop() {
+    channels.close();
+  }
+
+  @Test
+  void aPromptNodeIsTheOnlyOneAsked() {
+    firsts.set("first");
+    assertThat(call(SettableFuture::create)).isEqualTo("first");
+    assertThat(asked).containsExactly(FIRST);
+  }
+
+  @Test
+  void aSilentNodeIsOvertakenAndThenLeftAlone() {
+    assertThat(call(() -> Futures.immediateFuture("second"))).isEqualTo("second");
+    assertThat(firsts).isCancelled();
+    assertThat(call(() -> Futures.immediateFuture("again"))).isEqualTo("again");
+    assertThat(asked).containsExactly(FIRST, SECOND, SECOND);
+  }
+
+  @Test
+  void aSlowNodesAnswerCountsThoughTheNextIsDown() {
+    String answer =
+        call(
+            () -> {
+              firsts.setFuture(
+                  Futures.submit(
+                      () -> "first", CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS)));
+              return Futures.immediateFailedFuture(Status.UNAVAILABLE.asRuntimeException());
+            });
+    assertThat(answer).isEqualTo("first");
+    assertThat(asked).containsExactly(FIRST, SECOND);
+  }
+
+  @Test
+  void aRejectionEndsTheCall() {
+    assertThatThrownBy(
+            () ->
+                call(
+                    () ->
+                        Futures.immediateFailedFuture(
+                            Status.PERMISSION_DENIED.asRuntimeException())))
+        .hasMessageContaining("PERMISSION_DENIED");
+    assertThat(firsts).isCancelled();
+  }
+
+  private String call(Supplier<ListenableFuture<String>> seconds) {
+    return nodes.callHedged(
+        FOREVER,
+        FOREVER,
+        (node, deadline) -> {
+          asked.add(node.authority());
+          return node.authority().equals(FIRST) ? firsts : seconds.get();
+        });
+  }
+}

@@ -1,0 +1,114 @@
+package dev.pmesh.query;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.exits.Sockets;
+import dev.pmesh.jdbc.GuardedDataSource;
+import dev.pmesh.jdbc.internal.store.MeshSocketFactory;
+import dev.pmesh.query.session.Sessions;
+import dev.pmesh.query.wire.Framer;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.AbstractNioChannel.NioUnsafe;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/**
+ * A stateless node that speaks the PostgreSQL wire protocol, and runs what the guard allows in the
+ * warehouse. Its service should be a carrier: each result is checked against the client that asked.
+ */
+public final class QueryEngine implements AutoCloseable {
+  public static final int DEFAULT_CONNECTIONS = 16;
+
+  private static final int NETWORK_THREADS =
+      Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  private static final long MAX_PORTION_BYTES = 64 << 20;
+
+  /** A wide row is held as the driver's bytes, as text, encoded, and in a buffer that grows. */
+  private static final int COPIES = 8;
+
+  private final EventLoopGroup network =
+      new MultiThreadIoEventLoopGroup(NETWORK_THREADS, NioIoHandler.newFactory());
+  private final GuardedDataSource guard;
+  private final HikariDataSource pool;
+  private final Sessions sessions;
+  private final ChannelFuture bound;
+
+  private QueryEngine(
+      Enforcer enforcer, PGSimpleDataSource warehouse, InetSocketAddress address, int connections) {
+    // As text, values pass through exactly as the warehouse printed them.
+    warehouse.setBinaryTransfer(false);
+    warehouse.setBinaryTransferDisable("point,box");
+    warehouse.setMaxResultBuffer(Long.toString(portionLimit(connections)));
+    guard = new GuardedDataSource(enforcer, warehouse);
+    pool = new HikariDataSource(Pools.settings("warehouse", guard, connections));
+    sessions = new Sessions(enforcer.gate(), pool);
+    SSLContext tls = enforcer.credentials().sslContext(anyone -> true);
+    bound =
+        new ServerBootstrap()
+            .group(network)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    Sockets.own(((NioUnsafe) channel.unsafe()).ch());
+                    MeshSocketFactory.KEEP_ALIVE.forEach(
+                        (option, value) ->
+                            channel.config().setOption(NioChannelOption.of(option), value));
+                    channel.pipeline().addLast(new Framer(tls, sessions));
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+  }
+
+  /**
+   * Starts to listen.
+   *
+   * @param warehouse unguarded connections to an enrolled database; the engine adjusts its settings
+   * @param connections how many statements or transactions may run in the warehouse at once
+   */
+  public static QueryEngine start(
+      Enforcer enforcer, PGSimpleDataSource warehouse, InetSocketAddress address, int connections)
+      throws IOException {
+    QueryEngine engine = new QueryEngine(enforcer, warehouse, address, connections);
+    if (!engine.bound.isSuccess()) {
+      engine.close();
+      throw new IOException("cannot listen on " + address, engine.bound.cause());
+    }
+    return engine;
+  }
+
+  /** So that the heap holds a full portion for every connection at once. */
+  static long portionLimit(int connections) {
+    return Math.min(MAX_PORTION_BYTES, Runtime.getRuntime().maxMemory() / COPIES / connections);
+  }
+
+  public int port() {
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  /** Ends all sessions, and rolls their transactions back. */
+  @Override
+  public void close() {
+    bound.channel().close().awaitUninterruptibly();
+    sessions.close();
+    network.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+    pool.close();
+    guard.close();
+  }
+}

@@ -1,0 +1,170 @@
+package dev.pmesh.cluster;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.cluster.Place.Kind;
+import dev.pmesh.kafka.admin.Brokers;
+import dev.pmesh.local.Child;
+import dev.pmesh.local.Launch;
+import dev.pmesh.local.Ports;
+import dev.pmesh.local.keeper.Shard;
+import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Role;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/** One machine's share of a cluster, running as child processes of this JVM. */
+public final class Cluster implements AutoCloseable {
+  private static final Duration START_LIMIT = Duration.ofMinutes(5);
+  private static final Duration REBUILD_LIMIT = Duration.ofDays(1);
+
+  private final Topology topology;
+  private final ClusterFolder folder;
+  private final Launches launches;
+  private final List<Place> places;
+  private final Map<Place, Child> children = new LinkedHashMap<>();
+  private BiFunction<Place, Launch, Launch> decorator = (place, launch) -> launch;
+  private Consumer<PostgresNode> tuning = database -> {};
+
+  /**
+   * Prepares the folder, and starts nothing yet. A cluster of one machine makes its own authority.
+   * For several, first copy one into each folder with {@link ClusterFolder#adoptAuthority}.
+   *
+   * @param host this machine's place in the topology's hosts
+   */
+  public Cluster(Topology topology, int host, ClusterFolder folder) {
+    List<String> hosts = topology.shape().hosts();
+    if (host < 0 || host >= hosts.size()) {
+      throw new IllegalArgumentException("host " + host + " is not in 0.." + (hosts.size() - 1));
+    }
+    this.topology = topology;
+    this.folder = folder;
+    this.launches = new Launches(topology, folder);
+    this.places = topology.nodes().stream().filter(n -> n.host().equals(hosts.get(host))).toList();
+    folder.prepare(topology);
+  }
+
+  /** Changes each node's command line before it starts. */
+  public void decorate(BiFunction<Place, Launch, Launch> decorator) {
+    this.decorator = decorator;
+  }
+
+  /** Changes each database's settings before it starts. */
+  public void tuneDatabases(Consumer<PostgresNode> tuning) {
+    this.tuning = tuning;
+  }
+
+  /** Starts this machine's nodes, on the data that they have. Call {@link #awaitReady} next. */
+  public void start() {
+    // JVMs first, so that they warm up while the databases are made.
+    for (Place place : places) {
+      switch (place.kind()) {
+        case CONTROL -> spawn(place, launches.control(place));
+        case BROKER -> spawn(place, launches.broker(place));
+        case DATABASE -> {}
+      }
+    }
+    places(Kind.DATABASE).forEach(this::startDatabase);
+  }
+
+  /**
+   * Waits until this machine's nodes listen, its databases have caught up, and each queue with a
+   * broker here is whole.
+   */
+  public void awaitReady() {
+    for (Place place : places(Kind.DATABASE)) {
+      topology.copies(place.group()).ifPresent(shard -> awaitServing(place, shard));
+    }
+    children.forEach((place, child) -> child.await("listening", START_LIMIT, () -> up(place)));
+    Credentials operator = folder.credentials(Role.OPERATOR);
+    for (int queue : places(Kind.BROKER).stream().map(Place::group).distinct().toList()) {
+      try (Brokers brokers = Brokers.connect(operator, topology.queue(queue).bootstrap())) {
+        brokers.awaitReady(topology.group(Kind.BROKER, queue).size(), START_LIMIT);
+      }
+    }
+  }
+
+  public Topology topology() {
+    return topology;
+  }
+
+  public ClusterFolder folder() {
+    return folder;
+  }
+
+  /** The nodes of this machine. */
+  public List<Place> places() {
+    return places;
+  }
+
+  public List<Place> places(Kind kind) {
+    return places.stream().filter(place -> place.kind() == kind).toList();
+  }
+
+  /** The process of a node of this machine. */
+  public Child child(Place place) {
+    return Objects.requireNonNull(children.get(place), () -> place.name() + " does not run here");
+  }
+
+  /** A database of this machine, for backups and restores. */
+  public PostgresNode database(Place place) {
+    PostgresNode database = launches.database(place);
+    tuning.accept(database);
+    return database;
+  }
+
+  /** Lets the nodes outlive this JVM, until {@link Detached#stop}. */
+  public void detach() {
+    Detached.record(folder, children);
+    children.values().forEach(Child::detach);
+    children.clear();
+  }
+
+  /** Kills the nodes. All that they confirmed is on disk. */
+  @Override
+  public void close() {
+    children.values().parallelStream().forEach(Child::kill);
+  }
+
+  private void awaitServing(Place copy, Shard shard) {
+    Credentials store = launches.database(copy).credentials();
+    child(copy)
+        .await(
+            "its shard to choose a primary", START_LIMIT, () -> shard.primary(store).isPresent());
+    child(copy).await("catching up", REBUILD_LIMIT, () -> shard.isServing(copy.name(), store));
+  }
+
+  private void startDatabase(Place place) {
+    PostgresNode database = database(place);
+    Optional<Shard> copies = topology.copies(place.group());
+    if (copies.isPresent()) {
+      spawn(place, copies.get().launch(database));
+      return;
+    }
+    Place primary = topology.group(Kind.DATABASE, place.group()).get(0);
+    if (place.equals(primary)) {
+      database.createIfAbsent();
+    } else if (!database.hasData()) {
+      Ports.await(primary.host(), primary.ports().get(0), START_LIMIT);
+      database.cloneFrom(primary.address());
+    }
+    database.awaitReady(spawn(place, database.launch()));
+  }
+
+  @CanIgnoreReturnValue
+  private Child spawn(Place place, Launch launch) {
+    Child child = Child.start(decorator.apply(place, launch));
+    children.put(place, child);
+    return child;
+  }
+
+  private static boolean up(Place place) {
+    return Ports.listening(place.host(), place.ports().get(0));
+  }
+}

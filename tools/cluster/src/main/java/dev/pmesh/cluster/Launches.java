@@ -1,0 +1,71 @@
+package dev.pmesh.cluster;
+
+import dev.pmesh.cluster.Place.Kind;
+import dev.pmesh.console.ConsoleMain;
+import dev.pmesh.control.NodeJvm;
+import dev.pmesh.local.Jvm;
+import dev.pmesh.local.Launch;
+import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** The command line of each node of a topology. */
+record Launches(Topology topology, ClusterFolder folder) {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final int CONTROL_HEAP_MB = CORES > 2 ? 1024 : 384;
+  private static final int BROKER_HEAP_MB = CORES > 2 ? 1024 : 384;
+
+  Launch control(Place node) {
+    List<String> args = new ArrayList<>();
+    args.add("--name=" + node.name());
+    args.add("--dir=" + folder.nodeDir(node).resolve("data"));
+    args.add("--credentials=" + credentials(Role.CONTROL, node).dir());
+    args.add("--roots=" + members(topology.roots()));
+    args.add("--lease-ms=" + topology.shape().leaseMs());
+    args.add("--web-port=" + node.ports().get(1));
+    if (node.group() >= 0) {
+      args.add("--cell=cell" + node.group());
+      args.add("--wardens=" + members(topology.group(Kind.CONTROL, node.group())));
+    }
+    return Jvm.launch(
+        node.name(),
+        folder.nodeDir(node),
+        CONTROL_HEAP_MB,
+        NodeJvm.options(folder.nodeDir(node)),
+        ConsoleMain.class.getName(),
+        args);
+  }
+
+  Launch broker(Place node) {
+    int index = topology.group(Kind.BROKER, node.group()).indexOf(node);
+    return topology
+        .queue(node.group())
+        .launch(index, folder.nodeDir(node), credentials(Role.STORE, node), BROKER_HEAP_MB);
+  }
+
+  PostgresNode database(Place node) {
+    List<String> others =
+        topology.group(Kind.DATABASE, node.group()).stream()
+            .map(Place::name)
+            .filter(name -> !name.equals(node.name()))
+            .toList();
+    Credentials store = credentials(Role.STORE, node);
+    return PostgresNode.of(
+            node.name(), folder.nodeDir(node), node.host(), node.ports().get(0), store)
+        .standbyNames(others);
+  }
+
+  private Credentials credentials(Role role, Place node) {
+    return folder.credentials(new Identity(role, node.name()), node.host());
+  }
+
+  private static String members(List<Place> nodes) {
+    return nodes.stream()
+        .map(node -> node.name() + "=" + node.address())
+        .collect(Collectors.joining(","));
+  }
+}

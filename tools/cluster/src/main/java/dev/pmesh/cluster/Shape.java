@@ -1,0 +1,106 @@
+package dev.pmesh.cluster;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.base.Strings;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A topology file: the machines, and how many nodes of each kind to place on them.
+ *
+ * @param roots 3 or 5, or 0 for no control plane
+ * @param queues Kafka clusters
+ * @param brokers of each queue. Three of them hold each partition.
+ * @param shards PostgreSQL primaries
+ * @param standby whether each shard has three copies, which fail over by themselves
+ * @param firstPort the first of the ports used on each host, or 0 to take free ones on loopback
+ */
+public record Shape(
+    List<String> hosts,
+    int roots,
+    int cells,
+    int queues,
+    int brokers,
+    int shards,
+    boolean standby,
+    int leaseMs,
+    int firstPort) {
+  public static final List<String> LOOPBACK = List.of("127.0.0.1");
+  public static final int DEFAULT_LEASE_MS = 5000;
+  private static final int LEAST_BROKERS = 3;
+
+  public Shape {
+    require(hosts.stream().noneMatch(Strings::isNullOrEmpty), "hosts has an empty name");
+    hosts = List.copyOf(hosts);
+    require(!hosts.isEmpty(), "hosts is empty");
+    require(Set.copyOf(hosts).size() == hosts.size(), "hosts names a machine twice");
+    require(roots == 0 || roots == 3 || roots == 5, "roots must be 3 or 5, not " + roots);
+    require(roots == 0 || cells > 0, "cells must be at least 1");
+    require(cells >= 0 && queues >= 0 && shards >= 0, "a count is negative");
+    require(Math.max(cells, Math.max(queues, shards)) <= 1000, "a count is over 1000");
+    require(brokers >= LEAST_BROKERS && brokers <= 1000, "brokers must be in 3..1000");
+    require(leaseMs >= 500 && leaseMs <= 60_000, "lease_ms must be in 500..60000");
+    require(firstPort >= 0 && firstPort < 65_000, "first_port must be below 65000");
+    require(firstPort > 0 || hosts.equals(LOOPBACK), "first_port must be given with hosts");
+  }
+
+  /** With three brokers in each queue. */
+  public Shape(
+      List<String> hosts,
+      int roots,
+      int cells,
+      int queues,
+      int shards,
+      boolean standby,
+      int leaseMs,
+      int firstPort) {
+    this(hosts, roots, cells, queues, LEAST_BROKERS, shards, standby, leaseMs, firstPort);
+  }
+
+  /** One machine, on loopback and free ports. */
+  public static Shape local(int roots, int cells, int queues, int shards, boolean standby) {
+    return new Shape(LOOPBACK, roots, cells, queues, shards, standby, DEFAULT_LEASE_MS, 0);
+  }
+
+  public static Shape read(Path file) {
+    return JsonFiles.read(file, Shape.class);
+  }
+
+  @JsonCreator
+  static Shape withDefaults(
+      @JsonProperty("hosts") @Nullable List<String> hosts,
+      @JsonProperty("roots") @Nullable Integer roots,
+      @JsonProperty("cells") @Nullable Integer cells,
+      @JsonProperty("queues") @Nullable Integer queues,
+      @JsonProperty("brokers") @Nullable Integer brokers,
+      @JsonProperty("shards") @Nullable Integer shards,
+      @JsonProperty("standby") boolean standby,
+      @JsonProperty("lease_ms") @Nullable Integer leaseMs,
+      @JsonProperty("first_port") @Nullable Integer firstPort) {
+    return new Shape(
+        Objects.requireNonNullElse(hosts, LOOPBACK),
+        Objects.requireNonNullElse(roots, 3),
+        Objects.requireNonNullElse(cells, 1),
+        Objects.requireNonNullElse(queues, 1),
+        Objects.requireNonNullElse(brokers, LEAST_BROKERS),
+        Objects.requireNonNullElse(shards, 1),
+        standby,
+        Objects.requireNonNullElse(leaseMs, DEFAULT_LEASE_MS),
+        Objects.requireNonNullElse(firstPort, hosts == null ? 0 : 7000));
+  }
+
+  /** The same machines and stores with no control plane, as a baseline runs. */
+  public Shape withoutControl() {
+    return new Shape(hosts, 0, 0, queues, brokers, shards, standby, leaseMs, firstPort);
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.pmesh.local.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pmesh.local.kafka.StatusPort.Stage;
+import dev.pmesh.local.kafka.StatusPort.Status;
+import dev.pmesh.local.kafka.commit.GroupCommit;
+import dev.pmesh.protocol.tls.Credentials;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.UUID;
+import kafka.server.KafkaConfig;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.metadata.storage.Formatter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The process of one Kafka node: {@code CLUSTER INDEX FOLDER CREDENTIALS ADDRESS...}. */
+public final class BrokerMain {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerMain.class);
+
+  private BrokerMain() {}
+
+  public static void main(String[] args) {
+    try {
+      run(
+          new KafkaCluster(args[0], Arrays.stream(args).skip(4).map(BrokerAddress::parse).toList()),
+          Integer.parseInt(args[1]),
+          Path.of(args[2], "logs"),
+          Credentials.load(Path.of(args[3])));
+    } catch (Exception e) {
+      LOG.error("The broker could not start", e);
+      // A half-started broker has threads that would keep the process alive.
+      System.exit(1);
+    }
+  }
+
+  private static void run(KafkaCluster cluster, int index, Path logs, Credentials credentials)
+      throws Exception {
+    format(cluster, index, logs);
+    GroupCommit commit = GroupCommit.start(logs);
+    StatusPort status = new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs));
+    status.listen();
+    KafkaConfig config =
+        KafkaConfig.fromProps(BrokerConfig.of(cluster, index, logs, credentials), false);
+    QuorumGate gate =
+        new QuorumGate(cluster.brokers().size(), index, status.own(StatusPort.METADATA));
+
+    gate.election(await("its peers", status, gate::mayVote))
+        .write(logs.resolve(StatusPort.METADATA), cluster.ids());
+    status.reached(Stage.VOTING);
+    KafkaNode node = KafkaNode.of(config, commit);
+    Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "broker-stop"));
+    node.controller().startup();
+    LocalController controller = new LocalController(node.controller());
+    PeerWatch.start(cluster, index, status, controller);
+    Handback.start(controller);
+
+    FirstBroker first = new FirstBroker(cluster, index, status, gate);
+    try (LeaderRepair repair = new LeaderRepair(cluster, index, status, credentials)) {
+      await(
+          "other copies to lead its partitions",
+          status,
+          peers ->
+              QuorumGate.anyServing(peers)
+                  ? repair.round()
+                  : first.mayServe(controller.image(), peers));
+    }
+    DiskAge.release(logs);
+    node.broker().startup();
+    status.reached(Stage.SERVING);
+    node.broker().awaitShutdown();
+  }
+
+  private interface Condition {
+    boolean holds(Map<Integer, Status> peers) throws InterruptedException;
+  }
+
+  /** Returns the answers that met the condition. */
+  private static Map<Integer, Status> await(String what, StatusPort status, Condition condition)
+      throws InterruptedException {
+    for (int round = 1; ; round++) {
+      Map<Integer, Status> peers = status.askPeers();
+      if (condition.holds(peers)) {
+        return peers;
+      }
+      if (round % 100 == 0) {
+        LOG.warn("Not starting yet, because this disk may be old: the node waits for {}", what);
+      }
+      Thread.sleep(100);
+    }
+  }
+
+  /**
+   * The cluster's id follows from its name, so a node with an empty folder can find its way back.
+   */
+  private static void format(KafkaCluster cluster, int index, Path logs) throws Exception {
+    UUID id = UUID.nameUUIDFromBytes(cluster.name().getBytes(UTF_8));
+    new Formatter()
+        .setPrintStream(System.err)
+        .setNodeId(index)
+        .setClusterId(
+            new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits()).toString())
+        .setControllerListenerName(BrokerConfig.CONTROLLER_LISTENER)
+        .setMetadataLogDirectory(logs.toString())
+        .addDirectory(logs.toString())
+        .setIgnoreFormatted(true)
+        .run();
+  }
+}

@@ -1,0 +1,253 @@
+package dev.pmesh.local.kafka;
+
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Role;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLServerSocket;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.Uuid;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets the nodes of a cluster compare their logs before Kafka runs. A question is a partition's
+ * folder name, and the answer is a {@link Status} or a {@link PartitionCopy}. Running nodes also
+ * ask for each other's {@link Pulse}s. Only stores may ask.
+ */
+final class StatusPort {
+  /** Kafka's name for the KRaft log. */
+  static final String METADATA = "__cluster_metadata-0";
+
+  private static final Logger LOG = LoggerFactory.getLogger(StatusPort.class);
+  private static final int ASK_STATUS = 1;
+  private static final int ASK_FILES = 2;
+  private static final int ASK_PULSES = 3;
+  private static final int TIMEOUT_MILLIS = 10_000;
+
+  /** After a cut, a new connection is back sooner than the old one's retransmissions. */
+  private static final int PULSE_TIMEOUT_MILLIS = 2000;
+
+  private final KafkaCluster cluster;
+  private final int self;
+  private final SSLContext tls;
+  private final Path logs;
+  private final LogEnd age;
+  private volatile Stage stage = Stage.WAITING;
+  private volatile PulseSource pulses = out -> {};
+
+  interface PulseSource {
+    /** Writes until the peer is gone. */
+    void sendTo(DataOutputStream out) throws IOException, InterruptedException;
+  }
+
+  /** How far a node has got with starting. */
+  enum Stage {
+    WAITING,
+    VOTING,
+    /** Voting, and a peer has more of a partition that this node led last. */
+    BEHIND,
+    SERVING
+  }
+
+  /**
+   * @param end where the node's copy of the partition ends now
+   * @param age see {@link DiskAge}
+   */
+  record Status(Stage stage, LogEnd end, LogEnd age, Election election) {
+    private static Status read(DataInputStream in) throws IOException {
+      return new Status(
+          Stage.valueOf(in.readUTF()),
+          new LogEnd(in.readInt(), in.readLong()),
+          new LogEnd(in.readInt(), in.readLong()),
+          new Election(in.readInt(), in.readInt()));
+    }
+
+    private void write(DataOutputStream out) throws IOException {
+      out.writeUTF(stage.name());
+      for (LogEnd position : List.of(end, age)) {
+        out.writeInt(position.epoch());
+        out.writeLong(position.offset());
+      }
+      out.writeInt(election.epoch());
+      out.writeInt(election.leader());
+    }
+  }
+
+  StatusPort(KafkaCluster cluster, int self, Credentials credentials, Path logs, LogEnd age) {
+    this.cluster = cluster;
+    this.self = self;
+    this.tls = credentials.sslContext(peer -> peer.role() == Role.STORE);
+    this.logs = logs;
+    this.age = age;
+  }
+
+  /** This node's own answer. */
+  Status own(String partition) throws IOException {
+    LogEnd end = LogEnd.of(folder(partition));
+    return new Status(stage, end, age, Election.read(logs.resolve(METADATA)));
+  }
+
+  void reached(Stage next) {
+    stage = next;
+  }
+
+  void sendPulses(PulseSource source) {
+    pulses = source;
+  }
+
+  /** Passes on a peer's pulses, and returns when there are no more. */
+  void receivePulses(int peer, Consumer<Pulse> heard) {
+    try (Socket socket = tls.getSocketFactory().createSocket()) {
+      DataInputStream in = ask(socket, peer, ASK_PULSES);
+      socket.setSoTimeout(PULSE_TIMEOUT_MILLIS);
+      while (true) {
+        heard.accept(Pulse.read(in));
+      }
+    } catch (IOException e) {
+      LOG.debug("no pulse from node {}", peer, e);
+    }
+  }
+
+  /** Answers peers for as long as the process lives. */
+  void listen() throws IOException {
+    BrokerAddress address = cluster.brokers().get(self);
+    SSLServerSocket server = (SSLServerSocket) tls.getServerSocketFactory().createServerSocket();
+    server.setNeedClientAuth(true);
+    server.setReuseAddress(true);
+    server.bind(new InetSocketAddress(address.host(), address.statusPort()));
+    ExecutorService workers =
+        new ThreadPoolExecutor(0, 16, 5, TimeUnit.SECONDS, new SynchronousQueue<>());
+    Thread acceptor = new Thread(() -> accept(server, workers), "broker-status");
+    acceptor.setDaemon(true);
+    acceptor.start();
+  }
+
+  private void accept(SSLServerSocket server, ExecutorService workers) {
+    while (!server.isClosed()) {
+      try {
+        Socket socket = server.accept();
+        try {
+          workers.execute(() -> answer(socket));
+        } catch (RejectedExecutionException busy) {
+          socket.close();
+        }
+      } catch (IOException e) {
+        LOG.debug("could not accept a peer", e);
+      }
+    }
+  }
+
+  private void answer(Socket socket) {
+    try (socket) {
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      DataInputStream in = new DataInputStream(socket.getInputStream());
+      DataOutputStream out = buffered(socket);
+      int question = in.readByte();
+      if (question == ASK_STATUS) {
+        own(in.readUTF()).write(out);
+      } else if (question == ASK_FILES) {
+        PartitionCopy.send(folder(in.readUTF()), Uuid.fromString(in.readUTF()), out);
+      } else if (question == ASK_PULSES) {
+        socket.setTcpNoDelay(true);
+        pulses.sendTo(out);
+      }
+      out.flush();
+    } catch (IOException | InterruptedException e) {
+      LOG.debug("could not answer a peer", e);
+    }
+  }
+
+  /** What the other nodes that answer say of the KRaft log, by node id. */
+  Map<Integer, Status> askPeers() {
+    Map<Integer, Status> peers = new HashMap<>();
+    for (int id : cluster.ids()) {
+      if (id != self) {
+        statusOf(id, METADATA).ifPresent(status -> peers.put(id, status));
+      }
+    }
+    return peers;
+  }
+
+  /**
+   * Where each of these nodes' copies ends, or nothing unless all answer. This node's folder counts
+   * as missing if it is left from an earlier topic of the same name, since Kafka will discard it.
+   */
+  Optional<Map<Integer, LogEnd>> ends(Collection<Integer> nodes, TopicIdPartition partition) {
+    String name = partition.topicPartition().toString();
+    Map<Integer, LogEnd> ends = new HashMap<>();
+    for (int id : nodes) {
+      Optional<Status> status = statusOf(id, name);
+      if (status.isEmpty()) {
+        return Optional.empty();
+      }
+      ends.put(id, status.get().end());
+    }
+    if (!PartitionCopy.isOf(partition.topicId(), logs.resolve(name))) {
+      ends.put(self, LogEnd.MISSING);
+    }
+    return Optional.of(ends);
+  }
+
+  /** Replaces this node's copy with a peer's, unless that one belongs to an earlier topic. */
+  boolean copy(int peer, TopicIdPartition partition) throws IOException {
+    String name = partition.topicPartition().toString();
+    try (Socket socket = tls.getSocketFactory().createSocket()) {
+      return PartitionCopy.receive(
+          ask(socket, peer, ASK_FILES, name, partition.topicId().toString()), folder(name));
+    }
+  }
+
+  private Optional<Status> statusOf(int id, String partition) {
+    try (Socket socket = tls.getSocketFactory().createSocket()) {
+      return Optional.of(
+          id == self ? own(partition) : Status.read(ask(socket, id, ASK_STATUS, partition)));
+    } catch (IOException e) {
+      LOG.debug("no answer from node {}", id, e);
+      return Optional.empty();
+    }
+  }
+
+  private DataInputStream ask(Socket socket, int id, int question, String... words)
+      throws IOException {
+    BrokerAddress peer = cluster.brokers().get(id);
+    socket.setTcpNoDelay(true);
+    socket.connect(new InetSocketAddress(peer.host(), peer.statusPort()), TIMEOUT_MILLIS);
+    socket.setSoTimeout(TIMEOUT_MILLIS);
+    DataOutputStream out = buffered(socket);
+    out.writeByte(question);
+    for (String word : words) {
+      out.writeUTF(word);
+    }
+    out.flush();
+    return new DataInputStream(socket.getInputStream());
+  }
+
+  private Path folder(String partition) throws IOException {
+    if (!partition.matches("[\\w.-]+-\\d+")) {
+      throw new IOException("not a partition's name");
+    }
+    return logs.resolve(partition);
+  }
+
+  private static DataOutputStream buffered(Socket socket) throws IOException {
+    return new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+  }
+}

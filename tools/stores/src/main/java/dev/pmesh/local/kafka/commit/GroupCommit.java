@@ -1,0 +1,75 @@
+package dev.pmesh.local.kafka.commit;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.storage.internals.log.LogSegments;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Group commit for the one broker of this process. */
+public final class GroupCommit implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupCommit.class);
+
+  /** Larger files mean fewer syncs of the partitions, and a longer replay. */
+  private static final long FILE_BYTES = 64 << 20;
+
+  private static volatile @Nullable GroupCommit current;
+
+  private final Journal journal;
+  private final Disk disk;
+
+  private GroupCommit(Journal journal, Disk disk) {
+    this.journal = journal;
+    this.disk = disk;
+  }
+
+  /**
+   * Gives the partitions back what a power cut took from them. Call it before anything reads them
+   * or loads Kafka's log classes.
+   *
+   * @throws IllegalStateException if this is not the Kafka that the hooks were written for
+   */
+  public static GroupCommit start(Path logs) throws IOException {
+    return start(logs, FILE_BYTES, Disk.REAL, GroupCommit::halt);
+  }
+
+  static GroupCommit start(Path logs, long fileBytes, Disk disk, Consumer<Throwable> onFailure)
+      throws IOException {
+    KafkaHooks.install();
+    Disk watched = disk.reportingTo(onFailure);
+    Journal journal = new Journal(new JournalFiles(logs, fileBytes, watched), onFailure);
+    GroupCommit started = new GroupCommit(journal, watched);
+    current = started;
+    return started;
+  }
+
+  /** For the hooks. The KRaft log has no tail, as it syncs itself. */
+  public static @Nullable LogTail tailOf(TopicPartition partition, LogSegments segments) {
+    GroupCommit commit = Objects.requireNonNull(current);
+    return partition.equals(Topic.CLUSTER_METADATA_TOPIC_PARTITION)
+        ? null
+        : new LogTail(commit.journal, commit.disk, segments);
+  }
+
+  /** For the hooks. Returns once every append so far is durable. */
+  public static void awaitAll() {
+    Objects.requireNonNull(current).journal.awaitAll();
+  }
+
+  /** Call it after the broker has stopped. */
+  @Override
+  public void close() {
+    journal.close();
+  }
+
+  /** As Kafka does when its only disk fails. The other copies take over. */
+  private static void halt(Throwable cause) {
+    LOG.error("Stopping, as records cannot be made durable. Free or replace the disk.", cause);
+    Runtime.getRuntime().halt(1);
+  }
+}

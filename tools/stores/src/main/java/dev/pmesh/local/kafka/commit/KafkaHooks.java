@@ -1,0 +1,164 @@
+package dev.pmesh.local.kafka.commit;
+
+import static com.google.common.base.Preconditions.checkState;
+import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import kafka.server.BlockingSend;
+import net.bytebuddy.ByteBuddy;
+import net.bytebuddy.asm.Advice;
+import net.bytebuddy.description.modifier.Visibility;
+import net.bytebuddy.dynamic.ClassFileLocator;
+import net.bytebuddy.dynamic.DynamicType;
+import net.bytebuddy.dynamic.scaffold.TypeValidation;
+import net.bytebuddy.implementation.FieldAccessor;
+import net.bytebuddy.pool.TypePool;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.internals.AppInfoParser;
+import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
+import org.apache.kafka.storage.internals.log.LogSegments;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Defines three of Kafka's classes with calls to the journal in them, before Kafka loads its own.
+ * Kafka acknowledges and shows a record once the leader's high watermark has passed it, which takes
+ * a fetch beyond it from each follower in sync. So those two steps wait for the journal.
+ */
+final class KafkaHooks {
+  /**
+   * To move to another version, check in its source that {@code LocalLog} has no new way to write,
+   * cut or move the active segment, and that a leader has no new way to raise its high watermark.
+   */
+  private static final String KAFKA = "4.4.0";
+
+  private static final String LOGS = "org.apache.kafka.storage.internals.log.";
+  private static final String TAIL = "tail";
+  private static boolean installed;
+
+  private final ClassFileLocator classes =
+      ClassFileLocator.ForClassLoader.of(KafkaHooks.class.getClassLoader());
+  private final TypePool types = TypePool.Default.WithLazyResolution.of(classes);
+
+  private KafkaHooks() {}
+
+  static synchronized void install() {
+    if (!installed) {
+      requireKnown(AppInfoParser.getVersion());
+      new KafkaHooks().defineAll();
+      installed = true;
+    }
+  }
+
+  static void requireKnown(String version) {
+    checkState(
+        version.equals(KAFKA),
+        "this broker keeps records durable only with Kafka %s, not %s: use the jars of the release",
+        KAFKA,
+        version);
+  }
+
+  private void defineAll() {
+    define(
+        LogSegments.class,
+        edit(LOGS + "LocalLog")
+            .defineField(TAIL, LogTail.class, Visibility.PRIVATE)
+            .implement(LogTail.Owner.class)
+            .intercept(FieldAccessor.ofField(TAIL))
+            .visit(Advice.to(Open.class).on(isConstructor()))
+            .visit(Advice.to(Append.class).on(named("append")))
+            .visit(
+                Advice.to(Change.class)
+                    .on(namedOneOf("roll", "truncateTo", "truncateFullyAndStartAt", "renameDir"))));
+    define(
+        LogSegments.class,
+        edit(LOGS + "UnifiedLog")
+            .visit(Advice.to(RaiseHighWatermark.class).on(named("maybeIncrementHighWatermark"))));
+    define(
+        BlockingSend.class,
+        edit("kafka.server.RemoteLeaderEndPoint").visit(Advice.to(Fetch.class).on(named("fetch"))));
+  }
+
+  private DynamicType.Builder<?> edit(String name) {
+    return new ByteBuddy()
+        .with(TypeValidation.DISABLED)
+        .redefine(types.describe(name).resolve(), classes);
+  }
+
+  /** Fails with a {@link LinkageError} if Kafka's own class has been loaded. */
+  private void define(Class<?> neighbour, DynamicType.Builder<?> edited) {
+    try {
+      MethodHandles.privateLookupIn(neighbour, MethodHandles.lookup())
+          .defineClass(edited.make(types).getBytes());
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("Kafka must be on the class path, not in a module", e);
+    }
+  }
+
+  @SuppressWarnings("UnusedVariable") // Byte Buddy turns the assignment into one to the field.
+  private static final class Open {
+    @Advice.OnMethodExit
+    static void exit(
+        @Advice.FieldValue("topicPartition") TopicPartition partition,
+        @Advice.FieldValue("segments") LogSegments segments,
+        @Advice.FieldValue(value = TAIL, readOnly = false) @Nullable LogTail tail) {
+      tail = GroupCommit.tailOf(partition, segments);
+    }
+  }
+
+  private static final class Append {
+    @Advice.OnMethodEnter
+    static long enter(
+        @Advice.FieldValue(TAIL) @Nullable LogTail tail,
+        @Advice.FieldValue("nextOffsetMetadata") LogOffsetMetadata end)
+        throws IOException {
+      if (tail != null) {
+        tail.beforeAppend();
+      }
+      return end.messageOffset;
+    }
+
+    @Advice.OnMethodExit
+    static void exit(
+        @Advice.FieldValue(TAIL) @Nullable LogTail tail,
+        @Advice.Enter long firstOffset,
+        @Advice.Argument(1) MemoryRecords records) {
+      if (tail != null) {
+        tail.afterAppend(firstOffset, records);
+      }
+    }
+  }
+
+  private static final class Change {
+    @Advice.OnMethodEnter
+    static void enter(@Advice.FieldValue(TAIL) @Nullable LogTail tail) throws IOException {
+      if (tail != null) {
+        tail.settle();
+      }
+    }
+  }
+
+  private static final class RaiseHighWatermark {
+    @Advice.OnMethodEnter
+    static void enter(
+        @Advice.FieldValue("localLog") Object log,
+        @Advice.FieldValue("lock") Object lock,
+        @Advice.FieldValue("highWatermarkMetadata") LogOffsetMetadata from,
+        @Advice.Argument(0) LogOffsetMetadata to) {
+      LogTail tail = ((LogTail.Owner) log).tail();
+      if (tail != null && to.messageOffset > from.messageOffset) {
+        tail.awaitDurable(to.messageOffset, lock);
+      }
+    }
+  }
+
+  private static final class Fetch {
+    @Advice.OnMethodEnter
+    static void enter() {
+      GroupCommit.awaitAll();
+    }
+  }
+}

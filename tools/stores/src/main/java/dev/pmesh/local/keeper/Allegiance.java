@@ -1,0 +1,204 @@
+package dev.pmesh.local.keeper;
+
+import dev.pmesh.local.keeper.Request.Beat;
+import dev.pmesh.local.keeper.Request.Reign;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a keeper has promised, and to whom. None of it is stored, since a disk may go back: after a
+ * start, a keeper learns the term from the others before it follows anybody.
+ */
+final class Allegiance {
+  /** A primary that is silent for this long is replaced. Its lease on reads is no longer. */
+  static final long TIMEOUT_MILLIS = 400;
+
+  /** A voter leaves this long for the outcome before it calls an election of its own. */
+  private static final long COUNT_MILLIS = 1000;
+
+  /** Two standbys notice together, so the second gives the first this lead. */
+  private static final long STAGGER_MILLIS = 60;
+
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
+  private final int self;
+  private final LongSupplier clockMillis;
+  private final Set<Integer> heardSinceStart = new HashSet<>();
+  private boolean knowsTerm;
+  private long term;
+  private int primary = Standing.NOBODY;
+  private @Nullable Reign reign;
+  private int needs = Standing.NOBODY;
+  private long promisedUntil;
+  private long ledUntil;
+  private long patientUntil;
+  private boolean ready;
+  private boolean whole;
+  private boolean news;
+  private long sampleToReach = UNKNOWN;
+  private long positionToReach = UNKNOWN;
+
+  /**
+   * Begins as after a start.
+   *
+   * @param storedTerm the newest term in this copy's history
+   */
+  Allegiance(int self, long storedTerm, LongSupplier clockMillis) {
+    this.self = self;
+    this.term = storedTerm;
+    this.clockMillis = clockMillis;
+    ledUntil = patientUntil = clockMillis.getAsLong();
+    // It may have made a promise just before it stopped.
+    promisedUntil = ledUntil + TIMEOUT_MILLIS;
+  }
+
+  synchronized Standing standing() {
+    boolean led = primary == self || clockMillis.getAsLong() < ledUntil;
+    return new Standing(self, term, primary == self, led, ready, whole, needs);
+  }
+
+  /** Takes in another keeper's answer. Any election that this one forgot included one of them. */
+  synchronized void learn(Standing other) {
+    if (!knowsTerm || primary == self) {
+      enter(other.term());
+    }
+    heardSinceStart.add(other.copy());
+    knowsTerm |= heardSinceStart.size() == Shard.COPIES - 1;
+  }
+
+  /** Whether it accepts the sender as the primary, and so extends its lease. */
+  synchronized boolean hear(long beatTerm, Beat beat) {
+    if (beatTerm < term || !(knowsTerm || beat.undisputed())) {
+      return false;
+    }
+    enter(beatTerm);
+    knowsTerm = true;
+    primary = beat.from();
+    needs = beat.alone() ? primary : Standing.NOBODY;
+    ledUntil = promisedUntil = clockMillis.getAsLong() + TIMEOUT_MILLIS;
+    // The next sample may have been under way before this copy started.
+    sampleToReach = Math.min(sampleToReach, beat.sample() + 2);
+    if (positionToReach == UNKNOWN && beat.sample() >= sampleToReach) {
+      positionToReach = beat.flushed();
+    }
+    if (beat.reign() != null) {
+      reign = beat.reign();
+      announce();
+    }
+    return true;
+  }
+
+  /** The primary's connection has closed, so there is no need to wait for the timeout. */
+  synchronized void lose(long beatTerm) {
+    if (beatTerm == term) {
+      ledUntil = Math.min(ledUntil, clockMillis.getAsLong());
+      announce();
+    }
+  }
+
+  /** Whether it agrees to a new term, and from now on follows no primary of an earlier one. */
+  synchronized boolean vote(long proposed) {
+    if (proposed <= term || !ready || standing().led()) {
+      return false;
+    }
+    enter(proposed);
+    knowsTerm = true;
+    patientUntil = clockMillis.getAsLong() + COUNT_MILLIS;
+    return true;
+  }
+
+  /** As {@link #vote}, for its own proposal, unless another's has come in between. */
+  synchronized boolean propose(long proposed) {
+    return wantsElection() && vote(proposed);
+  }
+
+  synchronized boolean wantsElection() {
+    boolean second = primary != Standing.NOBODY && (primary + 1) % Shard.COPIES != self;
+    long now = clockMillis.getAsLong();
+    return ready
+        && primary != self
+        && now >= patientUntil
+        && now >= ledUntil + (second ? STAGGER_MILLIS : 0);
+  }
+
+  /** Whether it takes the lead of a term in which it voted. */
+  synchronized boolean lead(long won) {
+    if (won != term || primary != Standing.NOBODY) {
+      return false;
+    }
+    primary = self;
+    needs = Standing.NOBODY;
+    announce();
+    return true;
+  }
+
+  synchronized boolean leads(long won) {
+    return primary == self && won == term;
+  }
+
+  synchronized void resign(long won) {
+    if (leads(won)) {
+      primary = Standing.NOBODY;
+    }
+  }
+
+  /** The primary to follow, unless it has been silent for so long. */
+  synchronized @Nullable Reign reign(long silentMillis) {
+    return clockMillis.getAsLong() < ledUntil + silentMillis ? reign : null;
+  }
+
+  synchronized long quietMillis() {
+    return Math.max(0, promisedUntil - clockMillis.getAsLong());
+  }
+
+  synchronized void setReady(boolean now) {
+    ready = now;
+  }
+
+  /** Its disk may have changed. */
+  synchronized void doubtDisk() {
+    whole = false;
+    sampleToReach = positionToReach = UNKNOWN;
+  }
+
+  /** It has been promoted, or an operator has said so. */
+  synchronized void trustDisk() {
+    whole = true;
+  }
+
+  /** Whether a position in a term's log covers all that this copy can have confirmed. */
+  synchronized boolean isCaughtUp(long inTerm, long position) {
+    return inTerm == term && position >= positionToReach;
+  }
+
+  /** Sleeps for at most so long, and less if there is news. */
+  synchronized void awaitNews(long millis) throws InterruptedException {
+    long end = clockMillis.getAsLong() + millis;
+    for (long left = millis; !news && left > 0; left = end - clockMillis.getAsLong()) {
+      wait(left);
+    }
+    news = false;
+    long now = clockMillis.getAsLong();
+    if (now - end > TIMEOUT_MILLIS / 2) {
+      // It was this keeper that stood still, perhaps together with the primary's.
+      patientUntil = Math.max(patientUntil, now + TIMEOUT_MILLIS);
+    }
+  }
+
+  private synchronized void announce() {
+    news = true;
+    notifyAll();
+  }
+
+  private void enter(long newer) {
+    if (newer > term) {
+      term = newer;
+      primary = Standing.NOBODY;
+      reign = null;
+      sampleToReach = positionToReach = UNKNOWN;
+      announce();
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.pmesh.local.keeper;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pmesh.local.keeper.Request.Mandate;
+import dev.pmesh.local.keeper.Request.Reply;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+
+/**
+ * Who may choose a primary, and whom.
+ *
+ * <p>A commit is on two of the three copies. So it is on one of any two that are whole, and on one
+ * of all three if a single disk has gone back. That one has the longest log of the newest term.
+ */
+final class Election {
+  private static final Comparator<Reply> RANK =
+      Comparator.<Reply>comparingLong(vote -> held(vote).logTerm())
+          .thenComparingLong(vote -> held(vote).position())
+          .thenComparing(vote -> !held(vote).copied())
+          .thenComparingInt(vote -> -vote.standing().copy());
+
+  private Election() {}
+
+  static boolean isQuorum(List<Reply> replies) {
+    List<Integer> present = replies.stream().map(reply -> reply.standing().copy()).toList();
+    return replies.size() == Shard.COPIES
+        || replies.stream()
+                .map(Reply::standing)
+                .filter(Standing::whole)
+                .filter(copy -> copy.needs() == Standing.NOBODY || present.contains(copy.needs()))
+                .count()
+            >= 2;
+  }
+
+  /** A term that no other keeper picks. The clock keeps terms rising after a restore. */
+  static long nextTerm(List<Reply> replies, int proposer, long nowMillis) {
+    long newest = replies.stream().mapToLong(reply -> reply.standing().term()).max().orElse(0);
+    return Math.max(newest / Shard.COPIES + 1, nowMillis) * Shard.COPIES + proposer;
+  }
+
+  /** Counts the votes of a quorum. */
+  static Mandate decide(List<Reply> votes, long term) {
+    Reply winner = Collections.max(votes, RANK);
+    long quiet = votes.stream().mapToLong(Reply::quietMillis).max().orElseThrow();
+    return new Mandate(winner.standing().copy(), lineage(votes, held(winner), term), quiet);
+  }
+
+  private static Lineage lineage(List<Reply> votes, Holding best, long term) {
+    Lineage last = best.lineage();
+    String listed = votes.stream().map(Reply::seat).sorted().toList().toString();
+    String seats = UUID.nameUUIDFromBytes(listed.getBytes(UTF_8)).toString();
+    if (best.copied() || votes.stream().filter(vote -> held(vote).position() > 0).count() < 2) {
+      return new Lineage(term, term, term, seats);
+    }
+    if (votes.stream().anyMatch(vote -> vote.standing().whole())) {
+      return last;
+    }
+    boolean clean =
+        votes.stream().anyMatch(v -> held(v).clean() && held(v).logTerm() == best.logTerm());
+    return new Lineage(last.origin(), clean ? last.witnessed() : term, term, seats);
+  }
+
+  private static Holding held(Reply vote) {
+    return Objects.requireNonNull(vote.holding());
+  }
+}

@@ -1,0 +1,254 @@
+package dev.pmesh.local.keeper;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.local.keeper.Request.Mandate;
+import dev.pmesh.local.keeper.Request.Reply;
+import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.protocol.tls.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one copy of a shard, as the primary or as a standby, until the process is stopped. */
+public final class Keeper {
+  private static final Logger log = LoggerFactory.getLogger(Keeper.class);
+
+  /** The file by which an operator states that this copy's disk has not gone back. */
+  private static final String WHOLE = "whole";
+
+  private static final long IN_TOUCH_MILLIS = 500;
+  private static final long DETACH_MILLIS = 2000;
+
+  /** By then, the clients have their new connections. */
+  private static final long CHECKPOINT_MILLIS = 2000;
+
+  private static final long LONGEST_BACKOFF_MILLIS = 8000;
+
+  private final Shard shard;
+  private final PostgresNode node;
+  private final Allegiance allegiance;
+  private final Server server;
+  private final Replica replica;
+  private final Campaign campaign;
+  private final String seat;
+
+  /** Held for every use of the replica. */
+  private final ReentrantLock lock = new ReentrantLock(true);
+
+  private volatile @Nullable Leadership leadership;
+  private volatile boolean stopping;
+
+  public Keeper(Shard shard, PostgresNode node) throws IOException {
+    this.shard = shard;
+    this.node = node;
+    int self = shard.indexOf(node.name());
+    Ledger ledger = Ledger.read(Files.createDirectories(node.dir()));
+    allegiance = new Allegiance(self, ledger.history().termAt(Long.MAX_VALUE), Keeper::millis);
+    server =
+        new Server(
+            node, shard.others(self).stream().map(i -> shard.copies().get(i).name()).toList());
+    replica = new Replica(node, shard, server, ledger, allegiance);
+    campaign = new Campaign(shard, self, node.credentials(), allegiance);
+    seat = network() + " " + shard.copies().get(self);
+  }
+
+  /** Two processes that agree on this cannot listen at one address. */
+  private static String network() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id"))
+          + Files.readSymbolicLink(Path.of("/proc/self/ns/net"));
+    } catch (IOException unknown) {
+      return UUID.randomUUID().toString();
+    }
+  }
+
+  /** Takes the arguments that {@link Shard#launch} gives. */
+  public static void main(String[] args) throws IOException, InterruptedException {
+    List<String> all = List.of(args);
+    Shard shard = new Shard(all.subList(3, 6).stream().map(Copy::parse).toList());
+    PostgresNode node = shard.server(args[0], Path.of(args[1]), Credentials.load(Path.of(args[2])));
+    for (String setting : all.subList(6, all.size())) {
+      String[] parts = setting.split("=", 2);
+      node.set(parts[0], parts[1]);
+    }
+    new Keeper(shard, node).run();
+  }
+
+  public void run() throws IOException, InterruptedException {
+    Copy self = shard.copies().get(shard.indexOf(node.name()));
+    new Listener(self, this::answer, allegiance::lose).start(node.credentials());
+    shard.noteIn(node.dir());
+    Runtime.getRuntime().addShutdownHook(new Thread(this::shutDown));
+    long inTouchAt = millis();
+    for (long backoff = 0; !stopping; ) {
+      if (millis() >= inTouchAt) {
+        inTouchAt = millis() + IN_TOUCH_MILLIS;
+        campaign.keepInTouch();
+      }
+      if (step()) {
+        backoff = replica.isUp() ? 0 : backoff;
+      } else {
+        pause(backoff);
+        backoff = Math.min(2 * backoff + 250, LONGEST_BACKOFF_MILLIS);
+      }
+      if (allegiance.wantsElection()) {
+        campaign.run(this::vote, this::answer);
+      }
+      Leadership own = leadership;
+      if (own == null || own.isPromoted()) {
+        allegiance.awaitNews(replica.isUp() ? Leadership.BEAT_MILLIS / (own == null ? 2 : 1) : 100);
+      }
+    }
+  }
+
+  /** Whether it went well. */
+  private boolean step() {
+    lock.lock();
+    try {
+      Leadership own = leadership;
+      if (stopping) {
+        return true;
+      } else if (own == null) {
+        if (Files.deleteIfExists(node.dir().resolve(WHOLE)) && replica.isUsable()) {
+          log.warn("An operator has stated that this copy's disk has not gone back");
+          allegiance.trustDisk();
+        }
+        replica.follow(allegiance.reign(DETACH_MILLIS));
+      } else if (own.lasts()) {
+        lead(own);
+      } else {
+        log.warn("Term {} is over, so this server restarts as a standby", own.term);
+        replica.halt();
+        leadership = null;
+      }
+      return true;
+    } catch (IOException | SQLException | RuntimeException e) {
+      fail(e);
+      return false;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void lead(Leadership own) throws IOException, SQLException {
+    if (!own.isPromoted()) {
+      own.promoted(replica.promote(own.term, own.mandate));
+      log.info("This is the primary in term {}", own.term);
+      spawn("checkpoint", this::checkpointSoon);
+    }
+    own.flushed(server.extendLease(own.leaseEndsAt()));
+  }
+
+  /** PostgreSQL would take minutes over it, and until then this copy could not be rewound. */
+  private void checkpointSoon() {
+    pause(CHECKPOINT_MILLIS);
+    if (!node.checkpoints(node.address())) {
+      log.info("The first checkpoint of a term was cut short");
+    }
+  }
+
+  private void fail(Exception cause) {
+    log.warn("Restarting the server: {}", cause.toString());
+    allegiance.setReady(false);
+    Leadership own = leadership;
+    if (own != null) {
+      allegiance.resign(own.term);
+    }
+    replica.fail();
+    leadership = null;
+  }
+
+  private Reply answer(Request request) {
+    return switch (request.kind()) {
+      case ASK -> reply(true);
+      case BEAT -> reply(allegiance.hear(request.term(), Objects.requireNonNull(request.beat())));
+      case VOTE -> !stopping && allegiance.vote(request.term()) ? vote() : reply(false);
+      case LEAD -> reply(takeLead(request.term(), Objects.requireNonNull(request.mandate())));
+    };
+  }
+
+  private Reply reply(boolean granted) {
+    return new Reply(granted, allegiance.standing(), null, 0, "");
+  }
+
+  /** Call once the term is agreed to. */
+  private Reply vote() {
+    if (!Uninterruptibles.tryLockUninterruptibly(lock, Duration.ofSeconds(1))) {
+      return reply(false);
+    }
+    try {
+      if (leadership != null || !allegiance.standing().ready()) {
+        return reply(false);
+      }
+      Holding holding = replica.vote();
+      return new Reply(true, allegiance.standing(), holding, allegiance.quietMillis(), seat);
+    } catch (IOException | SQLException | RuntimeException e) {
+      fail(e);
+      return reply(false);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean takeLead(long term, Mandate mandate) {
+    lock.lock();
+    try {
+      if (stopping || !allegiance.standing().ready() || !allegiance.lead(term)) {
+        return false;
+      }
+      Leadership own = new Leadership(term, mandate, shard, allegiance);
+      leadership = own;
+      own.start(node.credentials(), server);
+      return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** A primary hands over first, so that clients do not wait for its last checkpoint. */
+  private void shutDown() {
+    stopping = true;
+    allegiance.setReady(false);
+    if (leadership != null) {
+      // If all three are being stopped, the others know by then, and hold no election.
+      pause(200);
+    }
+    try {
+      if (Uninterruptibles.tryLockUninterruptibly(lock, Duration.ofSeconds(3))) {
+        Leadership own = leadership;
+        boolean primary = own != null && own.lasts() && own.isPromoted();
+        if (own != null) {
+          allegiance.resign(own.term);
+        }
+        replica.shutDown(primary);
+      }
+    } catch (IOException e) {
+      log.warn("Could not note the shutdown: {}", e.toString());
+    } finally {
+      ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  static long millis() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  static void pause(long millis) {
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(millis));
+  }
+
+  static void spawn(String name, Runnable work) {
+    Thread thread = new Thread(work, "keeper-" + name);
+    thread.setDaemon(true);
+    thread.start();
+  }
+}

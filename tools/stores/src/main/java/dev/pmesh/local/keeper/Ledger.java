@@ -1,0 +1,59 @@
+package dev.pmesh.local.keeper;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * The file {@code keeper.json}, beside a copy's data.
+ *
+ * @param folder when the data folder was made, which no copy of it shares
+ */
+record Ledger(int format, History history, Lineage lineage, String folder, State state) {
+  private static final int FORMAT = 1;
+  private static final String FILE = "keeper.json";
+
+  enum State {
+    IN_USE,
+    /** The data is being replaced or has yet to catch up since, and counts for nothing. */
+    REBUILDING,
+    /** It was the primary, and was shut down in good order. */
+    CLOSED
+  }
+
+  static Ledger of(History history, Lineage lineage, String folder, State state) {
+    return new Ledger(FORMAT, history, lineage, folder, state);
+  }
+
+  static Ledger read(Path dir) throws IOException {
+    Path file = dir.resolve(FILE);
+    if (!Files.exists(file)) {
+      return of(History.NONE, Lineage.NONE, "", State.IN_USE);
+    }
+    Ledger stored = Link.JSON.readValue(file.toFile(), Ledger.class);
+    if (stored.format != FORMAT) {
+      throw new IOException(file + " has format " + stored.format + ", which is not known here");
+    }
+    return stored;
+  }
+
+  Ledger in(State next) {
+    return of(history, lineage, folder, next);
+  }
+
+  void write(Path dir) throws IOException {
+    Path draft = dir.resolve(FILE + ".new");
+    Files.write(draft, Link.JSON.writeValueAsBytes(this), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+    Files.move(draft, dir.resolve(FILE), ATOMIC_MOVE);
+    try (FileChannel folderItself = FileChannel.open(dir)) {
+      folderItself.force(true);
+    }
+  }
+}

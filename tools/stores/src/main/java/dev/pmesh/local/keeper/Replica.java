@@ -1,0 +1,344 @@
+package dev.pmesh.local.keeper;
+
+import dev.pmesh.local.keeper.History.Era;
+import dev.pmesh.local.keeper.Ledger.State;
+import dev.pmesh.local.keeper.Request.Mandate;
+import dev.pmesh.local.keeper.Request.Reign;
+import dev.pmesh.local.keeper.Server.Progress;
+import dev.pmesh.local.postgres.PostgresNode;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A copy's data, and the steps by which it follows, votes and leads. For one thread at a time. */
+final class Replica {
+  private static final Logger log = LoggerFactory.getLogger(Replica.class);
+
+  /** A standby that gets no further for this long needs log that its primary no longer has. */
+  private static final long STUCK_MILLIS = 10_000;
+
+  /** A rewound server tells nothing while it recovers, and may wait for log that is gone. */
+  private static final long REWOUND_MILLIS = 120_000;
+
+  /** A standby fetches the current log file twice before it confirms a new primary's commits. */
+  private static final int SEGMENT_MB = 2;
+
+  private static final long REST_MILLIS = 1000;
+  private static final int FAILED_STARTS = 3;
+
+  private final PostgresNode node;
+  private final Shard shard;
+  private final Server server;
+  private final Allegiance allegiance;
+  private Ledger ledger;
+  private boolean up;
+  private boolean rewound;
+  private int failedStarts;
+  private @Nullable Reign followed;
+
+  /** Known only while it follows nobody. */
+  private @Nullable Holding holding;
+
+  private CompletableFuture<Boolean> checkpoint = CompletableFuture.completedFuture(false);
+  private long checkpointTerm;
+  private long restAt;
+  private long lastReplayed;
+  private long movedAt;
+
+  Replica(PostgresNode node, Shard shard, Server server, Ledger ledger, Allegiance allegiance) {
+    this.node = node;
+    this.shard = shard;
+    this.server = server;
+    this.ledger = ledger;
+    this.allegiance = allegiance;
+  }
+
+  /** Takes one step toward being a standby of that primary, or toward being able to vote. */
+  void follow(@Nullable Reign reign) throws IOException, SQLException {
+    if (server.hasDied()) {
+      throw new IOException("the server has ended");
+    }
+    if (followed != null && (reign == null || reign.term() != followed.term())) {
+      detach();
+    }
+    if (followed != null) {
+      watch(followed);
+    } else if (!isUsable() || (reign != null && failedStarts >= FAILED_STARTS)) {
+      allegiance.setReady(!isUsable());
+      if (reign != null) {
+        rebuild(reign, false);
+      }
+    } else if (!server.wasStarted()) {
+      allegiance.setReady(false);
+      server.start(Map.of());
+    } else if (comesUp()) {
+      Holding held = holding();
+      allegiance.setReady(true);
+      if (reign != null) {
+        join(reign, held);
+      } else if (Keeper.millis() >= restAt) {
+        restAt = Long.MAX_VALUE;
+        server.rest();
+      }
+    }
+  }
+
+  /** Stops confirming commits, and says what it has. */
+  Holding vote() throws IOException, SQLException {
+    if (followed != null) {
+      detach();
+    }
+    return holding();
+  }
+
+  Reign promote(long term, Mandate mandate) throws IOException, SQLException {
+    if (!isUsable()) {
+      node.create(SEGMENT_MB);
+      save(Ledger.of(History.NONE, Lineage.NONE, folder(), State.IN_USE));
+      server.start(Map.of());
+      while (!comesUp() && !server.hasDied()) {
+        Keeper.pause(50);
+      }
+    }
+    long received = holding().position();
+    holding = null;
+    History past = ledger.history();
+    Lineage lineage = mandate.lineage();
+    // Its first record may follow at once, and must never pass for one of an earlier term.
+    Era early = new Era(term, server.progress().replayed(), received);
+    save(Ledger.of(past.then(early), lineage, folder(), State.IN_USE));
+    server.assume(
+        Map.of(
+            "pmesh.term",
+            "" + term,
+            "pmesh.origin",
+            "" + lineage.origin(),
+            "pmesh.witnessed",
+            "" + lineage.witnessed(),
+            "pmesh.started",
+            "" + lineage.started(),
+            "pmesh.seats",
+            lineage.seats()));
+    server.promote();
+    Era exact = new Era(term, server.progress().replayed(), received);
+    if (!exact.equals(early)) {
+      save(Ledger.of(past.then(exact), lineage, folder(), State.IN_USE));
+    }
+    allegiance.trustDisk();
+    return new Reign(term, mandate.winner(), ledger.history(), lineage, timelines());
+  }
+
+  /** Ends the server at once, so that no waiting commit is answered. */
+  void halt() {
+    allegiance.setReady(false);
+    server.kill();
+    forgetServer();
+  }
+
+  /** As {@link #halt}, after an error, which may have come with another disk. */
+  void fail() {
+    failedStarts += server.wasStarted() && !up ? 1 : 0;
+    allegiance.doubtDisk();
+    halt();
+  }
+
+  void shutDown(boolean asPrimary) throws IOException {
+    if (server.stop() && asPrimary) {
+      save(ledger.in(State.CLOSED));
+    }
+  }
+
+  private void join(Reign reign, Holding held) throws IOException, SQLException {
+    boolean related =
+        !held.copied()
+            && held.lineage().origin() == reign.lineage().origin()
+            && !hasRivalTimeline(reign);
+    if (!related || !reign.history().contains(held)) {
+      if (isPrepared(reign)) {
+        rebuild(reign, related);
+      }
+      return;
+    }
+    save(Ledger.of(reign.history(), reign.lineage(), ledger.folder(), State.IN_USE));
+    begin(reign);
+    server.assume(following(reign));
+  }
+
+  /**
+   * A rebuild needs a checkpoint, which can take a minute. Until then, this copy can still vote.
+   */
+  private boolean isPrepared(Reign reign) {
+    if (checkpointTerm != reign.term() || !checkpoint.getNow(true)) {
+      String primary = shard.copies().get(reign.primary()).address();
+      checkpointTerm = reign.term();
+      checkpoint =
+          CompletableFuture.supplyAsync(
+              () -> node.checkpoints(primary), task -> Keeper.spawn("checkpoint", task));
+    }
+    return checkpoint.getNow(false);
+  }
+
+  private void rebuild(Reign reign, boolean byRewinding) throws IOException {
+    Copy primary = shard.copies().get(reign.primary());
+    log.info("{} from {}", byRewinding ? "Rewinding" : "Copying the data", primary.name());
+    allegiance.setReady(false);
+    allegiance.doubtDisk();
+    server.stop();
+    server.killOrphans();
+    forgetServer();
+    if (byRewinding) {
+      // A copy is made aside, but this changes the data in place.
+      save(ledger.in(State.REBUILDING));
+    }
+    rewound = byRewinding && node.rewindTo(primary.address());
+    if (!rewound) {
+      node.copyFrom(primary.address());
+    }
+    save(Ledger.of(reign.history(), reign.lineage(), folder(), State.REBUILDING));
+    failedStarts = 0;
+    if (allegiance.standing().term() == reign.term()) {
+      begin(reign);
+      server.start(following(reign));
+    }
+  }
+
+  private void begin(Reign reign) {
+    log.info("Following {} in term {}", shard.copies().get(reign.primary()).name(), reign.term());
+    followed = reign;
+    holding = null;
+    movedAt = Keeper.millis();
+  }
+
+  private void watch(Reign reign) throws IOException, SQLException {
+    if (!comesUp()) {
+      if (rewound && Keeper.millis() - movedAt > REWOUND_MILLIS) {
+        rebuild(reign, false);
+      }
+      return;
+    }
+    Progress now = server.progress();
+    boolean streaming = now.timeline() == Collections.max(reign.timelines().keySet());
+    if (!allegiance.standing().whole()
+        && streaming
+        && ledger.history().isInLastEra(now.replayed())
+        && allegiance.isCaughtUp(reign.term(), now.received())) {
+      save(ledger.in(State.IN_USE));
+      allegiance.trustDisk();
+      allegiance.setReady(true);
+      log.info("Caught up");
+    }
+    boolean flowing = streaming && now.received() >= now.replayed();
+    if (flowing || now.replayed() != lastReplayed || allegiance.reign(0) == null) {
+      lastReplayed = now.replayed();
+      movedAt = Keeper.millis();
+    } else if (Keeper.millis() - movedAt > STUCK_MILLIS
+        && node.reaches(shard.copies().get(reign.primary()).address())) {
+      rebuild(reign, false);
+    }
+  }
+
+  private void detach() throws IOException, SQLException {
+    if (isUsable()) {
+      server.detach();
+      followed = null;
+    } else {
+      halt();
+    }
+  }
+
+  private Holding holding() throws IOException, SQLException {
+    if (!isUsable()) {
+      return Holding.NOTHING;
+    }
+    if (holding == null) {
+      Progress now = server.progress();
+      History history = ledger.history();
+      // What it has received then lies in one term, and there is no need to wait for the replay.
+      if (!allegiance.standing().whole()
+          || now.received() < now.replayed()
+          || !history.isInLastEra(now.replayed())) {
+        now = server.settle();
+      }
+      restAt = Keeper.millis() + REST_MILLIS;
+      holding =
+          new Holding(
+              history.termAt(now.replayed()),
+              now.end(),
+              ledger.lineage(),
+              !ledger.folder().equals(folder()),
+              ledger.state() == State.CLOSED);
+    }
+    return Objects.requireNonNull(holding);
+  }
+
+  private boolean comesUp() {
+    if (!up && server.answers()) {
+      up = true;
+      failedStarts = 0;
+    }
+    return up;
+  }
+
+  boolean isUp() {
+    return up;
+  }
+
+  boolean isUsable() {
+    return node.hasData() && ledger.state() != State.REBUILDING;
+  }
+
+  private void forgetServer() {
+    up = false;
+    followed = null;
+    holding = null;
+  }
+
+  private Map<String, String> following(Reign reign) {
+    return Map.of("primary_conninfo", node.wayTo(shard.copies().get(reign.primary()).address()));
+  }
+
+  /** Two primaries in a row may number their timelines alike, and PostgreSQL cannot tell. */
+  private boolean hasRivalTimeline(Reign reign) throws IOException {
+    int newest = Collections.max(reign.timelines().keySet());
+    return timelines().entrySet().stream()
+        .anyMatch(
+            own ->
+                own.getKey() > newest
+                    || !own.getValue()
+                        .equals(reign.timelines().getOrDefault(own.getKey(), own.getValue())));
+  }
+
+  private Map<Integer, Integer> timelines() throws IOException {
+    Map<Integer, Integer> checksums = new HashMap<>();
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(node.data().resolve("pg_wal"), "????????.history")) {
+      for (Path file : files) {
+        int timeline = Integer.parseInt(file.getFileName().toString().substring(0, 8), 16);
+        checksums.put(timeline, Files.readString(file).hashCode());
+      }
+    }
+    return checksums;
+  }
+
+  /** No program can set a file's change time. */
+  private String folder() throws IOException {
+    return Files.getAttribute(node.data().resolve("PG_VERSION"), "unix:ctime").toString();
+  }
+
+  private void save(Ledger next) throws IOException {
+    if (!next.equals(ledger)) {
+      next.write(node.dir());
+      ledger = next;
+    }
+  }
+}

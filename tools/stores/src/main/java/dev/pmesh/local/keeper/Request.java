@@ -1,0 +1,63 @@
+package dev.pmesh.local.keeper;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What one keeper sends another, as a line of JSON. */
+record Request(Kind kind, long term, @Nullable Beat beat, @Nullable Mandate mandate) {
+  static final Request ASK = new Request(Kind.ASK, 0, null, null);
+
+  enum Kind {
+    /** Changes nothing. */
+    ASK,
+    /** Stop confirming the commits of earlier terms, and say what you hold. */
+    VOTE,
+    /** You have won. */
+    LEAD,
+    /** I am the primary. Let no other commit for a while. */
+    BEAT
+  }
+
+  /**
+   * The primary's sign of life.
+   *
+   * @param reign null while it may not be followed yet, and once it has been delivered
+   * @param flushed the end of the primary's log when it looked for the {@code sample}th time
+   * @param alone that the third copy is silent, and so no election may leave the primary out
+   * @param undisputed that the receiver had agreed to that, also if it has restarted since
+   */
+  record Beat(
+      int from,
+      @Nullable Reign reign,
+      long sample,
+      long flushed,
+      boolean alone,
+      boolean undisputed) {}
+
+  /**
+   * What a standby must know to follow a primary.
+   *
+   * @param timelines a checksum of each of its timelines' history files
+   */
+  record Reign(
+      long term, int primary, History history, Lineage lineage, Map<Integer, Integer> timelines) {}
+
+  /**
+   * An election's outcome.
+   *
+   * @param quietMillis for how long the old primary's lease may still run
+   */
+  record Mandate(int winner, Lineage lineage, long quietMillis) {}
+
+  /**
+   * The answer. Only a vote that is granted has the last three parts.
+   *
+   * @param seat the keeper's port, and the running kernel and network that it belongs to
+   */
+  record Reply(
+      boolean granted,
+      Standing standing,
+      @Nullable Holding holding,
+      long quietMillis,
+      String seat) {}
+}

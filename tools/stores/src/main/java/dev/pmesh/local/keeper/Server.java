@@ -1,0 +1,266 @@
+package dev.pmesh.local.keeper;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.local.Child;
+import dev.pmesh.local.postgres.PostgresNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** A keeper's PostgreSQL process. It always starts as a standby, whatever it was before. */
+final class Server {
+  /** How often a standby looks for more log. */
+  private static final int RETRY_MILLIS = 20;
+
+  /** A server that takes longer over the keeper's own small queries is restarted. */
+  private static final int HUNG_MILLIS = 5000;
+
+  private static final String PROGRESS =
+      """
+      SELECT coalesce(pg_last_wal_receive_lsn() - '0/0', 0), pg_last_wal_replay_lsn() - '0/0',
+        EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'startup'
+          AND wait_event = 'RecoveryRetrieveRetryInterval'),
+        coalesce((SELECT received_tli FROM pg_stat_wal_receiver WHERE status = 'streaming'), 0)""";
+
+  /** A query on a standby can hold up its replay, and with it a promotion. */
+  private static final String END_QUERIES =
+      """
+      SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+      WHERE backend_type = 'client backend' AND xact_start < now() - interval '200 ms'""";
+
+  private final PostgresNode node;
+  private final Path roleFile;
+  private volatile @Nullable Child process;
+  private @Nullable Connection session;
+
+  /**
+   * How far a standby is.
+   *
+   * @param received 0 if it has not streamed since its start
+   * @param starved whether it has found no more log to replay
+   * @param timeline the one that it is streaming, or 0
+   */
+  record Progress(long received, long replayed, boolean starved, int timeline) {
+    long end() {
+      return Math.max(received, replayed);
+    }
+  }
+
+  Server(PostgresNode node, List<String> standbys) {
+    this.node = node;
+    this.roleFile = node.dir().resolve("conf/role.conf");
+    node.set("synchronous_standby_names", "ANY 1 (\"" + String.join("\", \"", standbys) + "\")")
+        .set("wal_retrieve_retry_interval", RETRY_MILLIS + "ms")
+        // A copy that is rewound or rebuilt needs the log from the last checkpoint on.
+        .set("wal_keep_size", "2GB")
+        // A standby takes over sooner than a crashed server recovers.
+        .set("restart_after_crash", "off")
+        .set("include", roleFile.toString());
+  }
+
+  boolean wasStarted() {
+    return process != null;
+  }
+
+  boolean hasDied() {
+    Child started = process;
+    return started != null && !started.alive();
+  }
+
+  /** Whether a signal has stopped it. Unlike a timeout, this never mistakes a busy server. */
+  boolean isFrozen() {
+    Child started = process;
+    try {
+      return started != null
+          && Files.readString(Path.of("/proc/" + started.pid() + "/stat")).contains(") T ");
+    } catch (IOException unknown) {
+      return false;
+    }
+  }
+
+  void start(Map<String, String> role) throws IOException {
+    killOrphans();
+    Files.writeString(node.data().resolve("standby.signal"), "");
+    Path altered = node.data().resolve("postgresql.auto.conf");
+    List<String> lines = Files.readAllLines(altered);
+    List<String> kept =
+        lines.stream()
+            .filter(line -> !line.matches("(primary_conninfo|synchronous_standby_names)\\b.*"))
+            .toList();
+    if (!kept.equals(lines)) {
+      Files.write(altered, kept);
+    }
+    writeRole(role);
+    Child started = Child.start(node.launch());
+    // The keeper shuts it down in good order.
+    started.detach();
+    process = started;
+  }
+
+  /** Whether it takes connections yet. */
+  boolean answers() {
+    try {
+      if (session == null) {
+        session = node.admin();
+        session.setNetworkTimeout(Runnable::run, HUNG_MILLIS);
+        query("SELECT set_config('synchronous_commit', 'off', false)");
+        query("SELECT set_config('lock_timeout', '100', false)");
+      }
+      return true;
+    } catch (SQLException notYet) {
+      return false;
+    }
+  }
+
+  void kill() {
+    Child started = process;
+    if (started != null) {
+      started.kill();
+    }
+    forget();
+  }
+
+  /** Whether it shut down in good order. */
+  @CanIgnoreReturnValue
+  boolean stop() {
+    Child started = process;
+    if (started != null) {
+      started.stop();
+    }
+    forget();
+    return started != null && started.exitCode() == 0;
+  }
+
+  /** Returns once every process of the server has been told of the new settings. */
+  void assume(Map<String, String> role) throws IOException, SQLException {
+    writeRole(role);
+    // The second reload begins only when the first has been passed on to all.
+    for (int i = 0; i < 2; i++) {
+      String before = query("SELECT pg_conf_load_time()");
+      query("SELECT pg_reload_conf()");
+      awaitFalse("SELECT pg_conf_load_time() = '" + before + "'");
+    }
+  }
+
+  /** Returns once it confirms nothing more to anybody. */
+  void detach() throws IOException, SQLException {
+    assume(Map.of());
+    query(END_QUERIES);
+    awaitFalse("SELECT EXISTS (SELECT FROM pg_stat_wal_receiver)");
+  }
+
+  /**
+   * Has a standby that follows nobody look for more log only now and then, as it logs each look.
+   */
+  void rest() throws IOException, SQLException {
+    assume(Map.of("wal_retrieve_retry_interval", "1min"));
+  }
+
+  Progress progress() throws SQLException {
+    try (Statement statement = session().createStatement();
+        ResultSet row = statement.executeQuery(PROGRESS)) {
+      row.next();
+      return new Progress(row.getLong(1), row.getLong(2), row.getBoolean(3), row.getInt(4));
+    }
+  }
+
+  /** Waits until a detached standby has replayed all that is on its disk. */
+  Progress settle() throws SQLException {
+    Progress last = progress();
+    for (int still = 0; still < 10; ) {
+      LockSupport.parkNanos(RETRY_MILLIS * 1_000_000L);
+      Progress now = progress();
+      still = now.replayed != last.replayed ? 0 : still + (now.starved ? 1 : 0);
+      last = now;
+    }
+    return last;
+  }
+
+  void promote() throws SQLException {
+    query("SELECT pg_promote(false)");
+    awaitFalse("SELECT pg_is_in_recovery()");
+  }
+
+  /** Lets guards' statements run until a time, and gives the end of the log. */
+  long extendLease(long untilMillis) throws SQLException {
+    try {
+      query("SELECT setval(to_regclass('pmesh.lease'), " + untilMillis + ")");
+    } catch (SQLException e) {
+      // While a dump is being restored, the sequence is locked or gone.
+      if (session().isClosed()) {
+        throw e;
+      }
+    }
+    return Long.parseLong(query("SELECT pg_current_wal_flush_lsn() - '0/0'"));
+  }
+
+  private void awaitFalse(String sql) throws SQLException {
+    while (query(sql).equals("t")) {
+      LockSupport.parkNanos(2_000_000);
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private String query(String sql) throws SQLException {
+    try (Statement statement = session().createStatement();
+        ResultSet row = statement.executeQuery(sql)) {
+      row.next();
+      return String.valueOf(row.getString(1));
+    }
+  }
+
+  private Connection session() throws SQLException {
+    if (session == null) {
+      throw new SQLException("the server is not up");
+    }
+    return session;
+  }
+
+  private void writeRole(Map<String, String> role) throws IOException {
+    Path draft = Files.createDirectories(roleFile.getParent()).resolve("role.new");
+    Files.move(Files.write(draft, PostgresNode.configuration(role)), roleFile, ATOMIC_MOVE);
+  }
+
+  private void forget() {
+    process = null;
+    Connection last = session;
+    session = null;
+    try {
+      if (last != null) {
+        last.close();
+      }
+    } catch (SQLException gone) {
+      // Its server has ended.
+    }
+  }
+
+  /** Ends what has outlived an earlier keeper or server. All its processes work in the data. */
+  void killOrphans() throws IOException {
+    Path data = node.dir().toRealPath().resolve(node.data().getFileName());
+    ProcessHandle.allProcesses()
+        .filter(found -> found.info().command().orElse("").endsWith("/postgres"))
+        .filter(found -> worksIn(found, data))
+        .forEach(ProcessHandle::destroyForcibly);
+    // PostgreSQL takes a killed server for a running one until somebody has collected it.
+    Files.deleteIfExists(data.resolve("postmaster.pid"));
+  }
+
+  private static boolean worksIn(ProcessHandle process, Path dir) {
+    try {
+      String its = Files.readSymbolicLink(Path.of("/proc/" + process.pid() + "/cwd")).toString();
+      return its.equals(dir.toString()) || its.equals(dir + " (deleted)");
+    } catch (IOException goneOrForeign) {
+      return false;
+    }
+  }
+}

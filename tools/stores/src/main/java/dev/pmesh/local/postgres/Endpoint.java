@@ -1,0 +1,70 @@
+package dev.pmesh.local.postgres;
+
+import com.google.common.net.HostAndPort;
+import dev.pmesh.protocol.tls.Credentials;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.postgresql.PGProperty;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** A server, and the credentials with which a store reaches it as its superuser. */
+record Endpoint(HostAndPort address, Credentials credentials) {
+
+  Connection connect() throws SQLException {
+    PGSimpleDataSource source = new PGSimpleDataSource();
+    source.setUrl("jdbc:postgresql://" + address + "/" + PostgresNode.DATABASE);
+    source.setUser("postgres");
+    source.setSslMode("verify-ca");
+    source.setSslRootCert(credentials.caFile().toString());
+    source.setSslCert(credentials.certFile().toString());
+    source.setSslKey(credentials.keyFile().toString());
+    source.setProperty(PGProperty.PEM_KEY_ALGORITHM, "EC");
+    source.setTcpKeepAlive(true);
+    return source.getConnection();
+  }
+
+  boolean answers() {
+    try (Connection connection = connect()) {
+      return true;
+    } catch (SQLException notYet) {
+      return false;
+    }
+  }
+
+  void baseBackup(Binaries binaries, Path to) {
+    if (binaries.has("pg_basebackup")) {
+      String program = binaries.path("pg_basebackup");
+      // It would sync the files one by one.
+      Programs.run(List.of(program, "-cfast", "--no-sync", "-D" + to, "-d" + this));
+      Programs.run(List.of("sync", "-f", to.toString()));
+      return;
+    }
+    try (Connection server = connect()) {
+      OnlineCopy.take(server, to);
+    } catch (SQLException | IOException e) {
+      throw new IllegalStateException("cannot copy " + address + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** The connection string for libpq, with the credentials as copied to a folder. */
+  String withKeysIn(Path dir) {
+    return ("host=%s port=%d user=postgres dbname=%s sslmode=verify-ca sslrootcert=%s sslcert=%s"
+            + " sslkey=%s keepalives_idle=4 keepalives_interval=1 keepalives_count=6")
+        .formatted(
+            address.getHost(),
+            address.getPort(),
+            PostgresNode.DATABASE,
+            Settings.quote(dir.resolve("ca.pem").toString()),
+            Settings.quote(dir.resolve("cert.pem").toString()),
+            Settings.quote(dir.resolve("key.pem").toString()));
+  }
+
+  /** The connection string for libpq. */
+  @Override
+  public String toString() {
+    return withKeysIn(credentials.dir());
+  }
+}

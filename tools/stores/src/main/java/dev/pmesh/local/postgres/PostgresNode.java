@@ -1,0 +1,337 @@
+package dev.pmesh.local.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.Resources;
+import com.google.common.net.HostAndPort;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.local.Child;
+import dev.pmesh.local.Launch;
+import dev.pmesh.protocol.tls.Credentials;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One PostgreSQL server with a database named {@code pmesh}, reachable only with a certificate.
+ * Operators and stores log in as {@code postgres}, and a service as the role {@code service:NAME}.
+ *
+ * <p>Give it data with {@link #create}, {@link #cloneFrom} or {@link #restore}, while it is not
+ * running, and then {@link #start} it.
+ */
+public final class PostgresNode {
+  static final String DATABASE = "pmesh";
+  private static final int USUAL_SEGMENT_MB = 16;
+  private static final String SCRIPT = "with-credentials.sh";
+  private static final Duration START_LIMIT = Duration.ofMinutes(5);
+
+  private final String name;
+  private final Path dir;
+  private final Path data;
+  private final Endpoint endpoint;
+  private final Settings settings = new Settings();
+  private ServerUser user = ServerUser.choose();
+  private Binaries binaries = Binaries.find();
+
+  private PostgresNode(String name, Path dir, Endpoint endpoint) {
+    this.name = name;
+    this.dir = dir.toAbsolutePath();
+    this.data = this.dir.resolve("data");
+    this.endpoint = endpoint;
+    settings.set("cluster_name", name);
+    settings.set("listen_addresses", endpoint.address().getHost());
+    settings.set("port", "" + endpoint.address().getPort());
+    settings.set("data_directory", data.toString());
+  }
+
+  public static PostgresNode of(String name, Path dir, String host, int port, Credentials store) {
+    return new PostgresNode(name, dir, new Endpoint(HostAndPort.fromParts(host, port), store));
+  }
+
+  /** While this node is the primary, its commits wait until one of these has them on disk. */
+  @CanIgnoreReturnValue
+  public PostgresNode standbyNames(List<String> names) {
+    return set(
+        "synchronous_standby_names",
+        names.stream().map(standby -> '"' + standby + '"').collect(Collectors.joining(", ")));
+  }
+
+  /** Overrides a server setting, from the next start. */
+  @CanIgnoreReturnValue
+  public PostgresNode set(String setting, String value) {
+    settings.set(setting, value);
+    return this;
+  }
+
+  @CanIgnoreReturnValue
+  public PostgresNode binaries(Binaries chosen) {
+    binaries = chosen;
+    return this;
+  }
+
+  @CanIgnoreReturnValue
+  PostgresNode user(ServerUser chosen) {
+    user = chosen;
+    return this;
+  }
+
+  public String address() {
+    return endpoint.address().toString();
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** Where it keeps its data, its configuration and its log. */
+  public Path dir() {
+    return dir;
+  }
+
+  public Path data() {
+    return data;
+  }
+
+  public Credentials credentials() {
+    return endpoint.credentials();
+  }
+
+  public Map<String, String> settings() {
+    return settings.values();
+  }
+
+  /** Settings as the lines of a configuration file. */
+  public static List<String> configuration(Map<String, String> values) {
+    return Settings.lines(values);
+  }
+
+  public boolean hasData() {
+    return Files.exists(data);
+  }
+
+  /** Replaces the data with an empty database. */
+  public void create() {
+    create(USUAL_SEGMENT_MB);
+  }
+
+  /** The same, with log files of that size. */
+  public void create(int segmentMb) {
+    replaceData(
+        draft -> {
+          Files.createDirectory(draft);
+          user.own(draft);
+          Programs.run(
+              serverProgram(
+                  "initdb",
+                  "-D" + draft,
+                  "-Upostgres",
+                  "-EUTF8",
+                  "--no-locale",
+                  "-Areject",
+                  "-k",
+                  "--wal-segsize=" + segmentMb));
+          Programs.run(
+              serverProgram("postgres", "--single", "--exit-on-error=on", "-D" + draft, "postgres"),
+              new ByteArrayInputStream(("CREATE DATABASE " + DATABASE + "\n").getBytes(UTF_8)));
+        });
+  }
+
+  public void createIfAbsent() {
+    if (!hasData()) {
+      create();
+    }
+  }
+
+  /** Replaces the data with a copy of a running primary's, which this node will then follow. */
+  public void cloneFrom(String primary) {
+    replaceData(
+        draft -> {
+          other(primary).baseBackup(binaries, draft);
+          Files.write(
+              draft.resolve("postgresql.auto.conf"),
+              configuration(Map.of("primary_conninfo", wayTo(primary))));
+          Files.writeString(draft.resolve("standby.signal"), "");
+        });
+  }
+
+  /** Replaces the data with a copy of a running primary's, and leaves open whom it follows. */
+  public void copyFrom(String primary) {
+    replaceData(draft -> other(primary).baseBackup(binaries, draft));
+  }
+
+  /**
+   * Undoes what this stopped server has and a running primary lacks, which is quicker than a copy.
+   * The primary must have made a checkpoint since its promotion.
+   *
+   * @return false if that is not possible, after which the data is of no use
+   */
+  public boolean rewindTo(String primary) {
+    try {
+      String from = "--source-server=" + other(primary).withKeysIn(dir.resolve("conf"));
+      // The next start syncs the folder.
+      Programs.run(serverProgram("pg_rewind", "--no-sync", "-D" + data, from));
+      return true;
+    } catch (IllegalStateException e) {
+      LoggerFactory.getLogger(PostgresNode.class).info("Cannot rewind: {}", e.getMessage());
+      return false;
+    }
+  }
+
+  /** Has another server make a checkpoint, and says whether it did. */
+  public boolean checkpoints(String address) {
+    try (Connection server = other(address).connect();
+        Statement sql = server.createStatement()) {
+      sql.execute("CHECKPOINT");
+      return true;
+    } catch (SQLException down) {
+      return false;
+    }
+  }
+
+  /** The {@code primary_conninfo} with which this node follows another. */
+  public String wayTo(String primary) {
+    return other(primary).withKeysIn(dir.resolve("conf"))
+        + " application_name="
+        + Settings.quote(name);
+  }
+
+  /** Whether another server lets this one in. */
+  public boolean reaches(String address) {
+    return other(address).answers();
+  }
+
+  private Endpoint other(String address) {
+    return new Endpoint(HostAndPort.fromString(address), endpoint.credentials());
+  }
+
+  /** Replaces the data with a base backup, which stays as it is. The node will be a primary. */
+  public void restore(Path backup) {
+    replaceData(
+        draft -> {
+          Programs.run(List.of("cp", "-a", backup.toString(), draft.toString()));
+          Programs.run(List.of("sync", "-f", draft.toString()));
+        });
+  }
+
+  /** How to run the server on the data that it has. */
+  public Launch launch() {
+    try {
+      Path conf = dir.resolve("conf");
+      Path file = settings.write(conf, endpoint.credentials());
+      Path script =
+          Files.write(
+              conf.resolve(SCRIPT),
+              Resources.toByteArray(Resources.getResource(PostgresNode.class, SCRIPT)));
+      user.own(conf);
+      Programs.sync(conf);
+      Programs.sync(dir);
+      List<String> server = List.of(binaries.path("postgres"), "--config-file=" + file);
+      return new Launch(name, server, dir)
+          .through(
+              user.command(
+                  List.of("sh", "" + script, "" + endpoint.credentials().dir(), "" + conf)));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot configure " + name + ": " + e, e);
+    }
+  }
+
+  /** Runs the server, and returns when it takes connections. */
+  public Child start() {
+    Child server = Child.start(launch());
+    try {
+      awaitReady(server);
+    } catch (RuntimeException e) {
+      server.kill();
+      throw e;
+    }
+    return server;
+  }
+
+  public void awaitReady(Child server) {
+    server.await("taking connections", START_LIMIT, endpoint::answers);
+  }
+
+  /** A superuser's connection. */
+  public Connection admin() throws SQLException {
+    return endpoint.connect();
+  }
+
+  /** Makes this running standby the primary. Stop the old primary first. */
+  public void promote() {
+    try (Connection admin = admin();
+        Statement sql = admin.createStatement()) {
+      var promoted = sql.executeQuery("SELECT pg_promote(true, " + START_LIMIT.toSeconds() + ")");
+      if (!promoted.next() || !promoted.getBoolean(1)) {
+        throw new SQLException("the time ran out");
+      }
+    } catch (SQLException e) {
+      throw new IllegalStateException("cannot promote " + name + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Takes a base backup of the running primary into a new folder. */
+  public void backup(Path to) {
+    endpoint.baseBackup(binaries, to.toAbsolutePath());
+  }
+
+  /** Dumps the running server's database. Needs an installed PostgreSQL. */
+  public void dump(Path file) {
+    Programs.run(List.of(binaries.path("pg_dump"), "-Fc", "-f" + file, "-d" + endpoint));
+  }
+
+  /** Loads a dump over what the running server's database holds. Its roles must exist. */
+  public void restoreDump(Path file) {
+    String program = binaries.path("pg_restore");
+    Programs.run(List.of(program, "--clean", "--if-exists", "-e", "-d" + endpoint, "" + file));
+  }
+
+  private List<String> serverProgram(String program, String... arguments) {
+    List<String> command = new ArrayList<>(List.of(binaries.path(program)));
+    command.addAll(List.of(arguments));
+    return user.command(command);
+  }
+
+  /** Builds the new data aside, so that an interruption leaves nothing that looks complete. */
+  private void replaceData(Builder builder) {
+    Path draft = dir.resolve("data.new");
+    try {
+      Files.createDirectories(dir);
+      delete(draft);
+      builder.build(draft);
+      user.own(draft);
+      // A standby whose signal file was lost would come back as a primary.
+      Programs.sync(draft);
+      if (hasData()) {
+        delete(dir.resolve("data.old"));
+        delete(Files.move(data, dir.resolve("data.old")));
+      }
+      Files.move(draft, data);
+      Programs.sync(dir);
+      Programs.run(List.of("sync", dir.resolve("..").toString()));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot prepare " + data + ": " + e, e);
+    }
+  }
+
+  private static void delete(Path tree) throws IOException {
+    if (Files.exists(tree)) {
+      MoreFiles.deleteRecursively(tree);
+    }
+  }
+
+  private interface Builder {
+    void build(Path draft) throws IOException;
+  }
+}

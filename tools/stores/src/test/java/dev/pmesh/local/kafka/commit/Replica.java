@@ -1,0 +1,97 @@
+package dev.pmesh.local.kafka.commit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import kafka.server.KafkaConfig;
+import kafka.server.RemoteLeaderEndPoint;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.server.util.KafkaScheduler;
+import org.apache.kafka.storage.internals.log.LocalLog;
+import org.apache.kafka.storage.internals.log.LogConfig;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.LogSegment;
+import org.apache.kafka.storage.internals.log.ProducerStateManagerConfig;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
+
+/** One of Kafka's logs. No test's signature may name it, or JUnit would load it without hooks. */
+record Replica(UnifiedLog log) {
+
+  /** Its scheduler is not running, so Kafka itself flushes and deletes nothing. */
+  static Replica open(Path folder) throws IOException {
+    return new Replica(
+        UnifiedLog.create(
+            folder.toFile(),
+            new LogConfig(Map.of("max.message.bytes", 32 << 20, "segment.index.bytes", 4096)),
+            0,
+            0,
+            new KafkaScheduler(1),
+            new BrokerTopicStats(),
+            Time.SYSTEM,
+            60_000,
+            new ProducerStateManagerConfig(60_000, false),
+            60_000,
+            new LogDirFailureChannel(1),
+            false,
+            Optional.of(Uuid.ONE_UUID)));
+  }
+
+  void append(String value) throws IOException {
+    log.appendAsLeader(
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1, value.getBytes(UTF_8))), 0);
+  }
+
+  /** Does as a leader does once its followers have everything. */
+  long acknowledge() throws IOException {
+    log.maybeIncrementHighWatermark(log.logEndOffsetMetadata());
+    return log.highWatermark();
+  }
+
+  /** Does as Kafka's cleaner does when none of the oldest segment's records is wanted. */
+  void compact(CuttableDisk disk) throws IOException {
+    if (log.numberOfSegments() > 1) {
+      LogSegment old = log.logSegments().get(0);
+      LogSegment cleaned =
+          LocalLog.createNewCleanedSegment(log.dir(), log.config(), old.baseOffset());
+      disk.remember(cleaned.log().file().toPath());
+      log.replaceSegments(List.of(cleaned), List.of(old));
+    }
+  }
+
+  List<String> values() {
+    List<String> values = new ArrayList<>();
+    for (LogSegment segment : log.logSegments()) {
+      segment.log().records().forEach(record -> values.add(Utils.utf8(record.value())));
+    }
+    return values;
+  }
+
+  /** A follower's fetch, which fails as soon as it tries to send. */
+  static Callable<?> unconnectedFetch() {
+    KafkaConfig config =
+        new KafkaConfig(
+            Map.of(
+                "node.id",
+                0,
+                "process.roles",
+                "broker",
+                "controller.listener.names",
+                "CONTROLLER",
+                "controller.quorum.voters",
+                "1@127.0.0.1:1"));
+    var leader = new RemoteLeaderEndPoint("", null, null, config, null, null, null, null);
+    return () -> leader.fetch(null);
+  }
+}

@@ -1,0 +1,200 @@
+package dev.pmesh.local.keeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.local.Child;
+import dev.pmesh.local.Ports;
+import dev.pmesh.local.ProcessTrees;
+import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.pki.Authority;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three real servers under their keepers. Every row that was acknowledged must stay. */
+class FailoverTest {
+  private static final String LINEAGE =
+      "SELECT concat_ws(' ', current_setting('pmesh.origin'), current_setting('pmesh.witnessed'))";
+
+  @TempDir Path dir;
+
+  private final List<Node> nodes = new ArrayList<>();
+  private Shard shard;
+  private Credentials store;
+  private int rows;
+
+  private record Node(PostgresNode server, Child keeper) {}
+
+  @BeforeEach
+  void start() throws SQLException {
+    store =
+        Authority.open(dir.resolve("ca")).issue(new Identity(Role.STORE, "db"), dir.resolve("db"));
+    shard =
+        new Shard(
+            Stream.of("a", "b", "c")
+                .map(name -> new Copy(name, "127.0.0.1", Ports.free(), Ports.free()))
+                .toList());
+    for (Copy copy : shard.copies()) {
+      PostgresNode server = shard.server(copy.name(), dir.resolve(copy.name()), store);
+      nodes.add(new Node(server, Child.start(shard.launch(server))));
+    }
+    awaitServing(nodes);
+    run(primary(nodes), "CREATE TABLE t (n int)");
+    write(nodes);
+  }
+
+  @AfterEach
+  void stop() {
+    nodes.forEach(node -> node.keeper.kill());
+  }
+
+  @Test
+  void primaryIsReplacedWhenKilledFrozenOrLeftWithoutItsKeeper() throws Exception {
+    String lineage = run(primary(nodes), LINEAGE);
+    Node killed = primary(nodes);
+    // Its frozen processes stay behind, and hold on to its shared memory.
+    killed.keeper.pause();
+    killed.keeper.handle().children().forEach(ProcessHandle::destroyForcibly);
+    killed.keeper.handle().destroyForcibly();
+    write(without(killed));
+    killed.keeper.start();
+    awaitServing(nodes);
+
+    Node frozen = primary(nodes);
+    frozen.keeper.handle().children().forEach(ProcessTrees::pause);
+    write(without(frozen));
+    frozen.keeper.resume();
+    await().atMost(Duration.ofMinutes(1)).until(() -> !isPrimary(frozen));
+    awaitServing(nodes);
+
+    // Its server lives on and takes a commit, which nobody confirms and which must be undone.
+    Node orphaned = primary(nodes);
+    orphaned.keeper.handle().destroyForcibly();
+    write(without(orphaned));
+    run(orphaned, "SET synchronous_commit = local; INSERT INTO t VALUES (-1)");
+    assertThat(run(orphaned, "SELECT count(*) FROM pg_stat_replication")).isEqualTo("0");
+    orphaned.keeper.start();
+    awaitServing(nodes);
+    assertThat(run(orphaned, "SELECT count(*) FROM t WHERE n < 0")).isEqualTo("0");
+    assertThat(run(primary(nodes), LINEAGE)).isEqualTo(lineage);
+  }
+
+  @Test
+  void oldDiskDoesNotOutvoteTheOnlyOtherCopyOfACommit() throws Exception {
+    Node first = primary(nodes);
+    Node behind = without(first).get(0);
+    Node rolledBack = without(first).get(1);
+    Path data = rolledBack.server.dir();
+    rolledBack.keeper.pause();
+    shell("cp -a %s %s", data, dir.resolve("snapshot"));
+    rolledBack.keeper.resume();
+    behind.keeper.kill();
+    write(List.of(first));
+
+    first.keeper.kill();
+    rolledBack.keeper.kill();
+    shell("rm -r %1$s; mv %2$s %1$s", data, dir.resolve("snapshot"));
+    rolledBack.keeper.start();
+    behind.keeper.start();
+    List<Node> two = without(first);
+    eventually(() -> two.stream().allMatch(node -> node.server.reaches(node.server.address())));
+    await().during(Duration.ofSeconds(2)).until(() -> two.stream().noneMatch(this::isPrimary));
+    first.keeper.start();
+    write(nodes);
+  }
+
+  @Test
+  void onlyACrashOfAllThreeLeavesNoWitness() throws Exception {
+    String lineage = run(primary(nodes), LINEAGE);
+    nodes.parallelStream().forEach(node -> node.keeper.stop());
+    nodes.forEach(node -> node.keeper.start());
+    write(nodes);
+    assertThat(run(primary(nodes), LINEAGE)).isEqualTo(lineage);
+
+    awaitServing(nodes);
+    nodes.forEach(node -> node.keeper.pause());
+    nodes.forEach(node -> node.keeper.kill());
+    List<Node> two = nodes.subList(1, 3);
+    for (Node node : two) {
+      Files.createFile(node.server.dir().resolve("whole"));
+      node.keeper.start();
+    }
+    write(two);
+    assertThat(run(primary(two), LINEAGE)).isEqualTo(lineage);
+
+    two.forEach(node -> node.keeper.kill());
+    nodes.forEach(node -> node.keeper.start());
+    write(nodes);
+    assertThat(run(primary(nodes), LINEAGE))
+        .startsWith(lineage.substring(0, lineage.indexOf(' ')))
+        .isNotEqualTo(lineage);
+  }
+
+  /** Adds a row on whichever is the primary, and finds all the earlier ones there. */
+  private void write(List<Node> among) throws SQLException {
+    Node primary = primary(among);
+    run(primary, "INSERT INTO t VALUES (" + ++rows + ")");
+    assertThat(run(primary, "SELECT count(*) FROM t")).isEqualTo("" + rows);
+  }
+
+  private Node primary(List<Node> among) {
+    List<Node> found = new ArrayList<>();
+    eventually(() -> found.addAll(among.stream().filter(this::isPrimary).toList()));
+    assertThat(found).hasSize(1);
+    return found.get(0);
+  }
+
+  private boolean isPrimary(Node node) {
+    try {
+      return run(node, "SELECT pg_is_in_recovery()").equals("f");
+    } catch (SQLException down) {
+      return false;
+    }
+  }
+
+  private void awaitServing(List<Node> all) {
+    eventually(() -> all.stream().allMatch(node -> shard.isServing(node.server.name(), store)));
+  }
+
+  private void eventually(Callable<Boolean> condition) {
+    try {
+      await().atMost(Duration.ofMinutes(1)).until(condition);
+    } catch (RuntimeException e) {
+      throw new AssertionError(nodes.stream().map(node -> node.keeper.logTail()).toList() + "", e);
+    }
+  }
+
+  private List<Node> without(Node one) {
+    return nodes.stream().filter(node -> !node.equals(one)).toList();
+  }
+
+  private static void shell(String format, Path one, Path other) throws Exception {
+    var shell = new ProcessBuilder("sh", "-ec", format.formatted(one, other));
+    assertThat(shell.start().waitFor()).isZero();
+  }
+
+  private static String run(Node node, String sql) throws SQLException {
+    try (Connection admin = node.server.admin();
+        Statement statement = admin.createStatement()) {
+      admin.setNetworkTimeout(Runnable::run, 60_000);
+      return statement.execute(sql) && statement.getResultSet().next()
+          ? statement.getResultSet().getString(1)
+          : "";
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package dev.pmesh.local.keeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.local.keeper.History.Era;
+import dev.pmesh.local.keeper.Request.Beat;
+import dev.pmesh.local.keeper.Request.Reply;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each rule of an election, on a clock that the test moves. */
+class RulesTest {
+  private static final Lineage OLD = new Lineage(1, 2, 3, "x");
+  private static final int NOBODY = Standing.NOBODY;
+
+  private long now;
+  private final Allegiance standby = new Allegiance(1, 0, () -> now);
+
+  @Test
+  void twoMayChooseOnlyIfBothAreWholeAndNeitherNeedsTheThird() {
+    assertThat(Election.isQuorum(List.of(vote(1, true, NOBODY), vote(2, true, NOBODY)))).isTrue();
+    assertThat(Election.isQuorum(List.of(vote(1, true, NOBODY), vote(2, false, NOBODY)))).isFalse();
+    assertThat(Election.isQuorum(List.of(vote(1, true, 0), vote(2, true, NOBODY)))).isFalse();
+    assertThat(Election.isQuorum(List.of(vote(1, true, 0), vote(0, true, NOBODY)))).isTrue();
+    assertThat(Election.isQuorum(List.of(vote(0, false, 1), vote(1, false, 0), vote(2, false, 0))))
+        .isTrue();
+  }
+
+  @Test
+  void newestTermWinsOverALongerLogAndTheLongestPromiseIsSatOut() {
+    Reply longer = new Reply(true, standing(0, true, NOBODY), held(5, 900), 300, "here");
+    Reply newer = new Reply(true, standing(1, true, NOBODY), held(6, 200), 10, "here");
+    Reply shorter = new Reply(true, standing(2, true, NOBODY), held(6, 100), 20, "here");
+    assertThat(Election.decide(List.of(longer, newer, shorter), 9))
+        .isEqualTo(new Request.Mandate(1, OLD, 300));
+  }
+
+  @Test
+  void lineageLastsOnlyAsFarAsSomethingProvesIt() {
+    Holding usual = held(5, 100);
+    assertThat(coldStart(usual, usual)).containsExactly(1L, 9L, 9L);
+    assertThat(coldStart(new Holding(5, 200, OLD, false, true), usual)).containsExactly(1L, 2L, 9L);
+    assertThat(coldStart(new Holding(4, 200, OLD, false, true), usual)).containsExactly(1L, 9L, 9L);
+    assertThat(coldStart(new Holding(5, 200, OLD, true, false), usual)).containsExactly(9L, 9L, 9L);
+    assertThat(coldStart(usual, Holding.NOTHING)).containsExactly(9L, 9L, 9L);
+  }
+
+  @Test
+  void oneKeeperOnAnotherMachineChangesTheSeats() {
+    assertThat(seats("a", "b", "c"))
+        .isEqualTo(seats("c", "b", "a"))
+        .isNotEqualTo(seats("a", "b", "d"));
+  }
+
+  @Test
+  void standbyVotesOnlyOnceThePrimaryIsGoneAndThenRefusesIt() {
+    standby.setReady(true);
+    meetBoth(5);
+    assertThat(standby.hear(5, beat(0, false))).isTrue();
+    now += Allegiance.TIMEOUT_MILLIS - 100;
+    assertThat(standby.vote(6)).isFalse();
+    standby.lose(5);
+    assertThat(standby.vote(6)).isTrue();
+    assertThat(standby.quietMillis()).isEqualTo(100);
+    assertThat(standby.vote(6)).isFalse();
+    assertThat(standby.hear(5, beat(1, false))).isFalse();
+    assertThat(standby.lead(5)).isFalse();
+    assertThat(standby.lead(6)).isTrue();
+  }
+
+  @Test
+  void restartedKeeperFollowsNobodyUntilItKnowsWhatItMayHaveVotedFor() {
+    standby.learn(new Standing(0, 5, true, true, true, true, NOBODY));
+    assertThat(standby.hear(5, beat(0, false))).isFalse();
+    standby.learn(new Standing(2, 6, true, true, true, true, NOBODY));
+    assertThat(standby.hear(5, beat(1, false))).isFalse();
+    assertThat(standby.hear(6, beat(1, false))).isTrue();
+
+    Allegiance onlyStandby = new Allegiance(1, 0, () -> now);
+    assertThat(onlyStandby.hear(5, beat(0, true))).isTrue();
+    assertThat(onlyStandby.standing().needs()).isZero();
+  }
+
+  @Test
+  void catchingUpIsMeasuredByASampleFromAfterTheStart() {
+    meetBoth(5);
+    assertThat(standby.hear(5, beat(7, false)) && standby.hear(5, beat(8, false))).isTrue();
+    assertThat(standby.isCaughtUp(5, 10_000)).isFalse();
+    assertThat(standby.hear(5, beat(9, false))).isTrue();
+    assertThat(standby.isCaughtUp(5, 899)).isFalse();
+    assertThat(standby.isCaughtUp(5, 900)).isTrue();
+    standby.doubtDisk();
+    assertThat(standby.isCaughtUp(5, 900)).isFalse();
+  }
+
+  @Test
+  void logThatGoesPastWhatTheNextPrimaryHadHasDiverged() {
+    History history = History.NONE.then(new Era(5, 0, 0)).then(new Era(7, 100, 120));
+    assertThat(history.termAt(100)).isEqualTo(5);
+    assertThat(history.termAt(101)).isEqualTo(7);
+    assertThat(history.contains(held(5, 120))).isTrue();
+    assertThat(history.contains(held(5, 121))).isFalse();
+    assertThat(history.contains(held(6, 110))).isFalse();
+    assertThat(history.then(new Era(8, 100, 100)).termAt(101)).isEqualTo(8);
+  }
+
+  @Test
+  void storedLedgerOfFormatOneOpensAndAnotherIsRefused(@TempDir Path dir) throws IOException {
+    String stored =
+        """
+        {"format": 1, "history": {"eras": [{"term": 5, "start": 100, "received": 120}]},
+         "lineage": {"origin": 1, "witnessed": 2, "started": 3, "seats": "x"},
+         "folder": "2027-01-06T11:22:44.1Z", "state": "CLOSED"}""";
+    Files.writeString(dir.resolve("keeper.json"), stored);
+    History history = History.NONE.then(new Era(5, 100, 120));
+    assertThat(Ledger.read(dir))
+        .isEqualTo(Ledger.of(history, OLD, "2027-01-06T11:22:44.1Z", Ledger.State.CLOSED));
+    Files.writeString(dir.resolve("keeper.json"), stored.replace("\"format\": 1", "\"format\": 2"));
+    assertThatThrownBy(() -> Ledger.read(dir)).hasMessageContaining("format 2");
+  }
+
+  private void meetBoth(long term) {
+    standby.learn(new Standing(0, term, true, true, true, true, NOBODY));
+    standby.learn(new Standing(2, term, false, true, true, true, NOBODY));
+  }
+
+  private static List<Long> coldStart(Holding one, Holding others) {
+    List<Reply> votes =
+        List.of(
+            new Reply(true, standing(0, false, NOBODY), one, 0, "here"),
+            new Reply(true, standing(1, false, NOBODY), others, 0, "here"),
+            new Reply(true, standing(2, false, NOBODY), others, 0, "here"));
+    Lineage next = Election.decide(votes, 9).lineage();
+    return List.of(next.origin(), next.witnessed(), next.started());
+  }
+
+  private static String seats(String... each) {
+    List<Reply> votes =
+        Stream.of(each)
+            .map(seat -> new Reply(true, standing(0, false, NOBODY), held(5, 1), 0, seat))
+            .toList();
+    return Election.decide(votes, 9).lineage().seats();
+  }
+
+  private static Beat beat(long sample, boolean alone) {
+    return new Beat(0, null, sample, 100 * sample, alone, alone);
+  }
+
+  private static Reply vote(int copy, boolean whole, int needs) {
+    return new Reply(true, standing(copy, whole, needs), held(5, 100), 0, "here");
+  }
+
+  private static Standing standing(int copy, boolean whole, int needs) {
+    return new Standing(copy, 5, false, false, true, whole, needs);
+  }
+
+  private static Holding held(long term, long position) {
+    return new Holding(term, position, OLD, false, false);
+  }
+}
