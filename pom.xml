@@ -30,6 +30,7 @@
     <module>tools/stores</module>
     <module>evidence/tidewell</module>
     <module>evidence/checker</module>
+    <module>evidence/expected</module>
     <module>evidence/promisecheck</module>
     <module>evidence/simulation</module>
     <module>evidence/benchmarks</module>
@@ -202,6 +203,12 @@
         <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-checker</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-expected</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>dev.pmesh</groupId>

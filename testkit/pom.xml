@@ -189,5 +189,9 @@
       <version>0.10.6</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.pmesh</groupId>
+      <artifactId>pmesh-expected</artifactId>
+    </dependency>
   </dependencies>
 </project>
