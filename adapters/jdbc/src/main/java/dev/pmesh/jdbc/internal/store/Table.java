@@ -53,6 +53,7 @@ public final class Table {
   private final List<List<String>> neighbours;
   private final List<Call> fills;
   private final boolean computes;
+  private final boolean defers;
   private final boolean deleteCascades;
   private final boolean updateCascades;
 
@@ -110,6 +111,7 @@ public final class Table {
     neighbours = pairs(row.getArray("neighbours"));
     fills = pairs(row.getArray("fills")).stream().flatMap(this::fill).toList();
     computes = row.getBoolean("computes");
+    defers = row.getBoolean("defers");
     deleteCascades = row.getBoolean("delete_cascades");
     updateCascades = row.getBoolean("update_cascades");
   }
@@ -216,6 +218,11 @@ public final class Table {
   /** Whether it has a generated column, a check, or an index with an expression or a condition. */
   public boolean computes() {
     return computes;
+  }
+
+  /** Whether a write to it may leave a constraint for the commit to check. */
+  public boolean defers() {
+    return defers;
   }
 
   /** Whether new values in some columns can clash with other rows, apart from the primary key. */
