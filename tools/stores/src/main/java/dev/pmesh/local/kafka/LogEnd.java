@@ -1,14 +1,22 @@
 package dev.pmesh.local.kafka;
 
+import com.google.common.collect.Maps;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.record.internal.FileRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.storage.internals.checkpoint.LeaderEpochCheckpointFile;
+import org.apache.kafka.storage.internals.log.EpochEntry;
+import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.LogFileUtils;
 
 /** How far one copy of a replicated log reaches. Of two copies, the greater is the newer. */
 record LogEnd(int epoch, long offset) implements Comparable<LogEnd> {
@@ -23,7 +31,7 @@ record LogEnd(int epoch, long offset) implements Comparable<LogEnd> {
   private static final Comparator<LogEnd> ORDER =
       Comparator.comparingInt(LogEnd::epoch).thenComparingLong(LogEnd::offset);
 
-  /** Reads the last whole batch in a partition's folder. */
+  /** Reads the last whole batch in a partition's folder, or else where its records expired. */
   static LogEnd of(Path partition) throws IOException {
     if (!Files.isDirectory(partition)) {
       return EMPTY;
@@ -42,7 +50,44 @@ record LogEnd(int epoch, long offset) implements Comparable<LogEnd> {
         return end;
       }
     }
-    return EMPTY;
+    return newestFirst.isEmpty() ? EMPTY : ofExpired(newestFirst.get(newestFirst.size() - 1));
+  }
+
+  /**
+   * Gives an epoch to each copy that was rebuilt after its records had expired, and so knows none.
+   * Only committed records expire, so it is no older than any copy that it reaches past.
+   */
+  static Map<Integer, LogEnd> withEpochs(Map<Integer, LogEnd> copies) {
+    return Map.copyOf(Maps.transformValues(copies, end -> end.withEpochFrom(copies.values())));
+  }
+
+  private LogEnd withEpochFrom(Collection<LogEnd> copies) {
+    if (epoch != EMPTY.epoch || offset == EMPTY.offset) {
+      return this;
+    }
+    return new LogEnd(
+        copies.stream().filter(c -> c.offset <= offset).mapToInt(LogEnd::epoch).max().orElse(epoch),
+        offset);
+  }
+
+  /** A copy with no records still ends where its first segment begins. */
+  private static LogEnd ofExpired(Path firstSegment) throws IOException {
+    long start = LogFileUtils.offsetFromFile(firstSegment.toFile());
+    if (start == 0) {
+      return EMPTY;
+    }
+    File epochs = LeaderEpochCheckpointFile.newFile(firstSegment.toFile().getParentFile());
+    List<EpochEntry> known =
+        epochs.exists()
+            ? new LeaderEpochCheckpointFile(epochs, new LogDirFailureChannel(1)).read()
+            : List.of();
+    return new LogEnd(
+        known.stream()
+            .filter(entry -> entry.startOffset() <= start)
+            .mapToInt(EpochEntry::epoch)
+            .max()
+            .orElse(EMPTY.epoch),
+        start - 1);
   }
 
   private static LogEnd ofSegment(Path segment) throws IOException {

@@ -203,7 +203,7 @@ final class StatusPort {
     if (!PartitionCopy.isOf(partition.topicId(), logs.resolve(name))) {
       ends.put(self, LogEnd.MISSING);
     }
-    return Optional.of(ends);
+    return Optional.of(LogEnd.withEpochs(ends));
   }
 
   /** Replaces this node's copy with a peer's, unless that one belongs to an earlier topic. */
