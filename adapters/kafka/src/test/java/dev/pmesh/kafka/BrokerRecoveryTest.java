@@ -28,8 +28,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.QuorumInfo;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -111,9 +114,17 @@ class BrokerRecoveryTest {
       kafka.broker(node).pause();
       copy(kafka.folder(node), dir.resolve("backup-" + node));
     }
-    Thread.sleep(2000); // A leader that has heard from nobody for this long resigns.
-    List.of(0, 1).forEach(node -> kafka.broker(node).resume());
-    Awaitility.await().atMost(LONG).until(() -> quorum().leaderEpoch() > epoch);
+    // A leader that has heard from nobody for this long resigns, unless a late fetch is in its
+    // queue.
+    Awaitility.await()
+        .atMost(LONG)
+        .until(
+            () -> {
+              List.of(0, 1).forEach(node -> kafka.broker(node).pause());
+              Thread.sleep(2000);
+              List.of(0, 1).forEach(node -> kafka.broker(node).resume());
+              return quorum().leaderEpoch() > epoch;
+            });
     write("led");
     int leader = quorum().leaderId();
 
@@ -171,7 +182,8 @@ class BrokerRecoveryTest {
     awaitInSync();
     write("tail");
 
-    crashAndRestoreTail();
+    crashWithOldTail();
+    startAll();
     assertNothingLost();
   }
 
@@ -189,7 +201,8 @@ class BrokerRecoveryTest {
     write("tail");
     awaitInSync();
 
-    crashAndRestoreTail();
+    crashWithOldTail();
+    startAll();
     assertNothingLost();
   }
 
@@ -250,6 +263,111 @@ class BrokerRecoveryTest {
     assertNothingLost();
   }
 
+  @Test
+  void anOldDiskDoesNotLeadAPartitionWhoseRecordsHaveExpired() throws Exception {
+    write("tail");
+    backUpTail();
+    awaitInSync();
+    write("tail");
+    long end = acknowledged.size() / PARTITIONS;
+    try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
+      var all = RecordsToDelete.beforeOffset(end);
+      await(brokers.admin().deleteRecords(partitions().collect(toMap(p -> p, p -> all))).all());
+    }
+    acknowledged.clear();
+
+    crashWithOldTail();
+    // What Kafka's sweep of expired segments would do, in up to five minutes.
+    for (TopicPartition partition : partitions().toList()) {
+      for (int node : List.of(0, 1)) {
+        Files.delete(segment(node, partition, 0));
+        Files.write(segment(node, partition, end), new byte[0]);
+      }
+    }
+    startAll();
+    write("tail");
+    StringDeserializer text = new StringDeserializer();
+    try (var reader =
+        new KafkaConsumer<>(KafkaSettings.reader(operator, kafka.bootstrap()), text, text)) {
+      assertThat(reader.endOffsets(partitions().toList(), LONG).values())
+          .containsOnly(end + acknowledged.size() / PARTITIONS);
+    }
+    assertNothingLost();
+  }
+
+  @Test
+  void aTransactionDoesNotEndWhileAPartitionThatItWroteHasNoLeader() {
+    TopicPartition lone = new TopicPartition("lone", 0);
+    StringSerializer text = new StringSerializer();
+    List<String> read = new ArrayList<>();
+    try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap());
+        var commits = new KafkaProducer<>(transactional("commits"), text, text);
+        var aborts = new KafkaProducer<>(transactional("aborts"), text, text);
+        var reader =
+            new KafkaConsumer<>(
+                KafkaSettings.reader(operator, kafka.bootstrap()),
+                new StringDeserializer(),
+                new StringDeserializer())) {
+      NewTopic onOneBroker = new NewTopic(lone.topic(), Map.of(0, List.of(2)));
+      await(brokers.admin().createTopics(List.of(onOneBroker)).all());
+      commits.initTransactions();
+      aborts.initTransactions();
+      begin(commits, lone, "committed");
+      begin(aborts, lone, "aborted");
+
+      kafka.broker(2).kill();
+      awaitBrokersExactly(brokers, 2);
+      commits.commitTransaction();
+      aborts.abortTransaction();
+      kafka.broker(2).start();
+      awaitBrokers(3);
+
+      // Each producer's next marker is the opposite one.
+      begin(commits, lone, "aborted later");
+      commits.abortTransaction();
+      begin(aborts, lone, "committed later");
+      aborts.commitTransaction();
+      reader.assign(List.of(lone));
+      Awaitility.await()
+          .atMost(LONG)
+          .pollInSameThread()
+          .until(
+              () -> {
+                reader.poll(Duration.ofMillis(200)).forEach(record -> read.add(record.value()));
+                return read.contains("committed later");
+              });
+    }
+    assertThat(read).containsExactly("committed", "committed later");
+  }
+
+  private Map<String, Object> transactional(String id) {
+    Map<String, Object> settings = KafkaSettings.producer(operator, kafka.bootstrap());
+    settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, id);
+    settings.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int) LONG.toMillis());
+    return settings;
+  }
+
+  private static void begin(Producer<String, String> producer, TopicPartition to, String value) {
+    producer.beginTransaction();
+    await(producer.send(new ProducerRecord<>(to.topic(), to.partition(), "key", value)));
+  }
+
+  private static void awaitBrokersExactly(Brokers brokers, int count) {
+    Awaitility.await()
+        .atMost(LONG)
+        .ignoreExceptions()
+        .until(() -> await(brokers.admin().describeCluster().nodes()).size() == count);
+  }
+
+  private Path segment(int node, TopicPartition partition, long start) {
+    return kafka.folder(node).resolve("logs/%s/%020d.log".formatted(partition, start));
+  }
+
+  private Stream<TopicPartition> partitions() {
+    return topics.stream()
+        .flatMap(t -> IntStream.range(0, PARTITIONS).mapToObj(p -> new TopicPartition(t, p)));
+  }
+
   private void backUpTail() throws IOException {
     kafka.broker(2).pause();
     for (int p = 0; p < PARTITIONS; p++) {
@@ -258,7 +376,7 @@ class BrokerRecoveryTest {
     kafka.broker(2).resume();
   }
 
-  private void crashAndRestoreTail() throws IOException {
+  private void crashWithOldTail() throws IOException {
     // Node 2 is left as every partition's last leader, with the newest metadata.
     kafka.broker(0).stop();
     kafka.broker(1).stop();
@@ -270,6 +388,9 @@ class BrokerRecoveryTest {
       MoreFiles.deleteDirectoryContents(partition, RecursiveDeleteOption.ALLOW_INSECURE);
       copy(dir.resolve("backup/tail-" + p), partition);
     }
+  }
+
+  private void startAll() {
     IntStream.range(0, 3).forEach(i -> kafka.broker(i).start());
     awaitBrokers(3);
   }
@@ -326,10 +447,7 @@ class BrokerRecoveryTest {
     Set<String> read = new HashSet<>();
     try (var reader =
         new KafkaConsumer<>(KafkaSettings.reader(operator, kafka.bootstrap()), text, text)) {
-      reader.assign(
-          topics.stream()
-              .flatMap(t -> IntStream.range(0, PARTITIONS).mapToObj(p -> new TopicPartition(t, p)))
-              .toList());
+      reader.assign(partitions().toList());
       long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
       while (read.size() < acknowledged.size() && System.nanoTime() - deadline < 0) {
         reader.poll(Duration.ofMillis(200)).forEach(record -> read.add(record.value()));
@@ -340,8 +458,7 @@ class BrokerRecoveryTest {
 
   private void emptySegments(int node, String topic) throws IOException {
     for (int p = 0; p < PARTITIONS; p++) {
-      Path partition = kafka.folder(node).resolve("logs/" + topic + "-" + p);
-      Files.write(partition.resolve("0".repeat(20) + ".log"), new byte[0]);
+      Files.write(segment(node, new TopicPartition(topic, p), 0), new byte[0]);
     }
   }
 

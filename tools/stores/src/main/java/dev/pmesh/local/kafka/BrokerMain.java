@@ -40,6 +40,7 @@ public final class BrokerMain {
       throws Exception {
     format(cluster, index, logs);
     GroupCommit commit = GroupCommit.start(logs);
+    MarkerHook.install();
     StatusPort status = new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs));
     status.listen();
     KafkaConfig config =

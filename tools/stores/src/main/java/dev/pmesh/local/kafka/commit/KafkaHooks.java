@@ -5,17 +5,12 @@ import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 
+import dev.pmesh.local.kafka.KafkaClasses;
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
 import kafka.server.BlockingSend;
-import net.bytebuddy.ByteBuddy;
 import net.bytebuddy.asm.Advice;
 import net.bytebuddy.description.modifier.Visibility;
-import net.bytebuddy.dynamic.ClassFileLocator;
-import net.bytebuddy.dynamic.DynamicType;
-import net.bytebuddy.dynamic.scaffold.TypeValidation;
 import net.bytebuddy.implementation.FieldAccessor;
-import net.bytebuddy.pool.TypePool;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.internals.AppInfoParser;
@@ -31,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class KafkaHooks {
   /**
    * To move to another version, check in its source that {@code LocalLog} has no new way to write,
-   * cut or move the active segment, and that a leader has no new way to raise its high watermark.
+   * cut or move the active segment, that a leader has no new way to raise its high watermark, and
+   * that {@code MarkerHook} still fits.
    */
   private static final String KAFKA = "4.4.0";
 
@@ -39,16 +35,12 @@ final class KafkaHooks {
   private static final String TAIL = "tail";
   private static boolean installed;
 
-  private final ClassFileLocator classes =
-      ClassFileLocator.ForClassLoader.of(KafkaHooks.class.getClassLoader());
-  private final TypePool types = TypePool.Default.WithLazyResolution.of(classes);
-
   private KafkaHooks() {}
 
   static synchronized void install() {
     if (!installed) {
       requireKnown(AppInfoParser.getVersion());
-      new KafkaHooks().defineAll();
+      defineAll(new KafkaClasses());
       installed = true;
     }
   }
@@ -61,10 +53,11 @@ final class KafkaHooks {
         version);
   }
 
-  private void defineAll() {
-    define(
+  private static void defineAll(KafkaClasses kafka) {
+    kafka.define(
         LogSegments.class,
-        edit(LOGS + "LocalLog")
+        kafka
+            .edit(LOGS + "LocalLog")
             .defineField(TAIL, LogTail.class, Visibility.PRIVATE)
             .implement(LogTail.Owner.class)
             .intercept(FieldAccessor.ofField(TAIL))
@@ -73,29 +66,16 @@ final class KafkaHooks {
             .visit(
                 Advice.to(Change.class)
                     .on(namedOneOf("roll", "truncateTo", "truncateFullyAndStartAt", "renameDir"))));
-    define(
+    kafka.define(
         LogSegments.class,
-        edit(LOGS + "UnifiedLog")
+        kafka
+            .edit(LOGS + "UnifiedLog")
             .visit(Advice.to(RaiseHighWatermark.class).on(named("maybeIncrementHighWatermark"))));
-    define(
+    kafka.define(
         BlockingSend.class,
-        edit("kafka.server.RemoteLeaderEndPoint").visit(Advice.to(Fetch.class).on(named("fetch"))));
-  }
-
-  private DynamicType.Builder<?> edit(String name) {
-    return new ByteBuddy()
-        .with(TypeValidation.DISABLED)
-        .redefine(types.describe(name).resolve(), classes);
-  }
-
-  /** Fails with a {@link LinkageError} if Kafka's own class has been loaded. */
-  private void define(Class<?> neighbour, DynamicType.Builder<?> edited) {
-    try {
-      MethodHandles.privateLookupIn(neighbour, MethodHandles.lookup())
-          .defineClass(edited.make(types).getBytes());
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("Kafka must be on the class path, not in a module", e);
-    }
+        kafka
+            .edit("kafka.server.RemoteLeaderEndPoint")
+            .visit(Advice.to(Fetch.class).on(named("fetch"))));
   }
 
   @SuppressWarnings("UnusedVariable") // Byte Buddy turns the assignment into one to the field.
