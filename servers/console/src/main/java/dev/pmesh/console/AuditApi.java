@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +94,7 @@ record AuditApi(Mesh mesh) {
                 : Moments.format(Instant.ofEpochMilli(page.stoppedAt().getAsLong())),
             page.completeness().unreached(),
             span.since() == null ? null : Moments.format(span.since()),
-            Moments.format(Objects.requireNonNullElse(span.until(), end)),
+            Moments.format(span.until() == null ? end : Comparators.min(span.until(), end)),
             hint.orElse(null)));
   }
 

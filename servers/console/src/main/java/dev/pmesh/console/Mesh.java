@@ -12,8 +12,10 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.wire.ClusterStatus;
+import dev.pmesh.protocol.wire.VersionInfo;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
@@ -56,13 +58,13 @@ final class Mesh implements AutoCloseable {
     return status.get();
   }
 
-  /** The current policy, or one that was a moment ago. */
+  /** The current policy, as a majority confirms it. A root's status may be old if it is cut off. */
   Policy policy() {
-    ClusterStatus now = status();
-    if (now.getDirectory().getRevision() == 0) {
+    if (status().getDirectory().getRevision() == 0) {
       throw new HttpProblem(503, "the policy is unknown until a majority of the roots is running");
     }
-    return policy(now.getVersion());
+    List<VersionInfo> versions = admin.history();
+    return policy(versions.isEmpty() ? 0 : versions.get(versions.size() - 1).getVersion());
   }
 
   Policy policy(long version) {

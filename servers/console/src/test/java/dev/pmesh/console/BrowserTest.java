@@ -21,6 +21,7 @@ import dev.pmesh.protocol.wire.CommitRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.logging.LogEntry;
@@ -61,6 +62,7 @@ class BrowserTest extends InBrowser {
   }
 
   @Test
+  @Tag(LONG_TERM)
   void anAdminPreviewsATighteningAndWatchesItsFenceWait() throws Exception {
     mesh.request("profiles");
     signIn(Role.ADMIN);
@@ -68,7 +70,7 @@ class BrowserTest extends InBrowser {
     assertThat(one("a[href='#audit']").isDisplayed()).isFalse();
 
     one("a[href='#policy']").click();
-    eventually(() -> assertThat(one("textarea").getDomProperty("value")).isEqualTo(POLICY));
+    eventually(() -> assertThat(candidate()).isEqualTo(POLICY));
     one("textarea").clear();
     one("textarea").sendKeys(TIGHTER);
     one("#policy-form button").click();
@@ -88,6 +90,7 @@ class BrowserTest extends InBrowser {
     eventually(() -> assertThat(text("#fence-view")).contains("Version 2 is fenced"));
 
     one("a[href='#policy']").click();
+    eventually(() -> assertThat(text("#history button")).isEqualTo("version 2"));
     eventually(() -> one("#history button").click());
     eventually(
         () -> assertThat(text("#diff")).contains("What version 2 changed", "categories/city"));

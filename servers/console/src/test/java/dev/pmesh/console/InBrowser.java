@@ -7,10 +7,12 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
@@ -20,14 +22,20 @@ import org.openqa.selenium.chrome.ChromeDriver;
 abstract class InBrowser {
   static final String TIGHTER = POLICY.replace("allow: [matchmaking, ads]", "allow: [matchmaking]");
 
+  /** Marks a test that looks at a fence while it waits, which lasts one term at most. */
+  static final String LONG_TERM = "long-term";
+
   @TempDir Path dir;
   LiveMesh mesh;
   ChromeDriver browser;
 
   @BeforeEach
-  void start() throws Exception {
+  void start(TestInfo test) throws Exception {
     browser = Chromium.start(dir);
-    mesh = new LiveMesh(dir);
+    mesh =
+        test.getTags().contains(LONG_TERM)
+            ? new LiveMesh(dir, Duration.ofSeconds(30))
+            : new LiveMesh(dir);
   }
 
   @AfterEach
@@ -57,6 +65,10 @@ abstract class InBrowser {
 
   List<WebElement> all(String selector) {
     return browser.findElements(By.cssSelector(selector));
+  }
+
+  String candidate() {
+    return one("textarea").getDomProperty("value");
   }
 
   String text(String selector) {

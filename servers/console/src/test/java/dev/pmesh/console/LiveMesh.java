@@ -60,6 +60,10 @@ final class LiveMesh implements AutoCloseable {
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
 
   LiveMesh(Path dir) throws IOException {
+    this(dir, NodeConfig.DEFAULT_TERM);
+  }
+
+  LiveMesh(Path dir, Duration term) throws IOException {
     this.dir = dir;
     List<Member> members =
         IntStream.range(0, 3)
@@ -70,14 +74,7 @@ final class LiveMesh implements AutoCloseable {
       String name = member.name();
       NodeConfig config =
           new NodeConfig(
-              name,
-              dir.resolve(name),
-              members,
-              cell,
-              null,
-              NodeConfig.DEFAULT_TERM,
-              null,
-              Duration.ofDays(1));
+              name, dir.resolve(name), members, cell, null, term, null, Duration.ofDays(1));
       nodes.add(keep(ControlNode.start(config, credentials(Role.CONTROL, name))));
     }
     console = keep(Console.start(nodes.get(0), Integer.parseInt(web.split(":", 2)[1])));

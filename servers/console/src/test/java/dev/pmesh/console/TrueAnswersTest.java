@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
@@ -59,8 +60,54 @@ class TrueAnswersTest extends InBrowser {
         () ->
             assertThat(text("#health"))
                 .contains("No lease can be granted", "majority", "c1", "c2"));
-    assertThat(text("#version.bad")).isEqualTo("no lease can be granted");
-    assertThat(text("#fence-view")).doesNotContain("is fenced", "Version 0");
+    eventually(() -> assertThat(text("#version.bad")).isEqualTo("no lease can be granted"));
+    eventually(() -> assertThat(text("#fence-view")).doesNotContain("is fenced", "Version 0"));
+  }
+
+  @Test
+  void aWardenThatCannotGrantShowsNoLeasesAndNothingGreen() throws Exception {
+    signIn(Role.ADMIN);
+    one("a[href='#fence']").click();
+    eventually(() -> assertThat(all("#fence-view td .good")).hasSize(3));
+    eventually(() -> assertThat(all("#fence-view td progress")).isNotEmpty());
+
+    mesh.nodes.get(1).close();
+    mesh.nodes.get(2).close();
+
+    eventually(
+        () -> {
+          assertThat(text("#fence-view tbody tr")).contains("c0", "none");
+          assertThat(all("#fence-view .good, #fence-view progress")).isEmpty();
+        });
+  }
+
+  @Test
+  void aRootWithNoMajorityDoesNotPassItsPolicyOffAsCurrent() throws Exception {
+    signIn(Role.AUDITOR);
+    assertThat(statusOf("policy/categories")).isEqualTo(200L);
+
+    mesh.nodes.get(1).close();
+    mesh.nodes.get(2).close();
+
+    assertThat(statusOf("policy/categories")).isEqualTo(503L);
+  }
+
+  private Object statusOf(String path) {
+    return browser.executeAsyncScript(
+        """
+        const { request } = await import('/api.js');
+        request('GET', arguments[0]).catch((error) => error).then(({ status }) => arguments[1](status));
+        """,
+        path);
+  }
+
+  @Test
+  void anAdminIsToldThatTheAuditIsForAuditors() throws Exception {
+    signIn(Role.ADMIN);
+    browser.executeScript("location.hash = 'audit'");
+    eventually(() -> assertThat(text("main")).contains("The audit is for auditors"));
+    one("a[href='#fence']").click();
+    eventually(() -> assertThat(text("main")).doesNotContain("The audit is for auditors"));
   }
 
   @Test
@@ -77,6 +124,11 @@ class TrueAnswersTest extends InBrowser {
     search("id", later);
     eventually(() -> assertThat(text("#why")).contains(later));
     assertThat(export()).contains(later).doesNotContain(shown);
+
+    search("until", "2999-01-01 00:00:00 UTC");
+    eventually(() -> assertThat(text("#records")).contains(shown, later));
+    String last = mesh.request("profiles").toString();
+    assertThat(export()).contains(shown, later).doesNotContain(last);
   }
 
   @Test
@@ -133,6 +185,7 @@ class TrueAnswersTest extends InBrowser {
   }
 
   @Test
+  @Tag(LONG_TERM)
   void theFenceNamesTheSlowServiceAndNotTheWardensThatWaitForIt() throws Exception {
     signIn(Role.ADMIN);
     one("a[href='#fence']").click();
@@ -170,10 +223,6 @@ class TrueAnswersTest extends InBrowser {
             arguments[0]([lines > 400, behind]);
             """);
     assertThat(found).isEqualTo(List.of(true, 0L));
-  }
-
-  private String candidate() {
-    return one("textarea").getDomProperty("value");
   }
 
   private WebElement field(String name) {

@@ -1,7 +1,7 @@
 // How far the newest policy has come across the fleet, and whom its fence waits for.
 
 import { $, faint, h, number, pill, show, table } from './dom.js';
-import { grantsLeases } from './health.js';
+import { canGrant, grantsLeases } from './health.js';
 
 /** The status is polled for the header anyway, and draws this view too. */
 export function open() {}
@@ -9,7 +9,7 @@ export function open() {}
 export function draw(status) {
   const fenced = status.fenced === status.version;
   const wardens = status.nodes.filter((node) => node.asWarden).map((node) => node.asWarden);
-  const all = progress(wardens, status.version);
+  const all = progress(wardens.filter(canGrant), status.version);
   const lagging = laggards(status);
   const behind = wardens.reduce((sum, warden) => sum + Number(warden.laggingTotal), 0);
   show($('#fence-view'),
@@ -46,15 +46,18 @@ function laggards({ nodes }) {
 }
 
 function nodeRow(node, version) {
-  const leases = progress(node.asWarden ? [node.asWarden] : [], version);
+  // A warden that cannot grant still has enforcers connected to it.
+  const grants = canGrant(node.asWarden);
+  const leases = progress(grants ? [node.asWarden] : [], version);
+  const sound = canGrant(node.asWarden ?? node.asRoot);
   const clear = (node.asRoot ?? node.asWarden)?.clear;
   return [
     [node.node.name, ' ', !node.reachable && pill('unreachable', 'bad')],
     node.node.address,
     node.root && (node.root.leader ? 'leader' : node.root.phase.toLowerCase()),
     node.cell,
-    clear && (clear < 0 ? pill('none yet', 'warn') : pill(`version ${clear}`, clear === version ? 'good' : 'warn')),
-    node.asWarden && number(leases.total),
+    clear && (clear < 0 ? pill('none yet', 'warn') : pill(`version ${clear}`, sound && clear === version ? 'good' : 'warn')),
+    node.asWarden && (grants ? number(leases.total) : pill('none', 'bad')),
     leases.total > 0 && bar(leases),
     node.audit && auditState(node.audit),
   ];

@@ -53,8 +53,10 @@ function hasMajority(status) {
   return knowsPolicy(status) && members.length > status.directory.roster.seats.length / 2;
 }
 
+export const canGrant = (grantor) => Number(grantor?.grantMillis) > 0;
+
 export const grantsLeases = (status) =>
-  hasMajority(status) && status.nodes.some((node) => Number(node.asWarden?.grantMillis) > 0);
+  hasMajority(status) && status.nodes.some((node) => canGrant(node.asWarden));
 
 function troublesOf(status) {
   const gone = status.nodes.filter((node) => !node.reachable);

@@ -1,7 +1,7 @@
 // Signs in, switches between the views, and keeps the live ones fresh.
 
 import { get, signIn, signOut } from './api.js';
-import { $, h, reporting, show } from './dom.js';
+import { $, h, notice, reporting, show } from './dom.js';
 import * as audit from './audit.js';
 import * as fence from './fence.js';
 import * as flows from './flows.js';
@@ -12,10 +12,36 @@ const VIEWS = { flows, fence, policy, audit };
 const STATUS_MILLIS = 500;
 const STATUS_LIMIT_MILLIS = 15000;
 const FLOWS_MILLIS = 3000;
+const ENDED = 'pmesh-ended';
 
 let current;
-let knownVersion;
 let knownCaller;
+let signingOut = false;
+
+/** The newest version that the roots have reported, while they can tell. */
+let liveVersion;
+let categoriesFor;
+
+/** Reloads, since nothing that one caller was shown may stay in the page for the next. */
+function leave() {
+  if (knownCaller && !signingOut) {
+    sessionStorage.setItem(ENDED, JSON.stringify({ caller: knownCaller, draft: policy.draft() }));
+  }
+  location.reload();
+}
+
+/** Says why a sign-in ended. Its draft goes back to the same caller only. */
+function takeUp() {
+  const ended = JSON.parse(sessionStorage.getItem(ENDED));
+  show($('#ended'), ended && !knownCaller && notice(`Your sign-in has expired, or its node has restarted.
+    ${ended.draft ? 'Open the new link in this tab to get your draft back.' : ''}`));
+  if (ended && knownCaller) {
+    sessionStorage.removeItem(ENDED);
+    if (ended.draft && ended.caller === knownCaller) {
+      policy.resume(ended.draft);
+    }
+  }
+}
 
 function display(name) {
   current = name;
@@ -32,14 +58,15 @@ async function route() {
   }
   const caller = await get('session').catch((error) => (error.status === 401 ? null : Promise.reject(error)));
   if (knownCaller && JSON.stringify(caller) !== knownCaller) {
-    // Nothing that one caller was shown may stay in the page for the next.
-    return location.reload();
+    return leave();
   }
   knownCaller = caller && JSON.stringify(caller);
+  takeUp();
   show($('#who'), caller && (caller.name === caller.role ? caller.name : `${caller.name} (${caller.role})`));
   const auditor = caller?.role === 'auditor';
   $('nav a[href="#audit"]').hidden = !auditor;
   display(!caller ? 'sign-in' : Object.hasOwn(VIEWS, wanted) && (auditor || wanted !== 'audit') ? wanted : 'flows');
+  show($('#not-allowed'), caller && !auditor && wanted === 'audit' && notice('The audit is for auditors, so this is Flows.'));
   if (caller) {
     health.servedBy((await get('node')).name);
   }
@@ -51,21 +78,23 @@ async function refreshStatus() {
     const status = await get('status', {}, AbortSignal.timeout(STATUS_LIMIT_MILLIS));
     health.answered(status);
     fence.draw(status);
-    if (status.version !== knownVersion && health.grantsLeases(status)) {
-      const { categories } = await get('policy/categories');
-      show($('#categories'), categories.map((name) => h('option', { value: name })));
-      if (current === 'policy') {
-        await policy.open();
-      }
-      knownVersion = status.version;
-    }
+    liveVersion = health.grantsLeases(status) ? status.version : undefined;
   } catch (error) {
     if (error.status === 401) {
-      location.reload();
+      leave();
     } else {
       health.failed(error);
     }
   }
+}
+
+const policyLags = () => current === 'policy' && policy.isBehind(liveVersion);
+
+async function refreshCategories() {
+  const version = liveVersion;
+  const { categories } = await get('policy/categories');
+  show($('#categories'), categories.map((name) => h('option', { value: name })));
+  categoriesFor = version;
 }
 
 /** The next round starts only when the last has ended, so a slow node is never piled upon. */
@@ -78,10 +107,18 @@ async function poll(millis, wanted, action) {
   }
 }
 
-$('#sign-out').addEventListener('click', reporting(() => signOut().then(() => location.reload())));
+$('#sign-out').addEventListener('click', reporting(async () => {
+  signingOut = true;
+  await signOut();
+  leave();
+}));
 addEventListener('hashchange', reporting(route));
 display('sign-in');
 setInterval(() => (document.hidden || current === 'sign-in' ? health.rest() : health.checkAge()), STATUS_MILLIS);
 poll(STATUS_MILLIS, () => current !== 'sign-in', refreshStatus);
+// Apart from the status, so that a slow root is not taken for this node's silence.
+poll(STATUS_MILLIS, () => liveVersion && policyLags(), reporting(policy.open));
+// The categories are only suggestions, and a failure is tried again.
+poll(STATUS_MILLIS, () => liveVersion && liveVersion !== categoriesFor, () => refreshCategories().catch(() => {}));
 poll(FLOWS_MILLIS, () => current === 'flows', reporting(flows.open));
 await reporting(route)();

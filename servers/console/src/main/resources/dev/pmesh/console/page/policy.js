@@ -9,25 +9,43 @@ const editor = form.elements.yaml;
 /** The version that the editor's text began as. */
 let base = { version: undefined, yaml: '' };
 let drawnFor;
+let newestOpening = 0;
+let newestDiff = 0;
+let previewed = false;
+
+export const isBehind = (version) => drawnFor === undefined || Number(drawnFor) < Number(version);
+
+/** What was typed and not applied, with the version that it began as. */
+export const draft = () => editor.value !== base.yaml && { base, yaml: editor.value };
+
+export function resume(saved) {
+  ({ base, yaml: editor.value } = saved);
+}
 
 export async function open() {
+  const turn = ++newestOpening;
+  // The history is read second, so it reaches at least as far as the text, and is cut to it.
+  const { info, yaml = '' } = await get('policy');
   const { versions } = await get('policy/history');
+  if (turn !== newestOpening) {
+    return;
+  }
+  const newest = { version: info?.version ?? '0', yaml };
+  const upToNewest = versions.filter((entry) => entry.version <= Number(newest.version));
   show($('#history'),
     h('h2', {}, 'History'),
-    table(['Version', 'Committed', 'By', 'Approved by', 'Comment'], versions.reverse(), (entry) => [
+    table(['Version', 'Committed', 'By', 'Approved by', 'Comment'], upToNewest.reverse(), (entry) => [
       link(`version ${entry.version}`, () => past(entry.version)),
       time(entry.committed),
       entry.author,
       pills(entry.approvedBy),
       entry.comment,
     ]));
-  const { info, yaml = '' } = await get('policy');
-  const newest = { version: info?.version, yaml };
   if (newest.version !== drawnFor) {
     drawnFor = newest.version;
-    show($('#diff'), faint('Preview a candidate, or pick a version from the history.'));
+    dropPreview();
   }
-  if (editor.value === base.yaml) {
+  if (editor.value === base.yaml || editor.value === yaml.replace(/\r\n?/g, '\n')) {
     start(newest);
   } else if (newest.version !== base.version) {
     show($('#outdated'), notice([
@@ -39,18 +57,41 @@ export async function open() {
 
 function start({ version, yaml }) {
   // The editor changes line ends, so its own value is what later ones are compared with.
+  const before = editor.value;
   editor.value = yaml;
   base = { version, yaml: editor.value };
+  if (editor.value !== before) {
+    dropPreview();
+  }
   show($('#outdated'));
 }
 
+/** A preview holds for one text against one version. What a past version changed stays true. */
+function dropPreview() {
+  if (previewed) {
+    previewed = false;
+    newestDiff++;
+    show($('#diff'), faint('Preview a candidate, or pick a version from the history.'));
+  }
+}
+
 async function past(version) {
-  show($('#diff'), h('h2', {}, `What version ${version} changed`), changes(await get('policy/diff', { version })));
+  const turn = ++newestDiff;
+  const diff = await get('policy/diff', { version });
+  if (turn === newestDiff) {
+    previewed = false;
+    show($('#diff'), h('h2', {}, `What version ${version} changed`), changes(diff));
+  }
 }
 
 async function preview() {
+  const turn = ++newestDiff;
+  previewed = true;
   show($('#diff'), faint('No preview yet.'));
   const { replaces, diff, replay, copies } = await post('policy/diff', { yaml: editor.value });
+  if (turn !== newestDiff) {
+    return;
+  }
   show($('#diff'),
     h('h2', {}, `The candidate, against version ${replaces}`),
     replay ? traffic(replay) : notice('The audit did not answer, so recent traffic was not replayed.'),
@@ -108,3 +149,4 @@ function changes({ gained, lost, edits, approvals }) {
 }
 
 form.addEventListener('submit', reporting(preview));
+editor.addEventListener('input', dropPreview);
