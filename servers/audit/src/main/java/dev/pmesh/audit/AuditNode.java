@@ -12,6 +12,7 @@ import dev.pmesh.audit.store.Disk;
 import dev.pmesh.audit.store.GroupCommit;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.audit.WardenChannels;
+import dev.pmesh.protocol.internal.link.Chores;
 import dev.pmesh.protocol.internal.link.EventLoops;
 import dev.pmesh.protocol.tls.Credentials;
 import io.grpc.ServerInterceptors;
@@ -24,7 +25,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -52,7 +52,7 @@ public final class AuditNode implements AutoCloseable {
   /**
    * How the node is doing.
    *
-   * @param caughtUp whether it answers queries
+   * @param caughtUp whether it has all that its cell confirmed, so that another disk may fail
    * @param writable false while the disk is full or failing
    * @param appended records taken from writers since the start
    * @param refusals those that enforcers reported to the cell since the start, by cause
@@ -68,10 +68,6 @@ public final class AuditNode implements AutoCloseable {
       long bytes,
       Duration commitLag,
       Duration repairLag) {}
-
-  private interface Chore {
-    void run() throws IOException;
-  }
 
   private final ScheduledExecutorService repairClock = timer("pmesh-audit-tick");
   private final ScheduledExecutorService upkeep = timer("pmesh-audit-upkeep");
@@ -176,24 +172,9 @@ public final class AuditNode implements AutoCloseable {
     }
   }
 
-  private static void every(ScheduledExecutorService timer, int first, int millis, Chore chore) {
-    Runnable guarded =
-        new Runnable() {
-          private @Nullable String lastProblem;
-
-          @Override
-          public void run() {
-            try {
-              chore.run();
-              lastProblem = null;
-            } catch (IOException | RuntimeException e) {
-              if (!Objects.equals(lastProblem, e.toString())) {
-                LOG.warn("Audit upkeep failed, and will be tried again", e);
-              }
-              lastProblem = e.toString();
-            }
-          }
-        };
+  private static void every(
+      ScheduledExecutorService timer, int first, int millis, Chores.Chore chore) {
+    Runnable guarded = Chores.lasting("Audit upkeep", chore);
     var unused = timer.scheduleWithFixedDelay(guarded, first, millis, MILLISECONDS);
   }
 

@@ -104,7 +104,7 @@ final class AuditService extends AuditGrpc.AuditImplBase {
   }
 
   private void requireCaughtUp() {
-    if (!repair.caughtUp()) {
+    if (!repair.canAnswer()) {
       throw Status.UNAVAILABLE.withDescription("catching up with its cell").asRuntimeException();
     }
   }

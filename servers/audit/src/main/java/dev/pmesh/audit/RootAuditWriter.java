@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
 import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.HolderClock;
 import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
+import dev.pmesh.protocol.audit.BatchLimits;
 import dev.pmesh.protocol.audit.EventEncoder;
 import dev.pmesh.protocol.audit.WardenChannels;
 import dev.pmesh.protocol.audit.wire.AppendReply;
@@ -24,7 +26,6 @@ import java.util.List;
 /** Writes a root's own few records, and waits for them. Enforcers have a writer made for storms. */
 public final class RootAuditWriter {
   private static final int EVENTS_A_BATCH = 1_000;
-  private static final int COPIES = 2;
   private static final int CALL_SECONDS = 10;
 
   private RootAuditWriter() {}
@@ -53,13 +54,35 @@ public final class RootAuditWriter {
     }
     try (WardenChannels channels = new WardenChannels(credentials)) {
       for (Cell cell : cells) {
-        if (cell.wardens().stream().filter(w -> stores(channels, w, requests)).limit(COPIES).count()
-            == COPIES) {
+        if (storesTwice(channels, cell, requests)) {
           return new AuditId(incarnation, 0);
         }
       }
     }
     throw new IOException("no cell has two wardens that take audit records; see 'pmesh status'");
+  }
+
+  /** A copy from too long ago may be lost and forgotten, so a second round asks for it again. */
+  private static boolean storesTwice(WardenChannels channels, Cell cell, List<AppendRequest> all) {
+    List<Member> willing = new ArrayList<>(cell.wardens());
+    Member first = null;
+    long firstAsked = 0;
+    for (int round = 0; round < 2; round++) {
+      for (Member warden : List.copyOf(willing)) {
+        long asked = HolderClock.nanos();
+        if (!stores(channels, warden, all)) {
+          willing.remove(warden);
+        } else if (first != null
+            && !first.equals(warden)
+            && HolderClock.nanos() - firstAsked <= BatchLimits.CONFIRM_NANOS) {
+          return true;
+        } else {
+          first = warden;
+          firstAsked = asked;
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean stores(WardenChannels channels, Member warden, List<AppendRequest> all) {

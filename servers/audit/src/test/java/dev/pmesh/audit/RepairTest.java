@@ -12,6 +12,7 @@ import dev.pmesh.audit.store.BatchStore;
 import dev.pmesh.audit.store.CheckedBatch;
 import dev.pmesh.audit.store.DamageException;
 import dev.pmesh.protocol.Member;
+import dev.pmesh.protocol.audit.BatchLimits;
 import dev.pmesh.protocol.audit.wire.FetchReply;
 import dev.pmesh.protocol.audit.wire.FetchRequest;
 import dev.pmesh.protocol.audit.wire.ListHeldReply;
@@ -36,6 +37,7 @@ class RepairTest implements RepairEnvironment {
   private Repair repair;
   private long keepFromMillis;
   private int runsListed;
+  private long now;
 
   @BeforeEach
   void start() throws IOException {
@@ -51,11 +53,11 @@ class RepairTest implements RepairEnvironment {
     up.get(B).commit(List.of(batch(1, 2, 2, 11, "ads")));
     BatchStore away = up.remove(B);
     tick();
-    assertThat(repair.caughtUp()).isFalse();
+    assertThat(repair.canAnswer()).isFalse();
 
     up.put(B, away);
     tick();
-    assertThat(repair.caughtUp()).isTrue();
+    assertThat(repair.canAnswer()).isTrue();
     assertThat(contents(own)).hasSize(2);
   }
 
@@ -92,11 +94,11 @@ class RepairTest implements RepairEnvironment {
     up.get(A).commit(List.of(batch(1, 0, 1, 1, "ads")));
     disk.full = true;
     tick();
-    assertThat(repair.caughtUp()).isFalse();
+    assertThat(repair.canAnswer()).isFalse();
 
     disk.full = false;
     tick();
-    assertThat(repair.caughtUp()).isTrue();
+    assertThat(repair.canAnswer()).isTrue();
     assertThat(contents(own)).hasSize(1);
   }
 
@@ -107,12 +109,12 @@ class RepairTest implements RepairEnvironment {
     tick();
     disk.flip("000000000001.log", 60);
     assertThatThrownBy(own::scrubNext).isInstanceOf(DamageException.class);
-    assertThat(repair.caughtUp()).isFalse();
+    assertThat(repair.canAnswer()).isFalse();
     own.upkeep(0, 0);
-    assertThat(repair.caughtUp()).isFalse();
+    assertThat(repair.canAnswer()).isFalse();
 
     tick();
-    assertThat(repair.caughtUp()).isTrue();
+    assertThat(repair.canAnswer()).isTrue();
     assertThat(contents(own)).containsExactly(only.batch());
   }
 
@@ -121,14 +123,14 @@ class RepairTest implements RepairEnvironment {
     up.get(A).commit(List.of(batch(1, 0, 1, 10, "ads"), batch(1, 1, 1, 20, "ads")));
     keepFromMillis = 15;
     tick();
-    assertThat(repair.caughtUp()).isTrue();
+    assertThat(repair.canAnswer()).isTrue();
     assertThat(contents(own)).singleElement().matches(batch -> batch.getTimeMillis() == 20);
   }
 
   @Test
   void sweptPeersTakeTurnsAndEachTurnBringsWhatBothHave() throws IOException {
     repair.tick(List.of(A, B), 0);
-    assertThat(repair.caughtUp()).isTrue();
+    assertThat(repair.canAnswer()).isTrue();
     for (int i = 1; i <= 2; i++) {
       for (BatchStore peer : up.values()) {
         peer.commit(List.of(batch(1, i, 1, i, "ads")));
@@ -139,10 +141,31 @@ class RepairTest implements RepairEnvironment {
     }
   }
 
+  @Test
+  void aWardenIsCaughtUpOnlyOnceNoWriterCanCountACopyThatItLost() throws IOException {
+    tick();
+    assertThat(repair.canAnswer()).isTrue();
+    now = BatchLimits.CONFIRM_NANOS;
+    tick();
+    assertThat(repair.caughtUp()).isFalse();
+
+    CheckedBatch secondCopy = batch(1, 0, 1, 1, "ads");
+    up.get(A).commit(List.of(secondCopy));
+    BatchStore away = up.remove(A);
+    now *= 2;
+    tick();
+    assertThat(repair.caughtUp()).isFalse();
+
+    up.put(A, away);
+    tick();
+    assertThat(repair.caughtUp()).isTrue();
+    assertThat(contents(own)).containsExactly(secondCopy.batch());
+  }
+
   /** Gives each peer a turn. */
   private void tick() {
-    repair.tick(List.of(A, B), 0);
-    repair.tick(List.of(A, B), 0);
+    repair.tick(List.of(A, B), now);
+    repair.tick(List.of(A, B), now);
   }
 
   @Override

@@ -59,7 +59,7 @@ final class Metrics {
   }
 
   void addAudit(AuditNode.Stats audit) {
-    gauge("audit_caught_up", "1 if the audit answers queries.", audit.caughtUp() ? 1 : 0);
+    gauge("audit_caught_up", "1 if it has all its cell's records.", audit.caughtUp() ? 1 : 0);
     gauge("audit_writable", "0 while the disk is full or failing.", audit.writable() ? 1 : 0);
     gauge("audit_log_bytes", "The size of the audit's logs.", Labels.EMPTY, audit.bytes());
     gauge(

@@ -1,5 +1,6 @@
 package dev.pmesh.protocol.audit;
 
+import com.google.common.base.Strings;
 import dev.pmesh.policy.Label;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,12 @@ public record AuditEvent(
     List<Entry> trail,
     long count) {
 
-  /** Copies the trail. */
+  /** Copies the trail. A null text counts as empty, since it must not cost the record. */
   public AuditEvent {
+    source = Strings.nullToEmpty(source);
+    destination = Strings.nullToEmpty(destination);
+    rule = Strings.nullToEmpty(rule);
+    reference = Strings.nullToEmpty(reference);
     trail = List.copyOf(trail);
   }
 
@@ -53,5 +58,10 @@ public record AuditEvent(
   }
 
   /** A read or call, named by {@code origin}, through which {@code label} joined a zone. */
-  public record Entry(String origin, Label label) {}
+  public record Entry(String origin, Label label) {
+    /** A null origin counts as empty. */
+    public Entry {
+      origin = Strings.nullToEmpty(origin);
+    }
+  }
 }

@@ -25,10 +25,7 @@ public final class AuditScenario {
   private static final int SECONDS_OF_FAULTS = 25;
   private static final long RECOVERY = 30 * SECOND;
 
-  /** Longer than a writer waits, so that no confirmation still counts on the disk that was lost. */
-  private static final long BETWEEN_BAD_DISKS = 12 * SECOND;
-
-  private record Spoilt(Site site, long at) {}
+  private record Spoilt(Site site, boolean decayed) {}
 
   private final World world;
   private final Network network;
@@ -67,6 +64,8 @@ public final class AuditScenario {
     chaos.sometimes(this::spoilDisk);
     chaos.ambush(Mark.RECORD_CONFIRMED, this::spoilDisk);
     chaos.ambush(Mark.RECORD_CONFIRMED, this::blackout);
+    chaos.sometimes(this::strandFirstCopy);
+    chaos.ambush(Mark.WARDEN_CAUGHT_UP, this::spoilDisk);
     chaos.rage(SECONDS_OF_FAULTS);
     long calmAt = world.now();
     world.await(RECOVERY, 2 * SECOND, () -> lacking(calmAt));
@@ -133,12 +132,24 @@ public final class AuditScenario {
    * The promise holds for one bad disk in a cell, and for the next once the cell has repaired it.
    */
   private void spoilDisk() {
+    spoil(anySite());
+  }
+
+  /** One warden has a record, and loses it, while the writer cannot reach the others. */
+  private void strandFirstCopy() {
     Site site = anySite();
+    String near = site.post.name();
+    network.cut(
+        world.between(2 * SECOND, 6 * SECOND),
+        (from, to) -> from.startsWith("writer") && !to.equals(near));
+    world.after(world.between(0, 2 * SECOND), () -> spoil(site));
+  }
+
+  private void spoil(Site site) {
     sites.values().forEach(each -> each.copies.add(each.disk.afterPowerLoss(world.random())));
     Spoilt last = spoilt.get(site.cell);
     if (last != null) {
-      long sinceSafe = world.now() - last.at - BETWEEN_BAD_DISKS;
-      if (sinceSafe < 0 || !last.site.post.node().sweptWithin(sinceSafe)) {
+      if (last.decayed || !last.site.post.node().isCaughtUp()) {
         return;
       }
       checker.expectFullAnswers(false);
@@ -146,11 +157,11 @@ public final class AuditScenario {
     }
     if (world.chance(0.25)) {
       // Decay can go unnoticed for any length of time, so no other disk may follow it.
-      spoilt.put(site.cell, new Spoilt(site, Long.MAX_VALUE / 2));
+      spoilt.put(site.cell, new Spoilt(site, true));
       decay(site);
       return;
     }
-    spoilt.put(site.cell, new Spoilt(site, world.now()));
+    spoilt.put(site.cell, new Spoilt(site, false));
     boolean empty = world.chance(0.5);
     site.post.node().mark(empty ? Mark.EMPTY_AUDIT_DISK : Mark.OLD_AUDIT_DISK);
     site.post.restart(network.faultLength());

@@ -48,6 +48,7 @@ final class StoreProcess extends Node implements RepairEnvironment {
   private final long startedAt = world.now();
   private @Nullable BatchStore store;
   private @Nullable Repair repair;
+  private boolean hasCaughtUp;
 
   StoreProcess(
       Network network, Site site, String address, Map<Member, Site> sites, AuditChecker checker) {
@@ -67,13 +68,13 @@ final class StoreProcess extends Node implements RepairEnvironment {
     repair = new Repair(store, this);
     List<Member> others =
         site.cell.wardens().stream().filter(warden -> !warden.name().equals(address())).toList();
-    every(SECOND, () -> repair.tick(others, nanos()));
+    every(SECOND, () -> tick(others));
     every(3 * SECOND, this::upkeep);
   }
 
-  /** Whether it has compared itself with both its peers within this time. */
-  boolean sweptWithin(long nanos) {
-    return alive() && !suspended() && caughtUp() && repair.lagNanos(nanos()) < nanos;
+  /** Whether it says that the cell can lose another disk. */
+  boolean isCaughtUp() {
+    return alive() && repair != null && repair.caughtUp();
   }
 
   /** Group commit: all that arrives during one sync shares the next. */
@@ -102,7 +103,7 @@ final class StoreProcess extends Node implements RepairEnvironment {
 
   /** Every record here, with its reference, or null if the warden gives no answer. */
   @Nullable Map<AuditId, String> query() {
-    Map<AuditId, String> found = caughtUp() ? read(this::search) : null;
+    Map<AuditId, String> found = canAnswer() ? read(this::search) : null;
     if (found != null) {
       checker.answered(this, startedAt, found);
     }
@@ -132,8 +133,8 @@ final class StoreProcess extends Node implements RepairEnvironment {
     return 0;
   }
 
-  private boolean caughtUp() {
-    return repair != null && repair.caughtUp();
+  private boolean canAnswer() {
+    return repair != null && repair.canAnswer();
   }
 
   private <T> CompletableFuture<T> ask(Member member, Function<BatchStore, T> question) {
@@ -172,6 +173,14 @@ final class StoreProcess extends Node implements RepairEnvironment {
       }
     }
     return found;
+  }
+
+  private void tick(List<Member> others) {
+    repair.tick(others, nanos());
+    if (!hasCaughtUp && repair.caughtUp()) {
+      hasCaughtUp = true;
+      mark(Mark.WARDEN_CAUGHT_UP);
+    }
   }
 
   private void sync() {

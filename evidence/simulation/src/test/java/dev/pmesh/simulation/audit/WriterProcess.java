@@ -8,6 +8,7 @@ import dev.pmesh.enforcer.internal.audit.AuditEnvironment;
 import dev.pmesh.enforcer.internal.audit.AuditWriter;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.HolderClock;
 import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.wire.AppendRequest;
@@ -20,7 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Hosts the real {@link AuditWriter}, and gives it blocks to record. */
-final class WriterProcess extends Node implements AuditEnvironment {
+final class WriterProcess extends Node {
   private final List<Cell> cells;
   private final Map<Member, Site> sites;
   private final AuditChecker checker;
@@ -40,7 +41,7 @@ final class WriterProcess extends Node implements AuditEnvironment {
 
   @Override
   protected void start() {
-    AuditWriter writer = new AuditWriter(address(), world.random(), this);
+    AuditWriter writer = new AuditWriter(address(), world.random(), new Host());
     every(
         2 * SECOND,
         () -> {
@@ -52,29 +53,6 @@ final class WriterProcess extends Node implements AuditEnvironment {
 
   long lastConfirmedAt() {
     return lastConfirmedAt;
-  }
-
-  @Override
-  public List<Cell> cells() {
-    return cells;
-  }
-
-  @Override
-  public Runnable schedule(Runnable task, long delayNanos) {
-    List<Runnable> pending = new ArrayList<>(List.of(task));
-    after(delayNanos, () -> List.copyOf(pending).forEach(Runnable::run));
-    return pending::clear;
-  }
-
-  @Override
-  public CompletableFuture<?> send(Member member, AppendRequest request) {
-    StoreProcess warden = sites.get(member).post.node();
-    if (!cells.get(0).wardens().contains(member)) {
-      mark(Mark.RECORD_IN_OTHER_CELL);
-    }
-    List<CheckedBatch> batch = List.of(new CheckedBatch(request.getBatch()));
-    return Calls.<Boolean>future(
-        answer -> network.call(this, warden, reply -> warden.append(batch, reply), answer));
   }
 
   private void block(AuditWriter writer) {
@@ -102,5 +80,45 @@ final class WriterProcess extends Node implements AuditEnvironment {
                     mark(Mark.RECORD_REFUSED);
                   }
                 });
+  }
+
+  private final class Host implements AuditEnvironment {
+    private final HolderClock clock =
+        new HolderClock(WriterProcess.this::nanos, WriterProcess.this::millis);
+
+    @Override
+    public long nanos() {
+      return clock.read();
+    }
+
+    @Override
+    public long millis() {
+      return WriterProcess.this.millis();
+    }
+
+    @Override
+    public List<Cell> cells() {
+      return cells;
+    }
+
+    @Override
+    public Runnable schedule(Runnable task, long delayNanos) {
+      List<Runnable> pending = new ArrayList<>(List.of(task));
+      after(delayNanos, () -> List.copyOf(pending).forEach(Runnable::run));
+      return pending::clear;
+    }
+
+    @Override
+    public CompletableFuture<?> send(Member member, AppendRequest request) {
+      StoreProcess warden = sites.get(member).post.node();
+      if (!cells.get(0).wardens().contains(member)) {
+        mark(Mark.RECORD_IN_OTHER_CELL);
+      }
+      List<CheckedBatch> batch = List.of(new CheckedBatch(request.getBatch()));
+      return Calls.<Boolean>future(
+          answer ->
+              network.call(
+                  WriterProcess.this, warden, reply -> warden.append(batch, reply), answer));
+    }
   }
 }

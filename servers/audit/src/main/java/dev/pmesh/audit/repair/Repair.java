@@ -4,6 +4,7 @@ import dev.pmesh.audit.store.BatchStore;
 import dev.pmesh.audit.store.CheckedBatch;
 import dev.pmesh.audit.store.Holdings;
 import dev.pmesh.protocol.Member;
+import dev.pmesh.protocol.audit.BatchLimits;
 import dev.pmesh.protocol.audit.wire.FetchReply;
 import dev.pmesh.protocol.audit.wire.FetchRequest;
 import java.util.ArrayList;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Repair {
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
+
+  /** With a margin for clocks that drift. */
+  private static final long SETTLING_NANOS = BatchLimits.CONFIRM_NANOS * 11 / 10;
 
   private final BatchStore store;
   private final RepairEnvironment environment;
@@ -57,10 +61,19 @@ public final class Repair {
    * Whether every other warden has been swept since the store was opened or last found damage. One
    * is not enough: a record lost here may have had its second copy on the other.
    */
-  public synchronized boolean caughtUp() {
+  public synchronized boolean canAnswer() {
     return !peers.isEmpty()
         && !store.damaged()
         && peers.values().stream().allMatch(p -> p.swept && p.follower.follows(store.holdings()));
+  }
+
+  /**
+   * Whether the cell can lose another disk. A writer may still count a copy that was lost here, and
+   * make the second one only now. So the sweeps must have begun after all such writers gave up.
+   */
+  public synchronized boolean caughtUp() {
+    return canAnswer()
+        && peers.values().stream().allMatch(p -> p.sweptNanos - p.firstNanos > SETTLING_NANOS);
   }
 
   /** The time since the stalest peer was last swept. */
@@ -72,6 +85,7 @@ public final class Repair {
   private final class Peer {
     final Member member;
     final Follower follower;
+    final long firstNanos;
     volatile boolean busy;
     volatile boolean swept;
     volatile long sweptNanos;
@@ -79,6 +93,7 @@ public final class Repair {
     Peer(Member member, Holdings holdings, long nowNanos) {
       this.member = member;
       this.follower = new Follower(holdings);
+      this.firstNanos = nowNanos;
       this.sweptNanos = nowNanos;
     }
 

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The clock, timers and network of an {@link AuditWriter}, real or simulated. */
 public interface AuditEnvironment {
-  /** A monotonic clock. Only the timeouts depend on it, never what counts as durable. */
+  /** A monotonic clock that goes on while the host is suspended, as a late copy must not count. */
   long nanos();
 
   /** The wall clock, which dates the records. */

@@ -83,6 +83,15 @@ final class Delivery {
 
   /** The number makes a timer harmless that fires after an early failure has moved on. */
   private void attempt(int number) {
+    try {
+      tryNextCell(number);
+    } catch (RuntimeException e) {
+      // On a timer, nobody would hear of it, and the deadline would pass unnoticed.
+      result.completeExceptionally(e);
+    }
+  }
+
+  private void tryNextCell(int number) {
     if (number > 0) {
       hedge();
     }
@@ -151,10 +160,13 @@ final class Delivery {
     boolean hopeless;
     synchronized (this) {
       waiting.remove(warden.name());
-      if (failure == null) {
-        stored.add(warden.name());
-      } else {
+      if (failure != null) {
         lastProblem = warden.name() + ": " + failure.getMessage();
+      } else if (environment.nanos() - deadlineNanos > 0) {
+        // By now the other copy may be lost, and its warden may have caught up without this one.
+        return;
+      } else {
+        stored.add(warden.name());
       }
       int copies = count(cell, stored);
       hopeless = spared == null && copies + count(cell, waiting) < COPIES;

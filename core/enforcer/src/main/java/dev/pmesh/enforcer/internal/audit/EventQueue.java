@@ -1,7 +1,6 @@
 package dev.pmesh.enforcer.internal.audit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Gathers events into batches: alone when it is quiet, by the thousand in a storm. */
 final class EventQueue {
   static final int CAPACITY = 32_768;
-  static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
+  static final long TIMEOUT_NANOS = BatchLimits.CONFIRM_NANOS;
 
   /** Small batches get few places, so that a large fleet cannot flood its cell with them. */
   private static final int SMALL_WINDOW = 2;
@@ -143,33 +142,49 @@ final class EventQueue {
   private int sendSome(List<Waiter> waiters) {
     EventEncoder encoder = new EventEncoder();
     int count = 0;
-    while (count < waiters.size() && encoder.bytes() < BatchLimits.TARGET_BYTES) {
-      encoder.add(waiters.get(count++).event);
+    try {
+      for (; count < waiters.size() && encoder.bytes() < BatchLimits.TARGET_BYTES; count++) {
+        encoder.add(waiters.get(count).event);
+      }
+    } catch (RuntimeException e) {
+      // One that cannot be encoded fails alone.
+      return count > 0 ? sendSome(waiters.subList(0, count)) : fail(waiters.subList(0, 1), e);
     }
     if (encoder.bytes() > BatchLimits.MAX_BYTES && count > 1) {
       // The last event is huge. It must not take the others down with it.
       return sendSome(waiters.subList(0, count - 1));
     }
     List<Waiter> sent = waiters.subList(0, count);
+    try {
+      Batch.Builder batch =
+          Batch.newBuilder().setTimeMillis(environment.millis()).setEvents(encoder.finish());
+      if (batch.getEvents().size() > BatchLimits.MAX_BYTES) {
+        return fail(sent, new AuditUnavailableException("the record is over 1 MiB"));
+      }
+      AppendRequest request = incarnation.number(batch, count);
+      long deadlineNanos = sent.get(0).deadlineNanos;
+      follow(sent, request.getBatch(), courier.deliver(request, environment::cells, deadlineNanos));
+      return count;
+    } catch (RuntimeException e) {
+      return fail(sent, e);
+    }
+  }
+
+  private int fail(List<Waiter> waiters, Exception cause) {
+    follow(waiters, Batch.getDefaultInstance(), CompletableFuture.failedFuture(cause));
+    return waiters.size();
+  }
+
+  private void follow(List<Waiter> sent, Batch batch, CompletableFuture<?> delivery) {
     synchronized (this) {
       batchesInFlight++;
       sentNanos = environment.nanos();
     }
-    Batch.Builder batch =
-        Batch.newBuilder().setTimeMillis(environment.millis()).setEvents(encoder.finish());
-    if (batch.getEvents().size() > BatchLimits.MAX_BYTES) {
-      settle(sent, batch.build(), new AuditUnavailableException("the record is over 1 MiB"));
-      return count;
-    }
-    AppendRequest request = incarnation.number(batch, count);
     var unused =
-        courier
-            .deliver(request, environment::cells, sent.get(0).deadlineNanos)
+        delivery
             // Not on the thread that brought the answer, since callers' dependents may block.
             .whenComplete(
-                (done, failure) ->
-                    environment.runAside(() -> settle(sent, request.getBatch(), failure)));
-    return count;
+            (done, failure) -> environment.runAside(() -> settle(sent, batch, failure)));
   }
 
   private void settle(List<Waiter> waiters, Batch batch, @Nullable Throwable failure) {

@@ -10,11 +10,13 @@ import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.enforcer.link.WardenLink;
 import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.HolderClock;
 import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.audit.AppendFrames;
 import dev.pmesh.protocol.audit.wire.AppendReply;
 import dev.pmesh.protocol.audit.wire.AppendRequest;
 import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.internal.link.Chores;
 import dev.pmesh.protocol.internal.link.EventLoops;
 import dev.pmesh.protocol.tls.Credentials;
 import io.grpc.Status;
@@ -70,12 +72,17 @@ final class NetworkEnvironment implements AuditEnvironment, AutoCloseable {
     this.cells = cells;
     this.link = link;
     this.checks =
-        loop.scheduleWithFixedDelay(() -> allLines().forEach(AppendLine::check), 1, 1, SECONDS);
+        loop.scheduleWithFixedDelay(
+            Chores.lasting(
+                "Checking the audit's connections", () -> allLines().forEach(AppendLine::check)),
+            1,
+            1,
+            SECONDS);
   }
 
   @Override
   public long nanos() {
-    return System.nanoTime();
+    return HolderClock.nanos();
   }
 
   @Override

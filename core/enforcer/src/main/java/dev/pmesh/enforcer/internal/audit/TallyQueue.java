@@ -12,12 +12,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends tallies one at a time, each until it is stored. Those that arrive meanwhile are added up,
  * so an outage of any length costs bounded memory and loses no count.
  */
 final class TallyQueue {
+  private static final Logger LOG = LoggerFactory.getLogger(TallyQueue.class);
   private static final int MAX_FLOWS = 8192;
 
   /**
@@ -111,10 +114,7 @@ final class TallyQueue {
       sending = sum != null;
     }
     if (sum != null) {
-      Counts counts =
-          TallyCodec.encode(sum.total(), BatchLimits.MAX_BYTES / 2).toBuilder()
-              .setLast(last)
-              .build();
+      Counts counts = encode(sum.total()).toBuilder().setLast(last).build();
       Batch.Builder batch =
           Batch.newBuilder().setTimeMillis(counts.getToMillis()).setTally(counts.toByteString());
       send(incarnation.number(batch, 1), last ? FAILURES_BEFORE_CONNECTING : 0);
@@ -123,7 +123,28 @@ final class TallyQueue {
     }
   }
 
+  /** Flows that cannot be encoded go as uncounted, which shows as a gap. */
+  private static Counts encode(Tally tally) {
+    try {
+      return TallyCodec.encode(tally, BatchLimits.MAX_BYTES / 2);
+    } catch (RuntimeException e) {
+      LOG.warn("Reporting flows as uncounted, since they cannot be encoded", e);
+      TallySum flowless = new TallySum(0);
+      flowless.add(tally);
+      return TallyCodec.encode(flowless.total(), BatchLimits.MAX_BYTES / 2);
+    }
+  }
+
   private void send(AppendRequest request, int failures) {
+    try {
+      deliver(request, failures);
+    } catch (RuntimeException e) {
+      LOG.debug("Could not send the counts", e);
+      retry(request, failures + 1);
+    }
+  }
+
+  private void deliver(AppendRequest request, int failures) {
     List<Cell> cells =
         failures < FAILURES_BEFORE_CONNECTING ? environment.cellsForCounts() : environment.cells();
     var unused =

@@ -53,6 +53,64 @@ class AuditWriterTest implements AuditEnvironment {
   }
 
   @Test
+  void aSecondCopyAfterTheDeadlineConfirmsNothingThoughTheTimerIsLate() {
+    CompletableFuture<AuditId> id = append("r");
+    answer("a0");
+    now += EventQueue.TIMEOUT_NANOS + 1;
+    answer("a1");
+    assertThat(id).isCompletedExceptionally();
+  }
+
+  @Test
+  void nullTextsCostNoRecord() {
+    var trail = List.of(new AuditEvent.Entry(null, Label.PUBLIC));
+    CompletableFuture<AuditId> id =
+        writer.append(
+            new AuditEvent(AuditEvent.Kind.BLOCK, null, null, null, null, 1, null, trail, 1));
+    pass(0);
+    answer("a0", "a1");
+    assertThat(id).isCompleted();
+  }
+
+  @Test
+  void anEventThatCannotBeEncodedFailsAlone() {
+    CompletableFuture<AuditId> before = writer.append(event("before"));
+    CompletableFuture<AuditId> bad =
+        writer.append(new AuditEvent(null, null, "a", "b", "rule", 1, "", List.of(), 1));
+    CompletableFuture<AuditId> after = append("after");
+    answer("a0", "a1");
+    assertThat(bad).isCompletedExceptionally();
+    assertThat(before.getNow(null)).isNotNull().isNotEqualTo(after.getNow(null));
+    assertThat(after).isCompleted();
+    assertThat(writer.drain()).isCompleted();
+  }
+
+  @Test
+  void aFailureToFindTheCellsRefusesThoseWaitingAndNoLaterRecord() {
+    CompletableFuture<AuditId> underWay = append("under way");
+    knownCells = -1;
+    CompletableFuture<AuditId> unsent = append("unsent");
+    pass(1_000);
+    assertThat(underWay).isCompletedExceptionally();
+    assertThat(unsent).isCompletedExceptionally();
+
+    knownCells = 1;
+    CompletableFuture<AuditId> later = append("later");
+    answer("a0", "a1");
+    assertThat(later).isCompleted();
+  }
+
+  @Test
+  void flowsThatCannotBeEncodedAreReportedAsUncounted() throws IOException {
+    var flow = new FlowCount(null, "ads", Label.PUBLIC, FlowCount.Outcome.ALLOWED, 7);
+    writer.report(new Tally(0, 0, 1, List.of(flow), 0, Map.of()));
+    pass(0);
+    assertThat(Counts.parseFrom(calls.get(0).batch.getTally()).getUncounted()).isEqualTo(7);
+    answer("a0", "a1");
+    assertThat(writer.firstCountsStored()).isCompleted();
+  }
+
+  @Test
   void theWardenThatWasNotNeededIsSparedButNotForLong() {
     storeFirstWithout("a1");
     CompletableFuture<AuditId> id = append("second");
@@ -321,7 +379,7 @@ class AuditWriterTest implements AuditEnvironment {
     long end = now + MILLISECONDS.toNanos(millis);
     while (!timers.isEmpty() && timers.peek().atNanos <= end) {
       Timer timer = timers.remove();
-      now = timer.atNanos;
+      now = Math.max(now, timer.atNanos);
       timer.task.run();
     }
     now = end;
