@@ -2,6 +2,8 @@ package dev.pmesh.control;
 
 import static dev.pmesh.control.Policies.TIGHT;
 import static dev.pmesh.control.Policies.send;
+import static dev.pmesh.control.Policies.sendUnlessStalled;
+import static dev.pmesh.control.Policies.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -11,6 +13,8 @@ import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.control.Policies.Outcome;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
 import dev.pmesh.protocol.Cell;
@@ -88,7 +92,8 @@ class CellsTest {
       extra.forEach(warden -> plane.node(warden).kill());
 
       assertThat(plane.admin.cells()).singleElement().matches(cell -> cell.name().equals("cell0"));
-      assertThat(fleet).allMatch(enforcer -> send(enforcer, "ranker") == Outcome.ALLOWED);
+      assertThat(fleet)
+          .allMatch(enforcer -> sendUnlessStalled(enforcer, "ranker") == Outcome.ALLOWED);
       try (AuditReader reader =
           new AuditReader(plane.credentials(Role.AUDITOR, "auditor"), plane.admin::cells)) {
         Set<AuditId> found = new HashSet<>();
@@ -111,8 +116,14 @@ class CellsTest {
   private static AuditId block(Enforcer enforcer) {
     try (Scope request = enforcer.enter("profile")) {
       var gate = enforcer.gate();
-      return catchThrowableOfType(BlockedException.class, () -> gate.send(gate.target("ads")))
-          .auditId();
+      FlowException denied =
+          catchThrowableOfType(FlowException.class, () -> gate.send(gate.target("ads")));
+      if (denied instanceof RefusedException && Stalls.lately()) {
+        assertThat(verdict(enforcer, "ads")).isEqualTo(Outcome.BLOCKED);
+        return block(enforcer);
+      }
+      assertThat(denied).isInstanceOf(BlockedException.class);
+      return ((BlockedException) denied).auditId();
     }
   }
 }

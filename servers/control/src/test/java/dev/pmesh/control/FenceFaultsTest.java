@@ -3,6 +3,8 @@ package dev.pmesh.control;
 import static dev.pmesh.control.Policies.LOOSE;
 import static dev.pmesh.control.Policies.TIGHT;
 import static dev.pmesh.control.Policies.send;
+import static dev.pmesh.control.Policies.sendUnlessStalled;
+import static dev.pmesh.control.Policies.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -109,7 +111,8 @@ class FenceFaultsTest {
           plane.node(node).kill();
           // The fence lasts until the dead warden's own grants have run out.
           plane.admin.apply(TIGHT);
-          assertThat(fleet).allMatch(enforcer -> send(enforcer, "ads") == Outcome.BLOCKED);
+          assertThat(fleet)
+              .allMatch(enforcer -> sendUnlessStalled(enforcer, "ads") == Outcome.BLOCKED);
           plane.start(node);
           plane.awaitWhole();
           await()
@@ -169,7 +172,7 @@ class FenceFaultsTest {
 
       await().atMost(Plane.LONG).until(() -> send(gateway, "ranker") == Outcome.ALLOWED);
       plane.admin.fence(2, progress -> {});
-      assertThat(send(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
+      assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
       assertThat(registry.labels("table/"))
           .containsOnlyKeys("table/profiles")
           .containsValue(religion);
@@ -185,7 +188,9 @@ class FenceFaultsTest {
     long failures = 0;
     while (running.get()) {
       failures +=
-          fleet.stream().filter(enforcer -> send(enforcer, "ranker") != Outcome.ALLOWED).count();
+          fleet.stream()
+              .filter(enforcer -> sendUnlessStalled(enforcer, "ranker") != Outcome.ALLOWED)
+              .count();
       LockSupport.parkNanos(1_000_000);
     }
     return failures;

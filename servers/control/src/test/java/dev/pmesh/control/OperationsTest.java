@@ -3,6 +3,8 @@ package dev.pmesh.control;
 import static dev.pmesh.control.Policies.LOOSE;
 import static dev.pmesh.control.Policies.TIGHT;
 import static dev.pmesh.control.Policies.send;
+import static dev.pmesh.control.Policies.sendUnlessStalled;
+import static dev.pmesh.control.Policies.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -14,6 +16,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.internal.link.RegistryClient;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
@@ -25,7 +28,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -74,7 +82,7 @@ class OperationsTest {
       await().atMost(Plane.LONG).until(() -> send(gateway, "ranker") == Outcome.ALLOWED);
       Policy resumed = plane.admin.policy();
       assertThat(gateway.gate().policy().fingerprint()).isEqualTo(resumed.fingerprint());
-      assertThat(send(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
+      assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
       assertThat(resumed.destination("ads").check(health))
           .as("the id of a lost category is not given to a new one")
           .isNotEqualTo(Verdict.ALLOW);
@@ -145,21 +153,20 @@ class OperationsTest {
       int writers = 48;
       int rounds = 300;
       int bytes = 2_000;
-      List<Thread> threads = new ArrayList<>();
+      List<Callable<Object>> work = new ArrayList<>();
       for (int writer = 0; writer < writers; writer++) {
         String key = "key" + writer;
-        threads.add(
-            new Thread(
-                () ->
-                    IntStream.range(0, rounds)
-                        .forEach(
-                            i ->
-                                registry.compareAndSet(
-                                    key, i == 0 ? null : value(i - 1, bytes), value(i, bytes)))));
+        work.add(
+            Executors.callable(
+                () -> IntStream.range(0, rounds).forEach(i -> advance(registry, key, i, bytes))));
       }
-      threads.forEach(Thread::start);
-      for (Thread thread : threads) {
-        thread.join();
+      ExecutorService threads = Executors.newFixedThreadPool(writers);
+      try {
+        for (Future<Object> done : threads.invokeAll(work)) {
+          done.get();
+        }
+      } finally {
+        threads.shutdownNow();
       }
       long written = 2L * bytes * writers * rounds;
       await()
@@ -206,8 +213,27 @@ class OperationsTest {
       plane.start("c1");
       plane.awaitWhole();
       plane.client(Role.ADMIN, "admin").apply(TIGHT);
-      assertThat(send(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
-      assertThat(send(plane.enforcer("gateway"), "ads")).isEqualTo(Outcome.BLOCKED);
+      assertThat(sendUnlessStalled(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
+      assertThat(sendUnlessStalled(plane.enforcer("gateway"), "ads")).isEqualTo(Outcome.BLOCKED);
+    }
+  }
+
+  /** A write that got no answer may have happened, so it is tried until the key has the value. */
+  private static void advance(RegistryClient registry, String key, int round, int bytes) {
+    byte[] before = round == 0 ? null : value(round - 1, bytes);
+    byte[] after = value(round, bytes);
+    try {
+      assertThat(registry.compareAndSet(key, before, after))
+          .as(key + " in round " + round)
+          .isTrue();
+    } catch (StatusRuntimeException unanswered) {
+      await()
+          .atMost(Plane.LONG)
+          .ignoreException(StatusRuntimeException.class)
+          .until(
+              () ->
+                  registry.compareAndSet(key, before, after)
+                      || Arrays.equals(registry.get(key).orElse(null), after));
     }
   }
 

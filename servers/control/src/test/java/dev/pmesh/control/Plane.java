@@ -46,6 +46,7 @@ final class Plane implements AutoCloseable {
   Plane(Path dir, int rootCount, Duration term) {
     this.dir = dir;
     this.term = term;
+    Stalls.lately();
     authority = Authority.open(dir.resolve("ca"));
     roots = IntStream.range(0, rootCount).mapToObj(i -> "c" + i).toList();
     roots.forEach(this::relocate);

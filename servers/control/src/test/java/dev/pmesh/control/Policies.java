@@ -1,9 +1,12 @@
 package dev.pmesh.control;
 
+import static org.awaitility.Awaitility.await;
+
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
+import java.time.Duration;
 
 /** Two policies, between which religion stops reaching ads and goes on reaching the ranker. */
 final class Policies {
@@ -27,6 +30,20 @@ final class Policies {
     } catch (RefusedException e) {
       return Outcome.REFUSED;
     }
+  }
+
+  /** The first answer that is no refusal, which a lapsed lease or a starting audit may cause. */
+  static Outcome verdict(Enforcer enforcer, String destination) {
+    return await()
+        .atMost(Plane.LONG)
+        .pollDelay(Duration.ZERO)
+        .until(() -> send(enforcer, destination), outcome -> outcome != Outcome.REFUSED);
+  }
+
+  /** As {@link #send}, where nothing may be refused. Only a stall of this process excuses that. */
+  static Outcome sendUnlessStalled(Enforcer enforcer, String destination) {
+    Outcome outcome = send(enforcer, destination);
+    return outcome == Outcome.REFUSED && Stalls.lately() ? verdict(enforcer, destination) : outcome;
   }
 
   private static String allowing(String purposes) {

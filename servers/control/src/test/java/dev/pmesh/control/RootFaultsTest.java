@@ -3,6 +3,7 @@ package dev.pmesh.control;
 import static dev.pmesh.control.Policies.LOOSE;
 import static dev.pmesh.control.Policies.TIGHT;
 import static dev.pmesh.control.Policies.send;
+import static dev.pmesh.control.Policies.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -10,6 +11,8 @@ import static org.awaitility.Awaitility.await;
 import dev.pmesh.control.Policies.Outcome;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.protocol.wire.RootReport.Phase;
+import dev.pmesh.protocol.wire.Seat;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -32,7 +35,7 @@ class RootFaultsTest {
     try (Plane plane = new Plane(dir, 3, TERM)) {
       plane.admin.apply(LOOSE);
       Enforcer gateway = plane.enforcer("gateway");
-      assertThat(send(gateway, "ads")).isEqualTo(Outcome.ALLOWED);
+      assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.ALLOWED);
       plane.node("c1").pause();
       Plane.copy(plane.folder("c1").resolve("root"), dir.resolve("old"));
       plane.node("c1").resume();
@@ -124,12 +127,36 @@ class RootFaultsTest {
     }
   }
 
+  /** A folder that has gone fails the log when it starts its next segment, as a full disk would. */
+  @Test
+  void aRootWhoseLogHasFailedJoinsAgain() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      plane.admin.apply(LOOSE);
+      String leader = plane.leader();
+      List<String> others = plane.roots.stream().filter(root -> !root.equals(leader)).toList();
+      String victim = others.get(0);
+      Seat before = plane.status(victim).getRoot().getSeat();
+      Path store =
+          plane.folder(victim).resolve("root/" + Long.toHexString(before.getIncarnation()));
+      Files.move(store, dir.resolve("taken"));
+      for (int i = 0; i < 15; i++) {
+        plane.admin.registry().compareAndSet("key" + i, null, new byte[100_000]);
+      }
+
+      await()
+          .atMost(Plane.LONG)
+          .until(() -> !plane.status(victim).getRoot().getSeat().equals(before));
+      plane.awaitWhole();
+      plane.node(others.get(1)).kill();
+      plane.admin.apply(TIGHT);
+      assertThat(plane.admin.registry().get("key14")).isPresent();
+    }
+  }
+
   private static void assertTightAndServing(Plane plane, Enforcer gateway) {
     plane.awaitWhole();
     assertThat(plane.admin.policy().version()).isEqualTo(2);
     await().atMost(Plane.LONG).until(() -> send(gateway, "ranker") == Outcome.ALLOWED);
-    assertThat(
-            await().atMost(Plane.LONG).until(() -> send(gateway, "ads"), o -> o != Outcome.REFUSED))
-        .isEqualTo(Outcome.BLOCKED);
+    assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
   }
 }

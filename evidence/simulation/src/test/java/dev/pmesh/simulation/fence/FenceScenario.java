@@ -87,6 +87,11 @@ public final class FenceScenario {
     chaos.sometimes(this::spoilDisk);
     chaos.sometimes(this::replaceRoot);
     chaos.sometimes(this::strandMinority);
+    if (world.chance(0.25)) {
+      chaos.sometimes(this::loseAllDisks);
+      chaos.ambush(Mark.ACKNOWLEDGEMENT, this::loseAllDisks);
+      chaos.ambush(Mark.RESUMED, () -> world.after(3 * mesh.term, this::spoilDisk));
+    }
     chaos.ambush(Mark.SEED_WRITTEN, () -> outage(world.chance(0.5) ? mesh.lastFounder : ""));
     chaos.ambush(Mark.COMMIT, this::spoilDisk);
     chaos.ambush(Mark.ACKNOWLEDGEMENT, () -> outage(""));
@@ -128,24 +133,38 @@ public final class FenceScenario {
 
   /** The promise holds for one bad disk at a time, and a zombie's disk is one. */
   private boolean maySpoil(Post<RootProcess> root) {
-    return mesh.behind.stream().allMatch(root.name()::equals) && !mesh.hasZombie();
+    return mesh.behind.stream().allMatch(root.name()::equals)
+        && !mesh.hasZombie()
+        && !mesh.restore.isUnderWay();
   }
 
   /** Copies one root's disk for later, and puts in an earlier copy or an empty disk. */
   private void spoilDisk() {
     Post<RootProcess> root = world.pick(mesh.roots);
     List<SimulatedDisk> earlier = copies.computeIfAbsent(root.name(), name -> new ArrayList<>());
-    for (Post<RootProcess> each : mesh.roots) {
-      copies
-          .computeIfAbsent(each.name(), name -> new ArrayList<>())
-          .add(mesh.disks.get(each.name()).copy());
-    }
+    copyDisks();
     if (maySpoil(root)) {
       boolean empty = world.chance(0.3);
       root.node().mark(empty ? Mark.EMPTY_ROOT_DISK : Mark.OLD_ROOT_DISK);
       mesh.behind.add(root.name());
       root.restart(network.faultLength());
       mesh.disks.put(root.name(), empty ? new SimulatedDisk() : world.pick(earlier).copy());
+    }
+  }
+
+  private void copyDisks() {
+    for (Post<RootProcess> each : mesh.roots) {
+      copies
+          .computeIfAbsent(each.name(), name -> new ArrayList<>())
+          .add(mesh.disks.get(each.name()).copy());
+    }
+  }
+
+  /** Or else takes the backup for that. The lost disks may turn up again later, one at a time. */
+  private void loseAllDisks() {
+    copyDisks();
+    if (!mesh.restore.loseAllDisks()) {
+      mesh.restore.backUp();
     }
   }
 

@@ -3,7 +3,6 @@ package dev.pmesh.simulation.fence;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.raft.RootDisk.Remains;
 import dev.pmesh.protocol.wire.Command;
-import dev.pmesh.protocol.wire.DiskPosition;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.Seat;
 import java.util.List;
@@ -57,7 +56,6 @@ record LogEntry(
   }
 
   Remains remains() {
-    DiskPosition.Builder position = DiskPosition.newBuilder().setEpoch(state.getEpoch());
-    return new Remains(position.setTerm(term).setIndex(index).setWitness(true).build(), state);
+    return Remains.ofLog(state, term, index);
   }
 }

@@ -36,6 +36,10 @@ final class Mesh {
   @Nullable RootProcess zombie;
 
   String lastFounder = "";
+  final Restore restore = new Restore(this);
+
+  /** The highest version that was ever proposed. */
+  long proposed;
 
   Mesh(World world) {
     this.world = world;

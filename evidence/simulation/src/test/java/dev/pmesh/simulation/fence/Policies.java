@@ -30,10 +30,11 @@ final class Policies {
 
   private Policies() {}
 
-  static Command change(Policy current, int allowed) {
-    Policy next = of(current.version() + 1, allowed);
+  static Command change(Policy current, long number, int allowed, boolean resume) {
+    Policy next = of(number, allowed);
     NewVersion.Builder version =
         NewVersion.newBuilder()
+            .setResume(resume)
             .setReplaces(current.version())
             .setDelta(ByteString.copyFrom(next.deltaFrom(current)));
     version.getInfoBuilder().setVersion(next.version());

@@ -61,6 +61,10 @@ final class Raft {
     return applied == null ? null : applied.view();
   }
 
+  RootState state() {
+    return applied.state();
+  }
+
   boolean isLeader() {
     return leading && !closed && applied.term() == term;
   }
@@ -193,7 +197,9 @@ final class Raft {
     while (!uncommitted.isEmpty()
         && voters.agree(voter -> copied.getOrDefault(voter, 0L) >= uncommitted.get(0).index())) {
       LogEntry entry = uncommitted.remove(0);
-      mesh.checker.committed(entry.view().policy().version(), entry.publishedBefore());
+      if (!entry.view().suspended() && !mesh.restore.isUnderWay()) {
+        mesh.checker.committed(entry.view().policy().version(), entry.publishedBefore());
+      }
       apply(entry);
     }
     if (applied.isNewerThan(before)) {

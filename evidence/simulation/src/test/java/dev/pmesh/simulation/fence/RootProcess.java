@@ -44,6 +44,7 @@ final class RootProcess extends Node {
   private Ledger.@Nullable View published;
   private long clear;
   private boolean fetchingSeed;
+  private boolean serving;
 
   RootProcess(Mesh mesh, String name, String address, SimulatedDisk disk) {
     super(mesh.network, address);
@@ -71,8 +72,26 @@ final class RootProcess extends Node {
   /** An admin's change, which only the leader takes. */
   void change(int allowed) {
     if (raft != null && raft.isLeader()) {
-      raft.submit(Policies.change(raft.view().policy(), allowed));
+      Ledger.View view = raft.view();
+      if (view.policy().version() == 0 && mesh.restore.isUnderWay()) {
+        return;
+      }
+      // Stands for the jump to the time of day.
+      long version = (view.suspended() ? mesh.proposed : view.policy().version()) + 1;
+      mesh.proposed = Math.max(mesh.proposed, version);
+      raft.submit(Policies.change(view.policy(), version, allowed, view.suspended()));
     }
+  }
+
+  /** What a backup from this root would hold, if it gives one. */
+  @Nullable RootState state() {
+    return isMember() ? raft.state() : null;
+  }
+
+  @Override
+  protected void stepWallClock(long nanos) {
+    super.stepWallClock(nanos);
+    mesh.restore.clockStepped = true;
   }
 
   private void poll() {
@@ -142,6 +161,7 @@ final class RootProcess extends Node {
     disk.pledgedEpoch = founding.getGroup().getEpoch();
     if (founding.getSource().equals(name)) {
       seed = Seeds.of(remains.state(), founding);
+      mesh.restore.planned(seed);
     }
     self = self.toBuilder().setPledge(founding).build();
   }
@@ -188,8 +208,6 @@ final class RootProcess extends Node {
 
   private void serve() {
     publish();
-    long earlierTerm = published.policy().version() == 0 ? 0 : published.longestTermMillis();
-    root.serve(self.getSeat().getIncarnation(), earlierTerm * MILLI);
     self = self.toBuilder().setPhase(Phase.MEMBER).build();
     disk.keepOnlyLog();
     mesh.caughtUp(name, this);
@@ -214,11 +232,19 @@ final class RootProcess extends Node {
 
   private void publish() {
     published = raft.view();
+    mesh.restore.published(this, published);
     if (published.suspended()) {
-      world.fail("no recovery: the roots suspended service, with at most one disk lost");
+      serving = false;
+      root.suspend(published.lineage(), published.directory());
+      return;
     }
     mesh.checker.published(this, published.policy());
     root.applied(published.lineage(), published.policy(), published.directory());
+    if (!serving) {
+      serving = true;
+      long earlierTerm = published.policy().version() == 0 ? 0 : published.longestTermMillis();
+      root.serve(self.getSeat().getIncarnation(), earlierTerm * MILLI);
+    }
   }
 
   /** Answers the long polls of those who follow a fence. */
@@ -257,13 +283,15 @@ final class RootProcess extends Node {
   private void incarnate() {
     raft = null;
     seed = null;
-    remains = disk.recover();
+    serving = false;
+    remains = disk.recover().orNewer(mesh.restore.backupOf(name));
     Seat.Builder seat = Seat.newBuilder().setName(name).setAddress(address());
     self =
         RootReport.newBuilder()
             .setSeat(seat.setIncarnation(world.random().nextLong()))
             .setDisk(remains.position())
             .setPledgedEpoch(disk.pledgedEpoch)
+            .setBeganMillis(millis())
             .setTermMillis(mesh.term / MILLI)
             .build();
     mesh.hosts.put(self.getSeat(), this);

@@ -6,7 +6,7 @@ import io.grpc.Status;
 import java.util.List;
 
 /** Changes to the directory's list of cells. */
-final class Cells {
+public final class Cells {
   private Cells() {}
 
   /** Adds a cell or updates its wardens. A retired cell stays retired, however often it starts. */
@@ -18,6 +18,23 @@ final class Cells {
     CellEntry.Builder known = directory.getCells(index).toBuilder();
     known.clearWardens().addAllWardens(cell.getWardensList());
     return directory.toBuilder().setCells(index, known).build();
+  }
+
+  /**
+   * Adds the cells and the steps of retirement that the directory lacks. Neither is ever undone, so
+   * what is missing was lost in a restore.
+   */
+  public static Directory recall(Directory directory, List<CellEntry> remembered) {
+    Directory.Builder whole = directory.toBuilder();
+    for (CellEntry cell : remembered) {
+      int index = indexOf(directory, cell.getName());
+      if (index < 0) {
+        whole.addCells(cell);
+      } else if (cell.getStateValue() > directory.getCells(index).getStateValue()) {
+        whole.getCellsBuilder(index).setState(cell.getState()).setHeir(cell.getHeir());
+      }
+    }
+    return whole.build();
   }
 
   /** Takes a cell further towards retirement. It never goes back. */

@@ -48,6 +48,7 @@ public final class Ledger {
   private History history;
   private long rosterIndex;
   private long settled;
+  private long branch;
   private volatile View view;
 
   public Ledger(RootState state) {
@@ -59,6 +60,7 @@ public final class Ledger {
     state.getDoneList().forEach(entry -> done.put(entry.getId(), entry.getOutcome()));
     rosterIndex = state.getRosterIndex();
     settled = state.getSettled();
+    branch = Seeds.branch(state);
     view =
         new View(
             state.getLineage(),
@@ -81,6 +83,11 @@ public final class Ledger {
 
   public View view() {
     return view;
+  }
+
+  /** See {@link Seeds#branch}. */
+  public synchronized long branch() {
+    return branch;
   }
 
   public synchronized History history() {
@@ -144,6 +151,7 @@ public final class Ledger {
             .setDirectory(view.directory)
             .setRosterIndex(rosterIndex)
             .setSettled(settled)
+            .setBranch(branch)
             .setLongestTermMillis(view.longestTermMillis)
             .setSuspended(view.suspended)
             .addAllHistory(history.versions())
@@ -177,8 +185,10 @@ public final class Ledger {
         case ROSTER -> seat(command.getRoster());
         case CELL -> publish(Cells.register(view.directory, command.getCell()));
         case CELL_STATE -> publish(Cells.retire(view.directory, command.getCellState()));
+        case RECALLED ->
+            publish(Cells.recall(view.directory, command.getRecalled().getCellsList()));
         case REGISTRY -> outcome.setRegistry(records.write(command.getRegistry()));
-        case WITNESSED -> suspendIfBehind(command.getWitnessed());
+        case WITNESSED -> suspendIfBehind(command.getWitnessed(), command.getMillis());
         // Unlike a count, the revision does not repeat after a restore.
         case ROLL_CALL ->
             publish(
@@ -215,10 +225,14 @@ public final class Ledger {
   }
 
   /** Whatever a holder has was committed before this command, unless commits have been lost. */
-  private void suspendIfBehind(long witnessed) {
+  private void suspendIfBehind(long witnessed, long millis) {
     if (witnessed > view.policy.version() && !view.suspended) {
       Directory.Builder directory = view.directory.toBuilder();
-      Seeds.revise(directory, Seeds.pastAllLost(directory.getRevision() + 1));
+      long next = directory.getRevision() + 1;
+      // By the sender's clock, so that all roots get the same. Commands of 0.1.0 lack it.
+      long revision = millis == 0 ? Seeds.pastAllLost(next) : Math.max(next, millis);
+      Seeds.revise(directory.setRestored(revision), revision);
+      branch += millis + 1;
       view = new View(view.lineage, view.policy, directory.build(), view.longestTermMillis, true);
     }
   }

@@ -19,11 +19,13 @@ public final class Seeds {
             ? RootState.newBuilder().setFormat(Ledger.FORMAT).setLineage(RandomIds.draw())
             : newest.toBuilder();
     long revision = newest.getDirectory().getRevision() + 1;
-    if (founding.getLossy() && !firstEver) {
-      seed.setSuspended(true);
-      revision = pastAllLost(revision);
-    }
     Directory.Builder directory = seed.getDirectoryBuilder();
+    if (founding.getLossy() && !firstEver) {
+      seed.setSuspended(true).setBranch(founding.getGroup().getId());
+      // Such a founding's epoch is the time of day at least.
+      revision = Math.max(revision, founding.getGroup().getEpoch());
+      directory.setRestored(revision);
+    }
     directory.setTermMillis(founding.getTermMillis());
     directory.getRosterBuilder().clear().addAllSeats(founding.getSeatsList());
     revise(directory, revision);
@@ -39,6 +41,11 @@ public final class Seeds {
    */
   public static long pastAllLost(long known) {
     return Math.max(known, System.currentTimeMillis());
+  }
+
+  /** Which stretch of the control plane's life a state is from, with no commit lost within it. */
+  public static long branch(RootState state) {
+    return state.getBranch() == 0 ? state.getLineage() : state.getBranch();
   }
 
   static void revise(Directory.Builder directory, long revision) {

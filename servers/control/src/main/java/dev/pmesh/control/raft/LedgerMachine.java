@@ -42,6 +42,7 @@ final class LedgerMachine extends BaseStateMachine {
   private final Object progress = new Object();
   private @Nullable RootState seed;
   private volatile @Nullable Ledger ledger;
+  private volatile boolean logFailed;
 
   /** No later entry has changed the ledger, so a root that has applied this one is up to date. */
   private volatile long changedAt;
@@ -58,6 +59,16 @@ final class LedgerMachine extends BaseStateMachine {
   /** Null until a newcomer has been sent its first snapshot. */
   @Nullable Ledger ledger() {
     return ledger;
+  }
+
+  boolean hasLogFailed() {
+    return logFailed;
+  }
+
+  /** Ratis stays up after this, but fails every later write to its log. */
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    logFailed = true;
   }
 
   /** Whether the index was applied in time. */

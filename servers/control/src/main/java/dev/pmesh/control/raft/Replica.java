@@ -112,9 +112,9 @@ public final class Replica implements AutoCloseable {
     return Optional.ofNullable(machine.ledger());
   }
 
-  /** False once Ratis has shut itself down, as it does after a disk error or a long pause. */
+  /** False once Ratis has shut itself down, as after a long pause, or can write no more. */
   public boolean isAlive() {
-    return division.getInfo().isAlive();
+    return division.getInfo().isAlive() && !machine.hasLogFailed();
   }
 
   public boolean isLeader() {

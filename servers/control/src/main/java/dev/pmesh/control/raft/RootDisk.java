@@ -3,6 +3,7 @@ package dev.pmesh.control.raft;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.protocol.internal.lease.ColdStart;
 import dev.pmesh.protocol.wire.DiskPosition;
 import dev.pmesh.protocol.wire.RootState;
@@ -10,23 +11,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A root's folder, with one Ratis store for each incarnation. An old store is only ever read, as
- * evidence for a cold start, and goes once a later incarnation holds all that was committed.
+ * evidence for a cold start, and goes once a later incarnation holds all that was committed. One
+ * that may hold more is set aside for an operator.
  */
 public final class RootDisk {
   private static final Logger LOG = LoggerFactory.getLogger(RootDisk.class);
@@ -36,17 +29,38 @@ public final class RootDisk {
     public static final Remains NONE =
         new Remains(DiskPosition.getDefaultInstance(), RootState.getDefaultInstance());
 
-    /** A backup ranks below every real log of its epoch, and vouches for nothing. */
+    /** A backup vouches for nothing. */
     public static Remains ofBackup(RootState state) {
-      return new Remains(DiskPosition.newBuilder().setEpoch(state.getEpoch()).build(), state);
+      return new Remains(position(state).build(), state);
+    }
+
+    /** The state after a log that ends at this term and index. */
+    public static Remains ofLog(RootState state, long term, long index) {
+      return new Remains(
+          position(state).setTerm(term).setIndex(index).setWitness(true).build(), state);
     }
 
     public Remains orNewer(Remains other) {
-      return ColdStart.NEWEST_LAST.compare(other.position, position) > 0 ? other : this;
+      Remains newer = ColdStart.newest(List.of(this, other), Remains::position);
+      return position.getUnreadable() ? newer.besideUnreadable() : newer;
+    }
+
+    private Remains besideUnreadable() {
+      return new Remains(position.toBuilder().setUnreadable(true).build(), state);
+    }
+
+    private static DiskPosition.Builder position(RootState state) {
+      int versions = state.getHistoryCount();
+      return DiskPosition.newBuilder()
+          .setEpoch(state.getEpoch())
+          .setLineage(state.getLineage())
+          .setBranch(Seeds.branch(state))
+          .setVersion(versions == 0 ? 0 : state.getHistory(versions - 1).getInfo().getVersion());
     }
   }
 
   private static final String PLEDGE = "pledge";
+  private static final String ASIDE = "set-aside";
 
   private final Path dir;
 
@@ -55,26 +69,29 @@ public final class RootDisk {
   }
 
   /**
-   * Reads the newest log, and deletes the readable ones that it outranks. No Raft may be running.
+   * Reads the newest log, and deletes those that it covers. No Raft may be running.
+   *
+   * @throws IOException also if another release wrote a store, and then nothing is deleted
    */
   public Remains recover() throws IOException {
-    Remains newest = Remains.NONE;
-    Path kept = null;
+    List<OldStore> found = new ArrayList<>();
     for (Path store : stores()) {
-      Optional<Remains> found = tryRead(store);
-      if (found.isPresent()) {
-        Path outranked = store;
-        if (kept == null || !newest.orNewer(found.get()).equals(newest)) {
-          outranked = kept;
-          kept = store;
-          newest = found.get();
-        }
-        if (outranked != null) {
-          delete(outranked);
-        }
+      found.add(OldStore.read(store));
+    }
+    if (found.isEmpty()) {
+      return Remains.NONE;
+    }
+    OldStore newest = ColdStart.newest(found, store -> store.remains().position());
+    for (OldStore store : found) {
+      if (newest.whole()
+          && !store.folder().equals(newest.folder())
+          && store.isCoveredBy(newest.remains().position().getBranch())) {
+        delete(store.folder());
       }
     }
-    return newest;
+    return found.stream().allMatch(OldStore::whole)
+        ? newest.remains()
+        : newest.remains().besideUnreadable();
   }
 
   /** The epoch of the last pledge, or zero. A damaged record of it makes this an old disk. */
@@ -99,11 +116,18 @@ public final class RootDisk {
     return dir.resolve(Long.toHexString(incarnation));
   }
 
-  /** Deletes all other stores. */
-  public void keepOnly(long incarnation) throws IOException {
+  /** Clears away all other stores, now that this one has all the commits of its branch. */
+  public void keepOnly(long incarnation, long branch) throws IOException {
     for (Path store : stores()) {
-      if (!store.equals(storeOf(incarnation))) {
+      if (store.equals(storeOf(incarnation))) {
+        continue;
+      }
+      if (OldStore.read(store).isCoveredBy(branch)) {
         delete(store);
+      } else {
+        String name = store.toFile().getName() + "-" + Long.toHexString(incarnation);
+        Path kept = Files.move(store, Files.createDirectories(dir.resolve(ASIDE)).resolve(name));
+        LOG.warn("Keeping {}, which is damaged or from before a restore. It is not used.", kept);
       }
     }
   }
@@ -124,81 +148,10 @@ public final class RootDisk {
   }
 
   private List<Path> stores() throws IOException {
-    return list(dir).stream().filter(Files::isDirectory).toList();
+    return list(dir).stream().filter(f -> Files.isDirectory(f) && !f.endsWith(ASIDE)).toList();
   }
 
-  private static Optional<Remains> tryRead(Path store) {
-    try {
-      Remains newest = Remains.NONE;
-      for (Path group : list(store)) {
-        newest = newest.orNewer(replay(group));
-      }
-      return Optional.of(newest);
-    } catch (IOException e) {
-      LOG.warn("Ignoring {}, which cannot be read: {}", store, e.toString());
-      return Optional.empty();
-    }
-  }
-
-  private static Remains replay(Path group) throws IOException {
-    Optional<Path> snapshot =
-        list(group.resolve("sm")).stream()
-            .filter(
-                f ->
-                    SimpleStateMachineStorage.SNAPSHOT_REGEX
-                        .matcher(f.toFile().getName())
-                        .matches())
-            .max(Comparator.comparing(RootDisk::endOf));
-    if (snapshot.isEmpty()) {
-      return Remains.NONE;
-    }
-    Ledger ledger = new Ledger(StateFile.read(snapshot.get()));
-    TermIndex end = endOf(snapshot.get());
-    for (LogEntryProto entry : entries(group.resolve("current"))) {
-      if (entry.getIndex() == end.getIndex() + 1) {
-        if (entry.hasStateMachineLogEntry()) {
-          ledger.apply(LedgerMachine.command(entry));
-        }
-        end = TermIndex.valueOf(entry);
-      }
-    }
-    RootState state = ledger.save();
-    return new Remains(
-        DiskPosition.newBuilder()
-            .setEpoch(state.getEpoch())
-            .setTerm(end.getTerm())
-            .setIndex(end.getIndex())
-            .setWitness(true)
-            .build(),
-        state);
-  }
-
-  /** A torn or damaged entry ends its segment, which leaves a shorter but valid log. */
-  private static List<LogEntryProto> entries(Path folder) throws IOException {
-    List<LogSegmentPath> segments =
-        list(folder).stream()
-            .map(LogSegmentPath::matchLogSegment)
-            .filter(Objects::nonNull)
-            .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
-            .toList();
-    List<LogEntryProto> entries = new ArrayList<>();
-    for (LogSegmentPath segment : segments) {
-      LogSegment.readSegmentFile(
-          segment.getPath().toFile(),
-          segment.getStartEnd(),
-          Replica.MAX_ENTRY,
-          CorruptionPolicy.WARN_AND_RETURN,
-          null,
-          entries::add);
-    }
-    return entries;
-  }
-
-  private static TermIndex endOf(Path snapshot) {
-    return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(snapshot.toFile());
-  }
-
-  private static List<Path> list(Path folder) throws IOException {
+  static List<Path> list(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       return List.of();
     }

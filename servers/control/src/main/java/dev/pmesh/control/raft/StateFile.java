@@ -8,12 +8,25 @@ import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.ratis.util.AtomicFileOutputStream;
 
 /** A snapshot or backup: a magic line, a CRC-32C of the rest, and a {@link RootState}. */
 public final class StateFile {
   private static final ByteString MAGIC = ByteString.copyFromUtf8("pmesh-roots 1\n");
   private static final int BODY = MAGIC.size() + Integer.BYTES;
+
+  private static final Pattern ANY_FORMAT = Pattern.compile("pmesh-roots (\\d+)\n");
+
+  /** The file is sound, for all that is known, but another release wrote it. */
+  static final class UnknownFormatException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnknownFormatException(String origin, String format) {
+      super(origin + " has format " + format + ", and this release reads only 1");
+    }
+  }
 
   private StateFile() {}
 
@@ -23,6 +36,11 @@ public final class StateFile {
   }
 
   public static RootState decode(ByteString bytes, String origin) throws IOException {
+    Matcher line =
+        ANY_FORMAT.matcher(bytes.substring(0, Math.min(bytes.size(), 32)).toStringUtf8());
+    if (!bytes.startsWith(MAGIC) && line.lookingAt()) {
+      throw new UnknownFormatException(origin, line.group(1));
+    }
     if (!bytes.startsWith(MAGIC) || bytes.size() < BODY) {
       throw new IOException(origin + " is not a backup or snapshot that this release can read");
     }

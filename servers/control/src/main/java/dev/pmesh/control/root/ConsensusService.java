@@ -81,8 +81,8 @@ final class ConsensusService extends ConsensusGrpc.ConsensusImplBase {
     Replies.one(
         out,
         () -> {
-          // All that a warden may commit is its cell.
-          require(callerIsRoot() || command.hasCell());
+          // All that a warden may commit is what it knows of cells.
+          require(callerIsRoot() || command.hasCell() || command.hasRecalled());
           return replica().submit(command);
         });
   }

@@ -90,7 +90,7 @@ final class Granting {
     published = view;
     if (view.suspended()) {
       serving = false;
-      root.stop();
+      root.suspend(view.lineage(), view.directory());
     } else {
       root.applied(view.lineage(), view.policy(), view.directory());
       if (!serving) {

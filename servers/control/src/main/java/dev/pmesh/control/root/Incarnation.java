@@ -118,7 +118,7 @@ final class Incarnation {
   void serve() throws IOException {
     granting.start(seat().getIncarnation(), replica().orElseThrow());
     report = report.toBuilder().setPhase(Phase.MEMBER).build();
-    disk.keepOnly(seat().getIncarnation());
+    disk.keepOnly(seat().getIncarnation(), ledger().orElseThrow().branch());
   }
 
   void end() throws IOException {

@@ -174,7 +174,7 @@ public final class RootNode implements Closeable {
   /** Whether it did anything. */
   private boolean step() throws IOException {
     if (!current.replica().map(Replica::isAlive).orElse(true)) {
-      throw new IOException("Raft has shut itself down");
+      throw new IOException("Raft has shut itself down, or its log has failed");
     }
     if (directory().isEmpty() && current.replica().map(Replica::hasFailedASnapshot).orElse(false)) {
       throw new IOException("Raft could not install the leader's snapshot");
@@ -197,7 +197,7 @@ public final class RootNode implements Closeable {
       case FOUND -> current.found();
       case JOIN -> current.join(membership.leader().orElseThrow().getGroup());
       case ASK_ADMISSION -> askAdmission(membership.leader().orElseThrow().getSeat());
-      case SERVE -> current.serve();
+      case SERVE -> serve();
       case RESTART -> restart();
       case REPLACED -> {
         LOG.error("Another process has taken root {}'s seat, so this one stops", config.name());
@@ -207,6 +207,15 @@ public final class RootNode implements Closeable {
       }
     }
     return action != Membership.Action.WAIT;
+  }
+
+  private void serve() throws IOException {
+    current.serve();
+    if (config.restore() != null && !current.ledger().orElseThrow().view().suspended()) {
+      LOG.warn(
+          "The backup {} is not used: the other roots were running, or a disk has a state as new",
+          config.restore());
+    }
   }
 
   /**
@@ -245,7 +254,7 @@ public final class RootNode implements Closeable {
 
   private void submitWitnessed(long version) {
     try {
-      consensus.write(Ledger.command().setWitnessed(version));
+      consensus.write(Ledger.command().setWitnessed(version).setMillis(System.currentTimeMillis()));
     } catch (IOException e) {
       LOG.info("Cannot yet tell whether version {} was lost: {}", version, e.getMessage());
     }
@@ -269,10 +278,17 @@ public final class RootNode implements Closeable {
 
   private Incarnation incarnate() throws IOException {
     Remains remains = disk.recover().orNewer(backup);
+    if (remains.position().getUnreadable() && remains.position().getVersion() == 0) {
+      LOG.error(
+          "Root {} cannot read its state. Unless another root has it, start this one with --restore,"
+              + " or move its folder away to found a new control plane",
+          config.name());
+    }
     RootReport.Builder report =
         RootReport.newBuilder().setDisk(remains.position()).setTermMillis(config.term().toMillis());
     report
         .setPledgedEpoch(disk.pledgedEpoch())
+        .setBeganMillis(System.currentTimeMillis())
         .getSeatBuilder()
         .setName(config.name())
         .setAddress(config.address())

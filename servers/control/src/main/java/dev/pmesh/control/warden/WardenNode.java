@@ -1,7 +1,6 @@
 package dev.pmesh.control.warden;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.rpc.LeaseEndpoint;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.HolderClock;
@@ -20,8 +19,8 @@ import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.RegistryGrpc;
 import dev.pmesh.protocol.wire.RegistryReply;
 import dev.pmesh.protocol.wire.RegistryRequest;
-import io.grpc.StatusRuntimeException;
 import java.io.Closeable;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +37,7 @@ public final class WardenNode implements Closeable {
   private static final Duration ROOT_PATIENCE = Duration.ofMillis(3_500);
 
   private final Cell cell;
+  private final Path dir;
   private final List<Member> configuredRoots;
   private final LeaseThread thread = new LeaseThread();
   private final Warden warden = new Warden(RandomIds.draw(), HolderClock::nanos, System::nanoTime);
@@ -47,8 +47,10 @@ public final class WardenNode implements Closeable {
   private final Failover roots;
   private volatile boolean running = true;
 
-  public WardenNode(Cell cell, List<Member> roots, Credentials credentials, Channels channels) {
+  public WardenNode(
+      Cell cell, Path dir, List<Member> roots, Credentials credentials, Channels channels) {
     this.cell = cell;
+    this.dir = dir;
     this.configuredRoots = roots;
     this.origin =
         new LeaseLine.Origin(
@@ -125,27 +127,32 @@ public final class WardenNode implements Closeable {
         () -> dial(root, failed.equals(root.address()) ? addressOf(root) : root.address()));
   }
 
-  /** Puts the cell in the directory, so that enforcers find it. */
   private void register() {
-    Command command = Ledger.command().setCell(Directories.entry(cell)).build();
+    Registrar registrar = null;
+    long reconciled = 0;
     while (running) {
       Directory known = directory();
-      if (known.getCellsList().stream().map(Directories::cell).anyMatch(cell::equals)) {
-        return;
-      }
       try {
-        if (known.getRevision() > 0) {
-          roots.call(
-              ROOT_PATIENCE,
-              ROOT_PATIENCE,
-              (root, deadline) ->
-                  ConsensusGrpc.newBlockingStub(root).withDeadline(deadline).submit(command));
-          return;
+        if (known.getRevision() > reconciled) {
+          if (registrar == null) {
+            registrar =
+                new Registrar(cell, dir, thread.ask(warden.holder()::lineage), this::submit);
+          }
+          registrar.reconcile(known);
+          reconciled = known.getRevision();
         }
-      } catch (StatusRuntimeException e) {
+      } catch (RuntimeException e) {
         LOG.info("Cell {} is not registered yet: {}", cell.name(), e.getMessage());
       }
-      Uninterruptibles.sleepUninterruptibly(POLL);
+      Uninterruptibles.sleepUninterruptibly(reconciled == 0 ? POLL : REDIAL);
     }
+  }
+
+  private void submit(Command command) {
+    roots.call(
+        ROOT_PATIENCE,
+        ROOT_PATIENCE,
+        (root, deadline) ->
+            ConsensusGrpc.newBlockingStub(root).withDeadline(deadline).submit(command));
   }
 }

@@ -17,7 +17,7 @@ class PledgeTest {
 
     disk.pledge(7);
     assertThat(disk.recover()).isEqualTo(RootDisk.Remains.NONE);
-    disk.keepOnly(2);
+    disk.keepOnly(2, 1);
 
     assertThat(disk.storeOf(1)).doesNotExist();
     assertThat(new RootDisk(dir).pledgedEpoch()).isEqualTo(7);

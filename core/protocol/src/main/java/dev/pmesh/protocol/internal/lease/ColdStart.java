@@ -8,44 +8,102 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Establishes whose log is newest when no Raft group is left, and on the very first start. */
 public final class ColdStart {
   /** Raft's order of logs, with each cold start outranking all that came before it. */
-  public static final Comparator<DiskPosition> NEWEST_LAST =
+  private static final Comparator<DiskPosition> LOGS =
       Comparator.comparingLong(DiskPosition::getEpoch)
           .thenComparingLong(DiskPosition::getTerm)
           .thenComparingLong(DiskPosition::getIndex);
 
+  private static final Comparator<DiskPosition> BACKUPS =
+      Comparator.comparingLong(DiskPosition::getEpoch).thenComparingLong(DiskPosition::getVersion);
+
   private ColdStart() {}
+
+  /** The state to go on from, out of at least one. Of equals it is the first. */
+  public static <T> T newest(List<T> states, Function<T, DiskPosition> position) {
+    List<DiskPosition> all = states.stream().map(position).toList();
+    Optional<DiskPosition> backup = all.stream().filter(p -> !p.getWitness()).max(BACKUPS);
+    DiskPosition newest =
+        newestLog(all.stream().filter(DiskPosition::getWitness).toList())
+            .filter(log -> backup.filter(other -> isAhead(other, log)).isEmpty())
+            .orElseGet(backup::orElseThrow);
+    return states.get(all.indexOf(newest));
+  }
+
+  /** Whether no loss of commits lies between the two. Roots of 0.1.0 report no branch. */
+  public static boolean sameBranch(DiskPosition one, DiskPosition other) {
+    return one.getBranch() == other.getBranch() || one.getBranch() == 0 || other.getBranch() == 0;
+  }
+
+  /**
+   * Roots that came up empty by mistake founded a branch with no policy, which outranks nothing.
+   */
+  private static Optional<DiskPosition> newestLog(List<DiskPosition> logs) {
+    return logs.stream()
+        .filter(log -> log.getVersion() > 0)
+        .max(LOGS)
+        .flatMap(best -> logs.stream().filter(log -> sameBranch(log, best)).max(LOGS))
+        .or(() -> logs.stream().max(LOGS));
+  }
+
+  private static boolean isBlank(DiskPosition log) {
+    return log.getLineage() != 0 && log.getVersion() == 0;
+  }
+
+  private static boolean isAhead(DiskPosition backup, DiskPosition log) {
+    boolean comparable = backup.getLineage() == log.getLineage() || isBlank(log);
+    return backup.getVersion() > 0
+        && (backup.getEpoch() > log.getEpoch()
+            || (comparable && backup.getVersion() > log.getVersion()));
+  }
 
   /** The founding that these reports call for. Roots that see the same reports get the same one. */
   static Optional<Founding> plan(int roots, Collection<RootReport> reports) {
     if (reports.stream().anyMatch(report -> report.getPhase() != RootReport.Phase.WAITING)) {
       return Optional.empty();
     }
-    long witnesses = reports.stream().filter(report -> report.getDisk().getWitness()).count();
+    List<RootReport> founders =
+        reports.stream().sorted(Comparator.comparing(r -> r.getSeat().getName())).toList();
+    List<DiskPosition> disks = founders.stream().map(RootReport::getDisk).toList();
+    RootReport source = newest(founders, RootReport::getDisk);
+    DiskPosition from = source.getDisk();
+    long witnesses =
+        disks.stream()
+            .filter(d -> from.getWitness() && d.getWitness() && sameBranch(d, from))
+            .count();
     int majority = Rosters.majority(roots);
     // Rule 7: a mere majority is not enough, since its one copy of a commit may be an old disk.
     // Either all roots are heard, or so many that each commit is on two of the disks heard from.
-    if (reports.size() < roots && witnesses < roots - majority + 2) {
+    // With no policy yet there is nothing to serve, and the root not heard may have the backup.
+    if (reports.size() < roots && (witnesses < roots - majority + 2 || isBlank(from))) {
       return Optional.empty();
     }
-    List<RootReport> founders =
-        reports.stream().sorted(Comparator.comparing(r -> r.getSeat().getName())).toList();
-    RootReport source =
-        founders.stream().max(Comparator.comparing(RootReport::getDisk, NEWEST_LAST)).orElseThrow();
+    boolean lossy = witnesses < majority;
+    if (lossy && from.getVersion() == 0 && disks.stream().anyMatch(DiskPosition::getUnreadable)) {
+      // This would found a new control plane over one that may only need its backup.
+      return Optional.empty();
+    }
     // A founding that was cut short may have left its seed on a root that is not heard now. Its
     // founders remember their pledges, so that this one outranks it.
     long pledged = founders.stream().mapToLong(RootReport::getPledgedEpoch).max().orElseThrow();
-    long epoch = Math.max(pledged, source.getDisk().getEpoch()) + 1;
+    long seen = disks.stream().mapToLong(DiskPosition::getEpoch).max().orElseThrow();
+    long epoch = Math.max(pledged, seen) + 1;
+    if (lossy) {
+      // The lost disks may come back, with epochs that nobody here knows. The time of day is more.
+      long now = founders.stream().mapToLong(RootReport::getBeganMillis).max().orElseThrow();
+      epoch = Math.max(epoch, now);
+    }
     long id = founders.stream().mapToLong(report -> report.getSeat().getIncarnation()).sum();
     return Optional.of(
         Founding.newBuilder()
             .setGroup(RaftGroupName.newBuilder().setEpoch(epoch).setId(id))
             .addAllSeats(founders.stream().map(RootReport::getSeat).toList())
             .setSource(source.getSeat().getName())
-            .setLossy(witnesses < majority)
+            .setLossy(lossy)
             .setTermMillis(source.getTermMillis())
             .build());
   }

@@ -33,6 +33,13 @@ public final class Root extends Grantor {
     progress();
   }
 
+  /** Stops granting, and tells holders only where the nodes are: the policy may be an old one. */
+  public void suspend(long lineage, Directory directory) {
+    this.lineage = lineage;
+    stop();
+    announce(directory);
+  }
+
   /**
    * Starts granting, once {@link Membership} says so and {@link #applied} is up to date.
    *

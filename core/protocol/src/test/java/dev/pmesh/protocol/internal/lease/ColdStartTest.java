@@ -33,6 +33,98 @@ class ColdStartTest {
     assertThat(grown.getSeatsCount()).isEqualTo(5);
   }
 
+  @Test
+  void disksFoundedEmptyNeitherOutrankABackupNorVouchForIt() {
+    for (long epoch : List.of(1L, 2L, 900L)) {
+      Founding plan =
+          plan(3, backup("a", 2, 5), log("b", 8, epoch, 0), log("c", 8, epoch, 0)).orElseThrow();
+      assertThat(plan.getSource()).isEqualTo("a");
+      assertThat(plan.getLossy()).isTrue();
+      assertThat(plan.getGroup().getEpoch()).isGreaterThan(epoch);
+    }
+  }
+
+  @Test
+  void disksFoundedEmptyNeitherOutrankAnOldDiskNorVouchForIt() {
+    Founding plan = plan(3, log("a", 8, 9, 0), log("b", 8, 9, 0), log("c", 7, 2, 5)).orElseThrow();
+    assertThat(plan.getSource()).isEqualTo("c");
+    assertThat(plan.getLossy()).isTrue();
+  }
+
+  @Test
+  void fourRootsFoundedEmptyWaitForTheFifthWhichMayHaveTheBackup() {
+    assertThat(plan(5, log("a", 8, 9, 0), log("b", 8, 9, 0), log("c", 8, 9, 0), log("d", 8, 9, 0)))
+        .isEmpty();
+  }
+
+  @Test
+  void aLogThatMissedTheFirstPolicyStillVouches() {
+    assertThat(plan(3, log("a", 7, 2, 1), log("b", 7, 1, 0), empty("c")).orElseThrow().getLossy())
+        .isFalse();
+  }
+
+  @Test
+  void aBackupIsUsedOnlyIfItShowsThatTheDisksAreOld() {
+    Founding behind =
+        plan(3, backup("a", 2, 5), log("b", 7, 2, 4), log("c", 7, 2, 4)).orElseThrow();
+    assertThat(behind.getSource()).isEqualTo("a");
+    assertThat(behind.getLossy()).isTrue();
+    Founding level = plan(3, backup("a", 2, 5), log("b", 7, 2, 5), log("c", 7, 2, 5)).orElseThrow();
+    assertThat(level.getSource()).isEqualTo("b");
+    assertThat(level.getLossy()).isFalse();
+  }
+
+  @Test
+  void aRestoreOutranksTheEpochsThatWereLost() {
+    RootReport later = empty("c").toBuilder().setBeganMillis(1_000).build();
+    long epoch = plan(3, backup("a", 1, 5), empty("b"), later).orElseThrow().getGroup().getEpoch();
+    Founding next =
+        plan(3, log("a", 9, epoch, 6), log("b", 9, epoch, 6), log("c", 7, 3, 5)).orElseThrow();
+    assertThat(next.getSource()).isEqualTo("a");
+    assertThat(next.getLossy()).isFalse();
+  }
+
+  @Test
+  void anOldDiskThatOutranksARestoreMadeOnASlowClockIsNotServed() {
+    assertThat(
+            plan(3, log("a", 9, 2, 6), log("b", 9, 2, 6), log("c", 7, 3, 5))
+                .orElseThrow()
+                .getLossy())
+        .isTrue();
+  }
+
+  @Test
+  void noControlPlaneIsFoundedOverStateThatCannotBeRead() {
+    RootReport.Builder damaged = empty("a").toBuilder();
+    damaged.getDiskBuilder().setUnreadable(true);
+    assertThat(plan(1, damaged.build())).isEmpty();
+    assertThat(plan(3, damaged.build(), empty("b"), empty("c"))).isEmpty();
+    assertThat(plan(3, damaged.build(), backup("b", 1, 1), empty("c"))).isPresent();
+    assertThat(
+            plan(3, damaged.build(), log("b", 7, 1, 1), log("c", 7, 1, 1)).orElseThrow().getLossy())
+        .isFalse();
+  }
+
+  @Test
+  void aPowerCutInTheMiddleOfAnUpgradeLosesNothing() {
+    Founding plan =
+        plan(3, log("a", 7, 1, 1), disk("b", 1, 1, 9), disk("c", 1, 1, 8)).orElseThrow();
+    assertThat(plan.getSource()).isEqualTo("b");
+    assertThat(plan.getLossy()).isFalse();
+  }
+
+  private static RootReport log(String name, long branch, long epoch, long version) {
+    RootReport.Builder report = disk(name, epoch, 1, 1 + version).toBuilder();
+    report.getDiskBuilder().setLineage(branch).setBranch(branch).setVersion(version);
+    return report.build();
+  }
+
+  private static RootReport backup(String name, long epoch, long version) {
+    RootReport.Builder report = log(name, 7, epoch, version).toBuilder();
+    report.getDiskBuilder().clearWitness().clearTerm().clearIndex();
+    return report.build();
+  }
+
   private static String source(RootReport... reports) {
     return plan(reports.length, reports).orElseThrow().getSource();
   }

@@ -1,0 +1,101 @@
+package dev.pmesh.simulation.fence;
+
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.raft.RootDisk.Remains;
+import dev.pmesh.protocol.wire.RootState;
+import dev.pmesh.simulation.world.Mark;
+import dev.pmesh.simulation.world.Post;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** An operator who takes a backup and, once in a run, restores it after all disks are lost. */
+final class Restore {
+  private final Mesh mesh;
+  private final Set<Long> suspensions = new HashSet<>();
+  private @Nullable RootState backup;
+  private String restoredAt = "";
+  private long lostUpTo;
+  private boolean underWay;
+
+  /** A restore made on a wrong clock may be outranked, which must suspend the roots again. */
+  boolean clockStepped;
+
+  Restore(Mesh mesh) {
+    this.mesh = mesh;
+  }
+
+  /** From the loss of the disks until a resumed policy is published. */
+  boolean isUnderWay() {
+    return underWay;
+  }
+
+  /** What {@code --restore} gives a root. The flag is never taken away again. */
+  Remains backupOf(String root) {
+    return root.equals(restoredAt) ? Remains.ofBackup(backup) : Remains.NONE;
+  }
+
+  void backUp() {
+    RootState state = mesh.world.pick(mesh.roots).node().state();
+    if (lostUpTo == 0 && state != null && !state.getPolicy().isEmpty()) {
+      backup = state;
+    }
+  }
+
+  /**
+   * Whether the disks were lost. Supervisors may start the roots empty before the operator does.
+   */
+  boolean loseAllDisks() {
+    if (backup == null || lostUpTo > 0 || mesh.hasZombie()) {
+      return false;
+    }
+    underWay = true;
+    lostUpTo = mesh.proposed;
+    restartRoots();
+    mesh.roots.forEach(root -> mesh.disks.put(root.name(), new SimulatedDisk()));
+    if (mesh.world.chance(0.5)) {
+      restoredAt = mesh.world.pick(mesh.roots).name();
+    } else {
+      mesh.world.after(3 * mesh.term, this::restoreAfterEmptyStart);
+    }
+    return true;
+  }
+
+  /** Notes whether a founding has cause to suspend the roots. */
+  void planned(RootState seed) {
+    if (underWay || (lostUpTo > 0 && clockStepped)) {
+      suspensions.add(seed.getDirectory().getRestored());
+    }
+  }
+
+  /** Judges what a member has applied. */
+  void published(RootProcess root, Ledger.View view) {
+    long version = view.policy().version();
+    if (view.suspended()) {
+      if (!suspensions.contains(view.directory().getRestored())) {
+        mesh.world.fail("no recovery: the roots suspended service, with at most one disk lost");
+      }
+    } else if (underWay && version > lostUpTo) {
+      underWay = false;
+      root.mark(Mark.RESUMED);
+    } else if (underWay && version > 0) {
+      mesh.world.fail("lost version: the backup's policy is served");
+    }
+  }
+
+  private void restoreAfterEmptyStart() {
+    restartRoots();
+    restoredAt = mesh.world.pick(mesh.roots).name();
+    // Those that started meanwhile belong to the empty control plane.
+    mesh.wardens.forEach(post -> post.restart(mesh.term));
+    mesh.enforcers.forEach(post -> post.restart(mesh.term));
+    mesh.world.mark("roots", Mark.RESTORE_AFTER_EMPTY_START);
+  }
+
+  private void restartRoots() {
+    for (Post<RootProcess> root : mesh.roots) {
+      mesh.behind.add(root.name());
+      root.restart(mesh.term / 2);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.pmesh.control.raft;
+
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.raft.RootDisk.Remains;
+import dev.pmesh.protocol.wire.DiskPosition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What an earlier incarnation left in its Ratis store.
+ *
+ * @param whole false if a part of it could not be read
+ */
+record OldStore(Path folder, Remains remains, boolean whole) {
+  private static final Logger LOG = LoggerFactory.getLogger(OldStore.class);
+
+  /** Throws only if another release wrote the store. Damage costs what it hides, and no more. */
+  static OldStore read(Path folder) throws StateFile.UnknownFormatException {
+    List<Path> snapshots = new ArrayList<>();
+    try {
+      for (Path group : RootDisk.list(folder)) {
+        RootDisk.list(group.resolve("sm")).stream()
+            .filter(OldStore::isSnapshot)
+            .forEach(snapshots::add);
+      }
+    } catch (IOException e) {
+      LOG.error("{} cannot be read: {}", folder, e.toString());
+      return new OldStore(folder, Remains.NONE, false);
+    }
+    snapshots.sort(Comparator.comparing(OldStore::endOf).reversed());
+    for (Path snapshot : snapshots) {
+      try {
+        Remains found = replay(snapshot);
+        // From an older snapshot, the log may have a gap.
+        return found.position().getIndex() >= endOf(snapshots.get(0)).getIndex()
+            ? new OldStore(folder, found, true)
+            : new OldStore(folder, Remains.ofBackup(found.state()), false);
+      } catch (StateFile.UnknownFormatException e) {
+        throw e;
+      } catch (IOException e) {
+        LOG.error("{} or its log cannot be read: {}", snapshot, e.toString());
+      }
+    }
+    return new OldStore(folder, Remains.NONE, snapshots.isEmpty());
+  }
+
+  /** Whether a later log of this branch has all that this store can be needed for. */
+  boolean isCoveredBy(long branch) {
+    DiskPosition position = remains.position();
+    return whole && (position.getVersion() == 0 || position.getBranch() == branch);
+  }
+
+  private static boolean isSnapshot(Path file) {
+    return SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.toFile().getName()).matches();
+  }
+
+  private static Remains replay(Path snapshot) throws IOException {
+    Ledger ledger = new Ledger(StateFile.read(snapshot));
+    TermIndex end = endOf(snapshot);
+    for (LogEntryProto entry : entries(snapshot.resolve("../../current").normalize())) {
+      if (entry.getIndex() == end.getIndex() + 1) {
+        if (entry.hasStateMachineLogEntry()) {
+          ledger.apply(LedgerMachine.command(entry));
+        }
+        end = TermIndex.valueOf(entry);
+      }
+    }
+    return Remains.ofLog(ledger.save(), end.getTerm(), end.getIndex());
+  }
+
+  /** A torn or damaged entry ends its segment, which leaves a shorter but valid log. */
+  private static List<LogEntryProto> entries(Path folder) throws IOException {
+    List<LogSegmentPath> segments =
+        RootDisk.list(folder).stream()
+            .map(LogSegmentPath::matchLogSegment)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+            .toList();
+    List<LogEntryProto> entries = new ArrayList<>();
+    for (LogSegmentPath segment : segments) {
+      LogSegment.readSegmentFile(
+          segment.getPath().toFile(),
+          segment.getStartEnd(),
+          Replica.MAX_ENTRY,
+          CorruptionPolicy.WARN_AND_RETURN,
+          null,
+          entries::add);
+    }
+    return entries;
+  }
+
+  private static TermIndex endOf(Path snapshot) {
+    return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(snapshot.toFile());
+  }
+}

@@ -1,0 +1,141 @@
+package dev.pmesh.control;
+
+import static dev.pmesh.control.Policies.LOOSE;
+import static dev.pmesh.control.Policies.TIGHT;
+import static dev.pmesh.control.Policies.verdict;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.control.Policies.Outcome;
+import dev.pmesh.control.raft.StateFile;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.admin.CellRetirement;
+import dev.pmesh.protocol.wire.CellEntry;
+import dev.pmesh.protocol.wire.CommitRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What is left from before a restore of the roots, or happened since their backup. */
+class RestoreTest {
+  private static final Duration TERM = Duration.ofSeconds(2);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path dir;
+
+  @Test
+  void neitherAnEmptyStartNorAnOldDiskRevivesTheOldPolicy() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      plane.admin.apply(LOOSE);
+      powerCut(plane);
+      List<String> restore = backUp(plane);
+      powerCut(plane);
+      powerCut(plane);
+      plane.roots.forEach(root -> plane.node(root).kill());
+      Files.move(plane.folder("c2"), dir.resolve("old"));
+      Plane.wipe(plane.folder("c0"));
+      Plane.wipe(plane.folder("c1"));
+      plane.roots.forEach(plane::start);
+      plane.awaitWhole();
+
+      plane.roots.forEach(root -> plane.node(root).kill());
+      startFrom(plane, restore);
+      assertThat(plane.admin.status().getSuspended()).isTrue();
+      long tight = resume(plane);
+
+      plane.roots.forEach(root -> plane.node(root).kill());
+      plane.start("c0");
+      plane.start("c1");
+      plane.start("c2", dir.resolve("old"), List.of());
+      assertThat(plane.admin.policy().version()).isEqualTo(tight);
+      Enforcer gateway = plane.enforcer("gateway");
+      assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
+      assertThat(verdict(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
+    }
+  }
+
+  @Test
+  void cellsThatWereAddedOrRetiredSinceTheBackupAreFoundAgain() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      plane.admin.apply(TIGHT);
+      List<String> gone = plane.addCell("gone");
+      List<String> restore = backUp(plane);
+      List<String> added = plane.addCell("added");
+      new CellRetirement(plane.admin, "gone", "added").run(step -> {});
+      await().atMost(Plane.LONG).until(() -> remembersTheRetirement(plane.folder(added.get(0))));
+      gone.forEach(warden -> plane.node(warden).kill());
+      for (String root : plane.roots) {
+        plane.node(root).kill();
+        Plane.wipe(plane.folder(root));
+      }
+
+      startFrom(plane, restore);
+      assertKnowsTheCells(plane);
+
+      // With the added cell down, the others' disks tell of it.
+      await().atMost(Plane.LONG).until(() -> remembersTheRetirement(plane.folder("c0")));
+      added.forEach(warden -> plane.node(warden).kill());
+      for (String root : plane.roots) {
+        plane.node(root).kill();
+        Plane.wipe(plane.folder(root).resolve("root"));
+      }
+      startFrom(plane, restore);
+      assertKnowsTheCells(plane);
+      assertThat(plane.admin.cells()).extracting(Cell::name).containsOnly("cell0", "added");
+    }
+  }
+
+  private static void assertKnowsTheCells(Plane plane) {
+    await()
+        .atMost(Plane.LONG)
+        .untilAsserted(
+            () ->
+                assertThat(plane.admin.directory().getCellsList())
+                    .extracting(CellEntry::getName, CellEntry::getState, CellEntry::getHeir)
+                    .containsOnly(
+                        tuple("cell0", CellEntry.State.ACTIVE, ""),
+                        tuple("added", CellEntry.State.ACTIVE, ""),
+                        tuple("gone", CellEntry.State.RETIRED, "added")));
+  }
+
+  private static boolean remembersTheRetirement(Path folder) throws IOException {
+    try (var files = Files.newDirectoryStream(folder, "cells-*[0-9a-f]")) {
+      for (Path file : files) {
+        return StateFile.read(file).getDirectory().getCellsList().stream()
+            .anyMatch(cell -> cell.getState() == CellEntry.State.RETIRED);
+      }
+      return false;
+    }
+  }
+
+  private static void powerCut(Plane plane) {
+    plane.roots.forEach(root -> plane.node(root).kill());
+    plane.roots.forEach(plane::start);
+    plane.awaitWhole();
+  }
+
+  private List<String> backUp(Plane plane) throws IOException {
+    Path backup = Files.write(dir.resolve("backup"), plane.admin.backup().toByteArray());
+    return List.of("--restore", backup.toString());
+  }
+
+  private static void startFrom(Plane plane, List<String> restore) {
+    plane.start("c0", plane.folder("c0"), restore);
+    plane.start("c1");
+    plane.start("c2");
+    plane.awaitWhole();
+  }
+
+  private static long resume(Plane plane) {
+    var resume = CommitRequest.newBuilder().setChange(AdminClient.change(TIGHT)).setResume(true);
+    return plane.admin.apply(resume.build(), step -> {}).getVersion();
+  }
+}
