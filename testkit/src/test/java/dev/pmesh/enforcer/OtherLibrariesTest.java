@@ -30,10 +30,14 @@ import org.apache.commons.lang3.concurrent.LazyInitializer;
 import org.apache.tomcat.util.threads.TaskQueue;
 import org.cache2k.Cache2kBuilder;
 import org.cache2k.event.CacheEntryCreatedListener;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
 /** Caches, lazy values and futures of libraries that the agent has no advice of their own for. */
 @SuppressWarnings({"CheckReturnValue", "ReturnValueIgnored", "FutureReturnValueIgnored"})
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class OtherLibrariesTest extends MeshFixture {
   private final BlockingQueue<Zone> jobs = new LinkedBlockingQueue<>();
 
@@ -120,6 +124,19 @@ class OtherLibrariesTest extends MeshFixture {
   }
 
   @Test
+  void aLoadIsRecordedAlsoIfAKeyWithTheSameHashHasThatValue() throws Exception {
+    try (var cache = cache2k().build()) {
+      request(() -> cache.put("Aa", "a faith"));
+      request(() -> List.of(readReligion(), cache.computeIfAbsent("Aa", key -> "unused")));
+      assertDoesNotRaise(() -> cache.peek("Aa"));
+      request(() -> cache.computeIfAbsent("BB", key -> readReligion()));
+      assertRaises(() -> cache.peek("BB"));
+    }
+  }
+
+  /** It comes last, as it raises every later read of that library's caches in this process. */
+  @Test
+  @Order(Integer.MAX_VALUE)
   void aZoneEnteredOnACachesOwnThreadSharesItsLabels() throws Exception {
     ExecutorService own = Executors.newSingleThreadExecutor();
     try (var cache =

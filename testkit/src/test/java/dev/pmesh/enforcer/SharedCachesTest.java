@@ -265,6 +265,21 @@ class SharedCachesTest extends MeshFixture {
   }
 
   @Test
+  void keysWithOneHashKeepTheirLabelsWhenTheyShareAValue() throws Exception {
+    assertThat(List.of("AaBB".hashCode(), "BBBB".hashCode())).containsOnly("AaAa".hashCode());
+    for (var kind : MAPS) {
+      ConcurrentMap<String, String> map = kind.get();
+      request(() -> map.put("AaAa", load("ann")));
+      request(() -> map.put("AaBB", "no"));
+      assertDoesNotRaise(() -> map.get("AaBB"));
+      request(() -> map.put("BBBB", "yes"));
+      request(() -> map.put("weather", "yes"));
+      assertRaises(() -> map.get("AaAa"));
+      assertDoesNotRaise(() -> map.get("weather"));
+    }
+  }
+
+  @Test
   void codeInNoZoneReadsOnlyEntriesWithoutALabel() throws Exception {
     Cache<String, String> cache = Caffeine.newBuilder().build();
     cache.put("weather", "fine");

@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.AbstractExecutionThreadService;
+import com.google.common.util.concurrent.AbstractIdleService;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.Service;
+import com.google.common.util.concurrent.ServiceManager;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultEventExecutor;
 import java.lang.ref.Cleaner;
@@ -122,6 +126,32 @@ class StockThreadsTest extends MeshFixture {
                 task.run();
               }
             }.start());
+  }
+
+  @Test
+  void aServiceOfGuavasIsAThreadThatItsStarterStarts() throws Exception {
+    assertCarries(
+        task ->
+            new AbstractExecutionThreadService() {
+              @Override
+              protected void run() {
+                task.run();
+              }
+            }.startAsync());
+    assertCarries(
+        task -> {
+          Service idle =
+              new AbstractIdleService() {
+                @Override
+                protected void startUp() {
+                  task.run();
+                }
+
+                @Override
+                protected void shutDown() {}
+              };
+          new ServiceManager(List.of(idle)).startAsync();
+        });
   }
 
   @Test

@@ -60,7 +60,7 @@ public final class Accepted implements Wire {
     if (!blocking) {
       return isFiltered() ? null : beforeUnwaitedWrite(socket);
     }
-    Zone zone = Logs.author();
+    Zone zone = Backlog.writer(this, Logs.author());
     try {
       return zone == null ? null : Exits.begin(zone, exit, socket)::close;
     } catch (FlowException denied) {

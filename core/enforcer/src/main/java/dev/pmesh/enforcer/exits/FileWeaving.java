@@ -3,30 +3,22 @@ package dev.pmesh.enforcer.exits;
 import static java.util.Objects.requireNonNull;
 import static net.bytebuddy.matcher.ElementMatchers.isPrivate;
 import static net.bytebuddy.matcher.ElementMatchers.isPublic;
-import static net.bytebuddy.matcher.ElementMatchers.nameStartsWith;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
-import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
-import java.io.BufferedWriter;
 import java.io.Closeable;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
-import java.io.Flushable;
 import java.io.IOException;
-import java.io.Writer;
-import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
-import java.util.List;
-import java.util.zip.DeflaterOutputStream;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
@@ -49,24 +41,6 @@ public final class FileWeaving implements Weaving {
     weaver.advise("sun.nio.ch.SimpleAsynchronousFileChannelImpl", named("implWrite"), Async.class);
     weaver.advise("java.util.prefs.AbstractPreferences", named("put"), Async.class);
     weaver.advise("java.lang.ProcessBuilder", named("start").and(isPrivate()), Start.class);
-    weaver.adviseRelocated(
-        "jackson.core.json.UTF8JsonGenerator", named("_verifyValueWrite"), JsonBytes.class);
-    weaver.adviseRelocated(
-        "jackson.core.json.WriterBasedJsonGenerator", named("_verifyValueWrite"), JsonText.class);
-    for (String buffer :
-        List.of(
-            "java.io.BufferedOutputStream",
-            "java.io.BufferedWriter",
-            "java.io.OutputStreamWriter",
-            "java.util.zip.DeflaterOutputStream")) {
-      weaver.advise(buffer, namedOneOf("write", "append").and(isPublic()), Buffer.class);
-    }
-    weaver.advise(
-        "java.io.ObjectOutputStream", nameStartsWith("write").and(isPublic()), Buffer.class);
-    weaver.advise(
-        "java.nio.channels.Channels",
-        named("newWriter").and(takesArguments(3)),
-        ChannelWriter.class);
   }
 
   static final class StreamWrite {
@@ -80,7 +54,7 @@ public final class FileWeaving implements Weaving {
         throws IOException {
       Pass pass = Pass.current();
       HandOver passed = pass == null ? null : pass.handOver();
-      Zone zone = pass == null ? Exits.holder() : null;
+      Zone zone = pass == null ? Backlog.writer(out, Exits.holder()) : null;
       if (passed == null && zone == null) {
         return false;
       }
@@ -139,7 +113,7 @@ public final class FileWeaving implements Weaving {
         }
         return (Runnable) passed::rest;
       }
-      Zone zone = Exits.holder();
+      Zone zone = Backlog.writer(file, Exits.holder());
       if (zone == null) {
         return null;
       }
@@ -204,60 +178,6 @@ public final class FileWeaving implements Weaving {
       if (Internals.bottom(child.getOutputStream()) instanceof FileOutputStream input) {
         LocalExit.process(builder.command().get(0)).isBehind(input.getFD());
       }
-    }
-  }
-
-  /**
-   * What waits in a buffer would be written by whoever flushes it, in another zone or in none. So a
-   * zone that holds data writes through.
-   */
-  static final class Buffer {
-    @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.This Flushable buffer) throws IOException {
-      Object bottom = Exits.unchecked() == null ? null : Internals.bottom(buffer);
-      if (bottom instanceof FileOutputStream
-          || bottom instanceof FileChannel
-          || bottom instanceof SocketChannel
-          || (bottom != null && bottom.getClass().getEnclosingClass() == Socket.class)) {
-        buffer.flush();
-        if (buffer instanceof DeflaterOutputStream) {
-          checkFileUnder(buffer); // A compressor keeps its input even when flushed.
-        }
-      }
-    }
-  }
-
-  /** It is a bare encoder, whose buffer would not write through. */
-  static final class ChannelWriter {
-    @Advice.OnMethodExit(inline = false)
-    @Advice.AssignReturned.ToReturned
-    static Writer exit(@Advice.Return Writer encoder) {
-      return new BufferedWriter(encoder, 1);
-    }
-  }
-
-  /** Jackson's generators keep up to 8 KB, and are often shared. */
-  static final class JsonBytes {
-    @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.FieldValue("_outputStream") Object out) throws IOException {
-      checkFileUnder(out);
-    }
-  }
-
-  static final class JsonText {
-    @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.FieldValue("_writer") Object out) throws IOException {
-      checkFileUnder(out);
-    }
-  }
-
-  /** For a buffer that cannot write through: a denial closes its file before it is flushed. */
-  private static void checkFileUnder(@Nullable Object stream) throws IOException {
-    Object bottom = stream == null || Exits.unchecked() == null ? null : Internals.bottom(stream);
-    if (bottom instanceof FileOutputStream file && !StandardStreams.include(file.getFD())) {
-      file.write(new byte[0]);
-    } else if (bottom instanceof WritableByteChannel channel) {
-      channel.write(Bulk.NOTHING);
     }
   }
 }

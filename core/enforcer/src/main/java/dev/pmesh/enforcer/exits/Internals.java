@@ -3,6 +3,7 @@ package dev.pmesh.enforcer.exits;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.pmesh.agent.Agent;
 import java.io.FileDescriptor;
@@ -19,7 +20,10 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.SocketImpl;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +34,18 @@ import org.jspecify.annotations.Nullable;
 /** The few private parts of the JDK that advice cannot be given as arguments. */
 final class Internals {
   /** The fields in which the JDK's streams and writers keep the next one down. */
-  private static final Set<String> NEXT = Set.of("out", "bout", "se", "ch", "val$ch");
+  private static final Set<String> NEXT = Set.of("out", "bout", "se", "ch", "sc", "val$ch");
+
+  /** The same for the parts of sockets, by class. */
+  private static final Map<String, String> NEXT_IN_SOCKETS =
+      Map.of(
+          "sun.nio.ch.NioSocketImpl$2", "this$0",
+          "sun.nio.ch.SocketAdaptor$2", "this$0",
+          "sun.nio.ch.SocketAdaptor", "sc",
+          "sun.security.ssl.SSLSocketImpl$AppOutputStream", "this$0",
+          "sun.security.ssl.SSLSocketImpl", "conContext",
+          "sun.security.ssl.TransportContext", "outputRecord",
+          "sun.security.ssl.SSLSocketOutputRecord", "deliverStream");
 
   private static final ClassValue<List<Field>> NEXT_FIELDS =
       new ClassValue<>() {
@@ -42,6 +57,8 @@ final class Internals {
 
   private static final Field DESCRIPTOR;
   private static final Field PRINTERS_ENCODER;
+  private static final Field PEER_ADDRESS;
+  private static final Field PEER_PORT;
   private static final Method CLOSE_SOCKET;
   private static final MethodHandle WRITE;
 
@@ -53,13 +70,21 @@ final class Internals {
             Set.of(),
             Map.of(),
             Maps.asMap(
-                Set.of("java.io", "java.net", "java.nio.channels", "sun.nio.ch", "sun.nio.cs"),
+                Set.of(
+                    "java.io",
+                    "java.net",
+                    "java.nio.channels",
+                    "sun.nio.ch",
+                    "sun.nio.cs",
+                    "sun.security.ssl"),
                 name -> enforcer),
             Set.of(),
             Map.of());
     try {
       DESCRIPTOR = FileDescriptor.class.getDeclaredField("fd");
       PRINTERS_ENCODER = PrintStream.class.getDeclaredField("charOut");
+      PEER_ADDRESS = SocketImpl.class.getDeclaredField("address");
+      PEER_PORT = SocketImpl.class.getDeclaredField("port");
       CLOSE_SOCKET = SocketImpl.class.getDeclaredMethod("close");
       WRITE =
           MethodHandles.privateLookupIn(FileOutputStream.class, MethodHandles.lookup())
@@ -69,7 +94,10 @@ final class Internals {
                   MethodType.methodType(void.class, byte[].class, int.class, int.class),
                   FileOutputStream.class);
       AccessibleObject.setAccessible(
-          new AccessibleObject[] {DESCRIPTOR, PRINTERS_ENCODER, CLOSE_SOCKET}, true);
+          new AccessibleObject[] {
+            DESCRIPTOR, PRINTERS_ENCODER, PEER_ADDRESS, PEER_PORT, CLOSE_SOCKET
+          },
+          true);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("the enforcer does not know this JDK", e);
     }
@@ -104,23 +132,32 @@ final class Internals {
     }
   }
 
+  static InetSocketAddress peer(SocketImpl socket) {
+    return new InetSocketAddress(
+        (InetAddress) read(PEER_ADDRESS, socket),
+        (Integer) requireNonNull(read(PEER_PORT, socket)));
+  }
+
   /**
-   * The last stream or channel under a stack of the JDK's wrappers. It is null for a print stream's
-   * own encoder, which that flushes itself.
+   * A stream and all that is under it, as far as the JDK's wrappers go. There is nothing for a
+   * print stream's own encoder, which that flushes itself.
    */
-  static @Nullable Object bottom(Object stream) {
-    Object at = stream;
+  static List<Object> layers(Object stream) {
+    List<Object> layers = new ArrayList<>();
     Object encoder = null;
-    for (Object below; (below = below(at)) != null; ) {
-      encoder = at instanceof OutputStreamWriter ? at : encoder;
-      if (below instanceof PrintStream
-          && encoder != null
-          && read(PRINTERS_ENCODER, below) == encoder) {
-        return null;
+    for (Object at = stream; at != null; at = below(at)) {
+      if (at instanceof PrintStream && encoder != null && read(PRINTERS_ENCODER, at) == encoder) {
+        return List.of();
       }
-      at = below;
+      encoder = at instanceof OutputStreamWriter ? at : encoder;
+      layers.add(at);
     }
-    return at;
+    return layers;
+  }
+
+  /** The last of the {@link #layers}. */
+  static @Nullable Object bottom(Object stream) {
+    return Iterables.getLast(layers(stream), null);
   }
 
   /** An encoder has a field for a stream and one for a channel, and sets one of them. */
@@ -138,12 +175,14 @@ final class Internals {
     if (type == null) {
       return List.of();
     }
+    String inSocket = NEXT_IN_SOCKETS.get(type.getName());
+    Set<String> names = inSocket == null ? NEXT : Set.of(inSocket);
     boolean wrapper =
         type.getClassLoader() == null
             && (OutputStream.class.isAssignableFrom(type) || Writer.class.isAssignableFrom(type));
     List<Field> own =
-        Arrays.stream(wrapper ? type.getDeclaredFields() : new Field[0])
-            .filter(field -> NEXT.contains(field.getName()) && field.trySetAccessible())
+        Arrays.stream(wrapper || inSocket != null ? type.getDeclaredFields() : new Field[0])
+            .filter(field -> names.contains(field.getName()) && field.trySetAccessible())
             .toList();
     return own.isEmpty() ? nextFields(type.getSuperclass()) : own;
   }

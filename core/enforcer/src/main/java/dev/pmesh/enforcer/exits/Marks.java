@@ -88,10 +88,15 @@ final class Marks {
    * all that is public.
    */
   static @Nullable Zone holderOf(@Nullable Zone own, Iterable<?> values, String origin) {
+    List<Mark> marks = new ArrayList<>();
+    values.forEach(value -> Optional.ofNullable(of(value)).ifPresent(marks::add));
+    return holderOfMarks(own, marks, origin);
+  }
+
+  static @Nullable Zone holderOfMarks(@Nullable Zone own, Iterable<Mark> marks, String origin) {
     Zone all = own;
-    for (Object value : values) {
-      Mark mark = of(value);
-      if (mark != null && (all == null || !all.label().covers(mark.label()))) {
+    for (Mark mark : marks) {
+      if (all == null || !all.label().covers(mark.label())) {
         if (all == own) {
           Zone named = own != null ? own : mark.zone();
           all = named.gate().open(own != null ? own.label() : mark.label(), origin, named.id());

@@ -99,7 +99,7 @@ final class Outbound extends PerVersion<Optional<String>, RuntimeException> impl
 
   private @Nullable HandOver begin(Closeable socket, boolean blocking) {
     Zone own = blocking ? Exits.zone() : null;
-    Zone sender = own != null ? own : wholeProcess();
+    Zone sender = own != null ? Backlog.writer(this, own) : wholeProcess();
     if (sender == null || (!mustBeListed && Exits.isPublic(sender.label()))) {
       return null;
     }

@@ -16,8 +16,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.SocketImpl;
 import java.nio.channels.AsynchronousSocketChannel;
@@ -78,15 +76,8 @@ public final class SocketWeaving implements Weaving {
 
   static final class SocketWrite {
     @Advice.OnMethodEnter(inline = false)
-    static @Nullable Object enter(
-        @Advice.This SocketImpl socket,
-        @Advice.FieldValue("address") InetAddress address,
-        @Advice.FieldValue("port") int port)
-        throws IOException {
-      Wire wire = Sockets.known(socket);
-      if (wire == null) {
-        wire = Sockets.early(socket, new InetSocketAddress(address, port));
-      }
+    static @Nullable Object enter(@Advice.This SocketImpl socket) throws IOException {
+      Wire wire = Sockets.wireOf(socket);
       return wire == Wire.OWN ? null : wire.beforeWrite(() -> Internals.close(socket), true);
     }
 
@@ -107,11 +98,7 @@ public final class SocketWeaving implements Weaving {
   static final class ChannelWrite {
     @Advice.OnMethodEnter(inline = false)
     static @Nullable Object enter(@Advice.This SocketChannel channel) throws IOException {
-      Wire wire = Sockets.known(channel);
-      if (wire == null) {
-        wire = Sockets.early(channel, channel.getRemoteAddress());
-      }
-      return wire.beforeWrite(channel, channel.isBlocking());
+      return Sockets.wireOf(channel).beforeWrite(channel, channel.isBlocking());
     }
 
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)

@@ -7,6 +7,8 @@ import dev.pmesh.enforcer.FlowException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.SocketAddress;
+import java.net.SocketImpl;
+import java.nio.channels.SocketChannel;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,16 @@ public final class Sockets {
 
   static @Nullable Wire known(Object socket) {
     return WIRES.get(socket);
+  }
+
+  static Wire wireOf(SocketImpl socket) {
+    Wire wire = known(socket);
+    return wire != null ? wire : early(socket, Internals.peer(socket));
+  }
+
+  static Wire wireOf(SocketChannel channel) throws IOException {
+    Wire wire = known(channel);
+    return wire != null ? wire : early(channel, channel.getRemoteAddress());
   }
 
   static void beforeConnect(Object socket, @Nullable SocketAddress to, boolean blocking)

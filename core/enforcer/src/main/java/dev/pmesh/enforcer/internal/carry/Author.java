@@ -36,6 +36,10 @@ enum Author {
           "org.apache.calcite.",
           "org.postgresql.",
           "com.zaxxer.hikari.",
+          // A log's own tasks only move lines that have been checked.
+          "ch.qos.logback.classic.joran.ReconfigureOnChangeTask",
+          "ch.qos.logback.core.rolling.",
+          "org.apache.logging.log4j.core.appender.rolling.",
           "com.github.benmanes.caffeine.cache.BoundedLocalCache$PerformCleanupTask",
           "com.github.benmanes.caffeine.cache.Pacer");
 

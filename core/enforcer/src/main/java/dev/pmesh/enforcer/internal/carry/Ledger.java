@@ -6,9 +6,13 @@ import com.google.common.collect.Interners;
 import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.policy.Label;
+import java.lang.ref.WeakReference;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -22,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Ledger {
   static final String ORIGIN = "a cache";
 
-  /** At 80 bytes a record and up to half as many stale ones, a ledger stays under 12 MB. */
+  /** At 170 bytes a record and up to half as many stale ones, a ledger stays under 26 MB. */
   static final int MAX_KEYS = 100_000;
 
   private static final int SLACK = 1024;
@@ -32,6 +36,11 @@ final class Ledger {
   private static final ConcurrentMap<Object, Ledger> LEDGERS = new MapMaker().weakKeys().makeMap();
 
   private final ConcurrentMap<Integer, Entry> entries = new ConcurrentHashMap<>();
+
+  /** Keys with one hash share a record, so one of these may still be there under another key. */
+  private final Set<Object> labelledValues =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+
   private final Queue<Custody> browsers = EvictingQueue.create(MAX_BROWSERS);
   private final AtomicReference<@Nullable Thread> sweeper = new AtomicReference<>();
   private volatile Label whole = Label.PUBLIC;
@@ -43,8 +52,9 @@ final class Ledger {
   /**
    * @param label that of the newest value
    * @param ever that of every value under keys with this hash
+   * @param key that of the newest value, if {@link #holds} may be asked
    */
-  private record Entry(int value, Label label, Label ever) {}
+  private record Entry(int value, Label label, Label ever, @Nullable WeakReference<Object> key) {}
 
   /** Null if the cache is plumbing, or nothing has been written since the agent started. */
   static @Nullable Ledger find(Object cache) {
@@ -86,6 +96,15 @@ final class Ledger {
   }
 
   void record(@Nullable Object key, @Nullable Object value, Label label, boolean conditional) {
+    record(key, value, label, conditional, null);
+  }
+
+  private void record(
+      @Nullable Object key,
+      @Nullable Object value,
+      Label label,
+      boolean conditional,
+      @Nullable WeakReference<Object> kept) {
     if (key == null || value == null) {
       return;
     }
@@ -101,11 +120,15 @@ final class Ledger {
           key.hashCode(),
           (hash, old) -> {
             Label ever = LABELS.intern(old == null ? label : old.ever.join(label));
-            if (old == null || conditional) {
-              return new Entry(id, ever, ever);
+            boolean labelledBefore =
+                Label.PUBLIC.covers(label)
+                    ? labelledValues.contains(value)
+                    : !labelledValues.add(value);
+            if (old == null || conditional || (labelledBefore && old.value != id)) {
+              return new Entry(id, ever, ever, kept);
             }
             return new Entry(
-                id, LABELS.intern(old.value == id ? old.label.join(label) : label), ever);
+                id, LABELS.intern(old.value == id ? old.label.join(label) : label), ever, kept);
           });
     }
   }
@@ -115,12 +138,13 @@ final class Ledger {
     if (entries.size() > MAX_KEYS) {
       outgrow();
     }
-    record(key, value, label, conditional);
+    record(key, value, label, conditional, new WeakReference<>(key));
   }
 
   private void outgrow() {
     outgrown = true;
     entries.clear();
+    labelledValues.clear();
   }
 
   boolean mayKnow(Object key) {
@@ -130,7 +154,10 @@ final class Ledger {
   /** Whether this very value is the newest under the key. */
   boolean holds(@Nullable Object key, @Nullable Object value) {
     Entry entry = key == null ? null : entries.get(key.hashCode());
-    return entry != null && entry.value == System.identityHashCode(value);
+    return entry != null
+        && entry.value == System.identityHashCode(value)
+        && entry.key != null
+        && Objects.equals(key, entry.key.get());
   }
 
   private synchronized void raise(Label label) {

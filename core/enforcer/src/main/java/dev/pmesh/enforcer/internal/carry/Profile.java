@@ -29,7 +29,7 @@ final class Profile {
   /** Where one of the JDK's adapters, such as {@code FutureTask}, holds the task that it runs. */
   private final Field[] held;
 
-  /** The enforcer's own, such as a sealed value, or a client's task or private part. */
+  /** The enforcer's own, such as a sealed value, or a client's task. */
   private final boolean holdsNoBareData;
 
   /** A library turns out to be the application if its code later starts an enforcer. */
@@ -48,8 +48,7 @@ final class Profile {
     this.holdsNoBareData =
         author == Author.PLUMBING
             && (type.getPackageName().equals(Sealed.class.getPackageName())
-                || Runnable.class.isAssignableFrom(type)
-                || !Modifier.isPublic(type.getModifiers()));
+                || Runnable.class.isAssignableFrom(type));
   }
 
   /** Whether a value may be data that has no label with it. */

@@ -1,5 +1,9 @@
 package dev.pmesh.enforcer.internal.carry;
 
+import static net.bytebuddy.implementation.bytecode.assign.Assigner.Typing.DYNAMIC;
+import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
+import static net.bytebuddy.matcher.ElementMatchers.isMethod;
+import static net.bytebuddy.matcher.ElementMatchers.isPrimitive;
 import static net.bytebuddy.matcher.ElementMatchers.isPublic;
 import static net.bytebuddy.matcher.ElementMatchers.isStatic;
 import static net.bytebuddy.matcher.ElementMatchers.nameMatches;
@@ -7,21 +11,31 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.not;
 import static net.bytebuddy.matcher.ElementMatchers.returns;
+import static net.bytebuddy.matcher.ElementMatchers.takesArgument;
+import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 import static net.bytebuddy.matcher.ElementMatchers.takesNoArguments;
 
 import com.google.auto.service.AutoService;
-import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.internal.weave.Kind;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
 import dev.pmesh.policy.Label;
 import java.lang.StackWalker.StackFrame;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.Spliterator;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import net.bytebuddy.asm.Advice;
+import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
+import net.bytebuddy.description.method.MethodDescription;
+import net.bytebuddy.matcher.ElementMatcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +58,15 @@ public final class Queues implements Weaving {
 
   private static final String PUTS =
       "(add|offer|relaxedOffer|put)(All|First|Last)?|push|(tryT|t)ransfer";
-  private static final String TAKES = "(take|poll|relaxedPoll|peek)(First|Last)?";
-  private static final String LISTS = "drainTo|iterator|spliterator|toArray|toString";
+  private static final String TAKES =
+      "(take|poll|relaxedPoll|peek|remove|get)(First|Last)?|element|pop";
+  private static final String LOOKS =
+      "drain(To)?|forEach|(descendingI|i|spli)terator|(parallelS|s)tream|to(Array|String)"
+          + "|contains(All)?|retainAll|remove(All|If|(First|Last)Occurrence)?";
+
+  /** These tell how many items there are, and nothing of any one. */
+  private static final String COUNTS =
+      "size|isEmpty|remainingCapacity|clear|comparator|\\w+WaitingConsumer(Count)?";
 
   /** These have queues for their own use, in every call. */
   private static final List<String> INNER_QUEUES =
@@ -56,8 +77,9 @@ public final class Queues implements Weaving {
   private static final String PUBLISHER = "java.util.concurrent.SubmissionPublisher";
   private static final String DISRUPTOR = "com.lmax.disruptor.";
 
-  /** Whether application code fills a queue, as found at its first labelled item. */
-  private static final Map<Object, Boolean> IS_APPLICATIONS = new MapMaker().weakKeys().makeMap();
+  /** The descriptor of a method that can be given a queue. */
+  private static final Pattern HELPER =
+      Pattern.compile("Ljava/util/(concurrent/\\w*)?(Collection|Queue|Deque);.*\\)");
 
   /** Until then, taking from a queue costs no look-up. */
   private static volatile boolean anyLabelled;
@@ -67,10 +89,15 @@ public final class Queues implements Weaving {
     for (List<String> kinds : List.of(BLOCKING, NON_BLOCKING)) {
       for (String kind : kinds) {
         String queue = "java.util.concurrent." + kind;
-        weaver.advise(queue, isPublic().and(nameMatches(PUTS)), Put.class);
-        weaver.advise(queue, isPublic().and(nameMatches(TAKES)), Take.class);
-        weaver.advise(queue, isPublic().and(nameMatches(LISTS)), TakeMany.class);
-        weaver.adviseIfPresent(queue, namedOneOf("forEach", "removeIf"), HandOn.class);
+        // A method that a later JDK adds is taken to show items.
+        var looks = not(nameMatches(PUTS + "|" + COUNTS));
+        declare((methods, advice) -> weaver.adviseIfPresent(queue, methods, advice), looks);
+        weaver.adviseIfPresent(queue, named("writeObject"), Look.class);
+        weaver.adviseIfPresent(
+            queue,
+            isConstructor()
+                .and(takesArgument(0, Collection.class).or(takesArgument(2, Collection.class))),
+            Copy.class);
       }
     }
     weaver.advise(
@@ -86,14 +113,32 @@ public final class Queues implements Weaving {
       weaver.advise(pipe, named("receive"), Futures.Give.class);
       weaver.advise(pipe, named("read"), ReadPipe.class);
     }
-    String synchronised = "com.google.common.collect.Synchronized$Synchronized";
-    weaver.advise(synchronised + "Collection", nameMatches(PUTS), Put.class);
-    weaver.advise(synchronised + "Collection", nameMatches(LISTS), TakeMany.class);
-    weaver.advise(
-        synchronised + "Collection", namedOneOf("forEach", "removeIf", "stream"), HandOn.class);
-    weaver.advise(synchronised + "Queue", nameMatches(PUTS), Put.class);
-    weaver.advise(synchronised + "Queue", nameMatches(TAKES + "|remove|element"), Take.class);
+    for (String kind : List.of("Collection", "Queue", "Deque")) {
+      String queue = "com.google.common.collect.Synchronized$Synchronized" + kind;
+      declare(
+          (methods, advice) -> weaver.adviseIfPresent(queue, methods, advice), nameMatches(LOOKS));
+    }
     declareOthers(weaver);
+  }
+
+  private static void declare(
+      BiConsumer<ElementMatcher<MethodDescription>, Class<?>> advise,
+      ElementMatcher<? super MethodDescription> looks) {
+    ElementMatcher.Junction<MethodDescription> own =
+        isMethod().and(isPublic()).and(not(isStatic()));
+    var puts = own.and(nameMatches(PUTS)).and(not(takesNoArguments()));
+    var many = named("addAll").and(takesArguments(Collection.class));
+    var takes = own.and(nameMatches(TAKES)).and(not(returns(isPrimitive())));
+    var shows = own.and(looks).and(not(takes));
+    advise.accept(puts.and(not(many)), Put.class);
+    advise.accept(puts.and(many), PutAll.class);
+    advise.accept(takes, Take.class);
+    advise.accept(shows, Look.class);
+    advise.accept(
+        shows.and(takesArgument(0, Consumer.class).or(takesArgument(0, Predicate.class))),
+        Visit.class);
+    advise.accept(shows.and(named("drainTo")).and(takesArgument(0, Collection.class)), Drain.class);
+    advise.accept(shows.and(returns(Iterator.class).or(returns(Spliterator.class))), Walk.class);
   }
 
   /** The concurrent queues of any other library, such as JCTools. */
@@ -105,27 +150,14 @@ public final class Queues implements Weaving {
             name ->
                 Author.isOursOrPlumbing(name) || INNER_QUEUES.stream().anyMatch(name::startsWith),
             Pattern.compile(PUTS + "|" + TAKES).asMatchPredicate());
-    var own = isPublic().and(not(isStatic()));
-    weaver.advise(kind, own.and(nameMatches(PUTS)).and(not(takesNoArguments())), Put.class);
-    weaver.advise(kind, own.and(nameMatches(TAKES)).and(returns(Object.class)), Take.class);
-    weaver.advise(kind, own.and(nameMatches(LISTS)), TakeMany.class);
-    weaver.advise(kind, own.and(namedOneOf("drain", "forEach")), HandOn.class);
+    declare((methods, advice) -> weaver.advise(kind, methods, advice), nameMatches(LOOKS));
   }
 
+  /** Who fills a queue is asked anew for each item, until it has been the application. */
   private static void give(Object queue) {
     Label label = Custody.ofResults();
-    if (Label.PUBLIC.covers(label)) {
-      return;
-    }
-    Boolean isApplications = IS_APPLICATIONS.get(queue);
-    if (isApplications == null) {
-      isApplications =
-          Callers.walk(frames -> frames.dropWhile(Queues::isOfAQueue).findFirst())
-              .filter(frame -> Callers.author(frame) == Author.APPLICATION)
-              .isPresent();
-      IS_APPLICATIONS.put(queue, isApplications);
-    }
-    if (isApplications) {
+    if (!Label.PUBLIC.covers(label)
+        && (Mark.find(queue) != null || Callers.walk(Queues::isByApplication))) {
       anyLabelled = true;
       Mark.of(queue).join(label);
     }
@@ -137,17 +169,28 @@ public final class Queues implements Weaving {
     }
   }
 
-  /** Whether the frame only passes an item to or from a queue, for its caller. */
-  static boolean isOfAQueue(StackFrame frame) {
+  /** Whether application code has called the queue, itself or through helpers. */
+  static boolean isByApplication(Stream<StackFrame> stack) {
+    return stack
+        .dropWhile(frame -> Callers.author(frame) != Author.APPLICATION && isForItsCaller(frame))
+        .limit(1)
+        .anyMatch(frame -> Callers.author(frame) == Author.APPLICATION);
+  }
+
+  /** Whether the frame only passes an item to or from a queue. */
+  private static boolean isForItsCaller(StackFrame frame) {
     Class<?> type = frame.getDeclaringClass();
-    return (Collection.class.isAssignableFrom(type) && Author.of(type) != Author.APPLICATION)
+    return Collection.class.isAssignableFrom(type)
+        || Callers.isReflection(frame)
+        || (Author.of(type) == Author.LIBRARY && HELPER.matcher(frame.getDescriptor()).find())
         || Author.isIn(
             type,
             List.of(
                 PUBLISHER,
                 "java.util.concurrent.Exchanger",
                 DISRUPTOR,
-                "com.google.common.collect.Queues",
+                "java.util.Collections",
+                "com.google.common.collect.",
                 "com.google.common.util.concurrent.Uninterruptibles"));
   }
 
@@ -169,10 +212,71 @@ public final class Queues implements Weaving {
     }
   }
 
-  static final class TakeMany {
+  /** Reading the items can raise the thread, so they are read before the queue is labelled. */
+  static final class PutAll {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@ToArgument(0))
+    static @Nullable Collection<?> enter(
+        @Advice.This Object queue, @Advice.Argument(0) @Nullable Collection<?> items) {
+      if (items == null || items == queue) {
+        return items;
+      }
+      List<?> read = new ArrayList<>(items);
+      if (read.stream().anyMatch(Profile::isBare)) {
+        give(queue);
+      }
+      return read;
+    }
+  }
+
+  static final class Copy {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This Object queue) {
+      give(queue);
+    }
+  }
+
+  static final class Look {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object queue) {
       take(queue);
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.This Object queue) {
+      take(queue);
+    }
+  }
+
+  static final class Visit {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@ToArgument(value = 0, typing = DYNAMIC))
+    static @Nullable Object enter(
+        @Advice.This Object queue, @Advice.Argument(0) @Nullable Object visitor) {
+      return visitor == null ? null : new Passage(() -> take(queue)).visitor(visitor);
+    }
+  }
+
+  static final class Drain {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@ToArgument(0))
+    static @Nullable Collection<Object> enter(
+        @Advice.This Object queue, @Advice.Argument(0) @Nullable Collection<Object> target) {
+      return target == null || target == queue
+          ? target
+          : new Passage(() -> take(queue)).into(target);
+    }
+  }
+
+  static final class Walk {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned(typing = DYNAMIC)
+    static @Nullable Object exit(@Advice.This Object queue, @Advice.Return @Nullable Object items) {
+      Passage passage = new Passage(() -> take(queue));
+      if (items instanceof Spliterator<?> parts) {
+        return passage.of(parts);
+      }
+      return items == null ? null : passage.of((Iterator<?>) items);
     }
   }
 

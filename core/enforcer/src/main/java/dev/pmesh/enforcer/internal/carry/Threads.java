@@ -47,6 +47,16 @@ public final class Threads implements Weaving {
           "jdk.internal.misc.ThreadFlock",
           "jdk.internal.reflect.");
 
+  /** These start a thread for one piece of their caller's code, and it ends with that. */
+  private static final List<String> STARTERS =
+      List.of(
+          "com.google.common.util.concurrent.AbstractExecutionThreadService",
+          "com.google.common.util.concurrent.AbstractIdleService",
+          "com.google.common.util.concurrent.AbstractService",
+          "com.google.common.util.concurrent.MoreExecutors",
+          "com.google.common.util.concurrent.ServiceManager",
+          "kotlin.concurrent.ThreadsKt");
+
   @Override
   public void declare(Weaver weaver) {
     weaver.advise("java.lang.Thread", named("start"), Start.class);
@@ -97,7 +107,7 @@ public final class Threads implements Weaving {
         Class<?> caller = frames.next().getDeclaringClass();
         if (Author.isIn(caller, THREAD_PER_TASK)) {
           forOneTask = true;
-        } else if (!Author.isIn(caller, THREADS)) {
+        } else if (!Author.isIn(caller, THREADS) && !Author.isIn(caller, STARTERS)) {
           if (Author.of(caller) != Author.APPLICATION) {
             return null;
           }
@@ -124,16 +134,9 @@ public final class Threads implements Weaving {
   static final class TakeWork {
     @Advice.OnMethodEnter(inline = false)
     static void enter() {
-      if (Custody.isInherited() && Callers.walk(TakeWork::isByApplication)) {
+      if (Custody.isInherited() && Callers.walk(Queues::isByApplication)) {
         Custody.disinherit();
       }
-    }
-
-    private static boolean isByApplication(Stream<StackFrame> stack) {
-      return stack
-          .dropWhile(Queues::isOfAQueue)
-          .limit(1)
-          .anyMatch(frame -> Callers.author(frame) == Author.APPLICATION);
     }
   }
 }
