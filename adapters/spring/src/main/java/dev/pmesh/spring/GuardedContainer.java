@@ -1,6 +1,7 @@
 package dev.pmesh.spring;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 
 import dev.pmesh.kafka.ConsumerBuilder;
 import dev.pmesh.kafka.GuardedConsumer;
@@ -9,13 +10,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.MetricName;
+import org.apache.kafka.common.TopicPartition;
 import org.springframework.kafka.config.KafkaListenerEndpoint;
 import org.springframework.kafka.listener.AcknowledgingConsumerAwareMessageListener;
 import org.springframework.kafka.listener.BatchAcknowledgingConsumerAwareMessageListener;
 import org.springframework.kafka.listener.ContainerProperties;
 import org.springframework.kafka.listener.MessageListenerContainer;
+import org.springframework.kafka.support.KafkaUtils;
 
 /** Runs one listener on guarded consumers, each record or batch in a zone with its label. */
 final class GuardedContainer implements MessageListenerContainer {
@@ -24,6 +29,7 @@ final class GuardedContainer implements MessageListenerContainer {
 
   private final KafkaListenerEndpoint endpoint;
   private final Supplier<ConsumerBuilder<Object, Object>> consumers;
+  private final Supplier<String> group;
   private final int concurrency;
   private final boolean autoStartup;
   private final ContainerProperties properties;
@@ -32,10 +38,12 @@ final class GuardedContainer implements MessageListenerContainer {
   GuardedContainer(
       KafkaListenerEndpoint endpoint,
       Supplier<ConsumerBuilder<Object, Object>> consumers,
+      Supplier<String> group,
       int concurrency,
       boolean autoStartup) {
     this.endpoint = endpoint;
     this.consumers = consumers;
+    this.group = group;
     this.concurrency = concurrency;
     this.autoStartup = autoStartup;
     this.properties =
@@ -56,14 +64,41 @@ final class GuardedContainer implements MessageListenerContainer {
 
   @SuppressWarnings("unchecked") // Spring's adapters take records of any type.
   private GuardedConsumer startOne(Object listener) {
+    String id = group.get();
     if (listener instanceof BatchAcknowledgingConsumerAwareMessageListener<?, ?>) {
       var batches = (BatchAcknowledgingConsumerAwareMessageListener<Object, Object>) listener;
       return consumers
           .get()
-          .startBatches(BATCH_RECORDS, BATCH_WAIT, batch -> batches.onMessage(batch, null, null));
+          .startBatches(
+              BATCH_RECORDS, BATCH_WAIT, batch -> inGroup(id, () -> hand(batches, batch)));
     }
     var records = (AcknowledgingConsumerAwareMessageListener<Object, Object>) listener;
-    return consumers.get().start(record -> records.onMessage(record, null, null));
+    return consumers
+        .get()
+        .start(record -> inGroup(id, () -> records.onMessage(record, null, null)));
+  }
+
+  @SuppressWarnings("NullAway") // A listener that takes the consumer is refused at the start.
+  private static void hand(
+      BatchAcknowledgingConsumerAwareMessageListener<Object, Object> listener,
+      List<ConsumerRecord<Object, Object>> batch) {
+    if (listener.wantsPollResult()) {
+      Map<TopicPartition, List<ConsumerRecord<Object, Object>>> byPartition =
+          batch.stream().collect(groupingBy(r -> new TopicPartition(r.topic(), r.partition())));
+      listener.onMessage(new ConsumerRecords<>(byPartition, Map.of()), null, null);
+    } else {
+      listener.onMessage(batch, null, null);
+    }
+  }
+
+  /** Spring takes a listener's group from its thread. */
+  private static void inGroup(String id, Runnable call) {
+    KafkaUtils.setConsumerGroupId(id);
+    try {
+      call.run();
+    } finally {
+      KafkaUtils.clearConsumerGroupId();
+    }
   }
 
   @Override

@@ -73,6 +73,7 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
         new GuardedContainer(
             endpoint,
             () -> consumer(endpoint),
+            () -> group(endpoint),
             Objects.requireNonNullElse(
                 endpoint.getConcurrency(),
                 binder.bind("spring.kafka.listener.concurrency", Integer.class).orElseGet(() -> 1)),
@@ -88,18 +89,29 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
     return container;
   }
 
-  private ConsumerBuilder<Object, Object> consumer(KafkaListenerEndpoint endpoint) {
+  private Map<String, Object> settings(KafkaListenerEndpoint endpoint) {
     ConsumerFactory<?, ?> stock = beans.getBean(ConsumerFactory.class);
     Map<String, Object> settings = new HashMap<>(stock.getConfigurationProperties());
     Optional.ofNullable(endpoint.getConsumerProperties())
         .ifPresent(own -> own.forEach((name, value) -> settings.put(name.toString(), value)));
-    Object configured = settings.remove(ConsumerConfig.GROUP_ID_CONFIG);
+    return settings;
+  }
+
+  private String group(KafkaListenerEndpoint endpoint) {
+    Object configured = settings(endpoint).get(ConsumerConfig.GROUP_ID_CONFIG);
     Object group = endpoint.getGroupId() != null ? endpoint.getGroupId() : configured;
+    return group != null ? group.toString() : beans.getBean(Enforcer.class).service();
+  }
+
+  private ConsumerBuilder<Object, Object> consumer(KafkaListenerEndpoint endpoint) {
+    ConsumerFactory<?, ?> stock = beans.getBean(ConsumerFactory.class);
+    Map<String, Object> settings = settings(endpoint);
+    settings.remove(ConsumerConfig.GROUP_ID_CONFIG);
     ConsumerBuilder<Object, Object> consumer =
         beans
             .getBean(GuardedKafka.class)
             .consumer(
-                group != null ? group.toString() : beans.getBean(Enforcer.class).service(),
+                group(endpoint),
                 deserializer(stock.getKeyDeserializer(), settings, true),
                 deserializer(stock.getValueDeserializer(), settings, false))
             .topics(requireNonNull(endpoint.getTopics()).toArray(String[]::new))
@@ -111,7 +123,6 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
     return consumer;
   }
 
-  @SuppressWarnings("unchecked") // A listener takes whatever its deserializer gives.
   private static Deserializer<Object> deserializer(
       @Nullable Deserializer<?> given, Map<String, Object> settings, boolean key) {
     Deserializer<?> deserializer =
@@ -120,7 +131,7 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
     if (given == null) {
       deserializer.configure(settings, key);
     }
-    return (Deserializer<Object>) deserializer;
+    return new FailingDeserializer(deserializer, key);
   }
 
   private void requireSupported(KafkaListenerEndpoint endpoint) {

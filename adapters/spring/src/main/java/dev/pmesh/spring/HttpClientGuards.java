@@ -4,19 +4,26 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.http.MeshHttpClient;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.boot.context.properties.bind.Binder;
+import org.springframework.boot.http.client.ClientHttpRequestFactoryBuilder;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.env.Environment;
+import org.springframework.http.client.AbstractClientHttpRequestFactoryWrapper;
 import org.springframework.http.client.ClientHttpRequestFactory;
 import org.springframework.http.client.JdkClientHttpRequestFactory;
+import org.springframework.http.client.reactive.ClientHttpConnector;
 import org.springframework.http.client.reactive.JdkClientHttpConnector;
 import org.springframework.web.client.RestClient;
 import org.springframework.web.client.RestTemplate;
@@ -24,8 +31,10 @@ import org.springframework.web.reactive.function.client.WebClient;
 import reactor.core.publisher.Mono;
 
 /** Puts the guarded client under Boot's builders of HTTP clients, and under template beans. */
-@AutoConfiguration
+@AutoConfiguration(beforeName = HttpClientGuards.BOOTS_FACTORIES)
 public final class HttpClientGuards {
+  static final String BOOTS_FACTORIES =
+      "org.springframework.boot.http.client.autoconfigure.imperative.ImperativeHttpClientAutoConfiguration";
   private static final String NO_ROUTES =
       "this HTTP client has no destination: set pmesh.services.NAME or pmesh.outside.NAME to the"
           + " address that it calls";
@@ -34,18 +43,46 @@ public final class HttpClientGuards {
   Routes pmeshRoutes(Enforcer enforcer, Environment environment) {
     Settings settings = Settings.of(environment);
     if (settings.services() == null && settings.outside() == null) {
-      return new Routes(null);
+      return new Routes(null, null);
     }
     MeshHttpClient.Routes routes = MeshHttpClient.newBuilder(enforcer);
     Objects.requireNonNullElse(settings.services(), Map.<String, List<URI>>of())
         .forEach((name, origins) -> routes.service(name, origins.toArray(URI[]::new)));
     Objects.requireNonNullElse(settings.outside(), Map.<String, List<URI>>of())
         .forEach((name, origins) -> routes.outside(name, origins.toArray(URI[]::new)));
-    return new Routes(routes.build());
+    if (!bootsSetting(environment, "redirects", String.class)
+        .orElse("follow")
+        .matches("(?i)dont.?follow")) {
+      routes.followRedirects();
+    }
+    bootsSetting(environment, "connect-timeout", Duration.class)
+        .ifPresent(limit -> routes.settings(client -> client.connectTimeout(limit)));
+    return new Routes(
+        routes.build(), bootsSetting(environment, "read-timeout", Duration.class).orElse(null));
+  }
+
+  /** Boot 4 has these under {@code clients}, and Boot 3 under {@code client}. */
+  private static <T> Optional<T> bootsSetting(Environment environment, String name, Class<T> type) {
+    Binder binder = Binder.get(environment);
+    return Optional.ofNullable(binder.bind("spring.http.clients." + name, type).orElse(null))
+        .or(
+            () ->
+                Optional.ofNullable(binder.bind("spring.http.client." + name, type).orElse(null)));
   }
 
   /** The client for the declared origins, if there are any. */
-  record Routes(@Nullable HttpClient client) {}
+  record Routes(@Nullable HttpClient client, @Nullable Duration readTimeout) {}
+
+  /** What Boot's {@code RestTemplateBuilder} makes its clients with. */
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(value = RestClient.class, name = BOOTS_FACTORIES)
+  static class Factories {
+    @Bean
+    ClientHttpRequestFactoryBuilder<ClientHttpRequestFactory> pmeshRequestFactories(Routes routes) {
+      return settings ->
+          Blocking.requests(routes, settings == null ? null : settings.readTimeout());
+    }
+  }
 
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass(RestClient.class)
@@ -58,18 +95,37 @@ public final class HttpClientGuards {
         @Override
         public Object postProcessAfterInitialization(Object bean, String name) {
           if (bean instanceof RestClient.Builder builder) {
-            builder.requestFactory(requests(routes.getObject().client()));
+            builder.requestFactory(requests(routes.getObject(), null));
           } else if (bean instanceof RestTemplate template) {
-            template.setRequestFactory(requests(routes.getObject().client()));
+            template.setRequestFactory(
+                requests(routes.getObject(), readTimeout(template.getRequestFactory())));
           }
           return bean;
         }
       };
     }
 
-    private static ClientHttpRequestFactory requests(@Nullable HttpClient client) {
+    /** All of Spring's factories keep it in a field of this name, and none has a getter. */
+    private static @Nullable Duration readTimeout(ClientHttpRequestFactory factory) {
+      if (factory instanceof AbstractClientHttpRequestFactoryWrapper wrapper) {
+        return readTimeout(wrapper.getDelegate());
+      }
+      var fields = new DirectFieldAccessor(factory);
+      Object limit =
+          fields.isReadableProperty("readTimeout") ? fields.getPropertyValue("readTimeout") : null;
+      if (limit instanceof Number millis) {
+        return millis.longValue() > 0 ? Duration.ofMillis(millis.longValue()) : null;
+      }
+      return limit instanceof Duration duration ? duration : null;
+    }
+
+    private static ClientHttpRequestFactory requests(Routes routes, @Nullable Duration ownTimeout) {
+      HttpClient client = routes.client();
       if (client != null) {
-        return new JdkClientHttpRequestFactory(client);
+        var factory = new JdkClientHttpRequestFactory(client);
+        Optional.ofNullable(ownTimeout != null ? ownTimeout : routes.readTimeout())
+            .ifPresent(factory::setReadTimeout);
+        return factory;
       }
       return (uri, method) -> {
         throw new IllegalStateException(NO_ROUTES);
@@ -86,15 +142,21 @@ public final class HttpClientGuards {
         @Override
         public Object postProcessAfterInitialization(Object bean, String name) {
           if (bean instanceof WebClient.Builder builder) {
-            HttpClient client = routes.getObject().client();
-            builder.clientConnector(
-                client != null
-                    ? new JdkClientHttpConnector(client)
-                    : (method, uri, request) -> Mono.error(new IllegalStateException(NO_ROUTES)));
+            builder.clientConnector(connector(routes.getObject()));
           }
           return bean;
         }
       };
+    }
+
+    private static ClientHttpConnector connector(Routes routes) {
+      HttpClient client = routes.client();
+      if (client == null) {
+        return (method, uri, request) -> Mono.error(new IllegalStateException(NO_ROUTES));
+      }
+      var connector = new JdkClientHttpConnector(client);
+      Optional.ofNullable(routes.readTimeout()).ifPresent(connector::setReadTimeout);
+      return connector;
     }
   }
 }

@@ -2,7 +2,6 @@ package dev.pmesh.spring;
 
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.http.MeshFilter;
-import dev.pmesh.protocol.tls.Credentials;
 import jakarta.servlet.DispatcherType;
 import java.util.EnumSet;
 import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
@@ -16,6 +15,7 @@ import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.Ordered;
+import org.springframework.core.PriorityOrdered;
 import org.springframework.core.env.Environment;
 
 /** Serves with the service's certificate, and runs each request in its zone. */
@@ -29,26 +29,39 @@ public final class WebGuards {
     FilterRegistrationBean<MeshFilter> pmeshFilter(Enforcer enforcer, Environment environment) {
       String edge = Settings.of(environment).edge();
       var registration =
-          new FilterRegistrationBean<>(
-              edge == null ? new MeshFilter(enforcer) : MeshFilter.atEdge(enforcer, edge));
+          new First(edge == null ? new MeshFilter(enforcer) : MeshFilter.atEdge(enforcer, edge));
       registration.setOrder(Ordered.HIGHEST_PRECEDENCE);
       registration.setDispatcherTypes(EnumSet.allOf(DispatcherType.class));
       return registration;
     }
 
+    /** Spring sorts this before the application's own, even those of the highest precedence. */
+    private static final class First extends FilterRegistrationBean<MeshFilter>
+        implements PriorityOrdered {
+      First(MeshFilter filter) {
+        super(filter);
+      }
+    }
+
+    @Bean
+    ServerCertificate pmeshCertificate(Enforcer enforcer) {
+      return new ServerCertificate(enforcer.credentials());
+    }
+
     /** Runs after Boot's own, and leaves TLS alone if {@code server.ssl} says anything. */
     @Bean
     WebServerFactoryCustomizer<ConfigurableWebServerFactory> pmeshTls(
-        Enforcer enforcer, Environment environment) {
-      Credentials own = enforcer.credentials();
-      Ssl ssl = new Ssl();
-      ssl.setCertificate(own.certFile().toUri().toString());
-      ssl.setCertificatePrivateKey(own.keyFile().toUri().toString());
-      ssl.setTrustCertificate(own.caFile().toUri().toString());
+        ServerCertificate certificate, Environment environment) {
+      if (Binder.get(environment).bind("server.ssl", Ssl.class).isBound()) {
+        return server -> {};
+      }
+      Ssl ssl = Ssl.forBundle(ServerCertificate.BUNDLE);
       ssl.setClientAuth(
           Settings.of(environment).edge() == null ? Ssl.ClientAuth.NEED : Ssl.ClientAuth.WANT);
-      Ssl chosen = Binder.get(environment).bind("server.ssl", Ssl.class).orElseGet(() -> ssl);
-      return server -> server.setSsl(chosen);
+      return server -> {
+        server.setSslBundles(certificate.bundles());
+        server.setSsl(ssl);
+      };
     }
   }
 

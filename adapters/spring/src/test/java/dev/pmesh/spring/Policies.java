@@ -10,6 +10,7 @@ final class Policies {
         profiles: {kind: service, carrier: true}
         ranker: {kind: service, purposes: [matchmaking]}
         ads: {kind: service, purposes: [ads]}
+        "t-*": {kind: topic, carrier: true}
         visitors: {kind: sink, purposes: [ads]}
       sources:
         visitors: []

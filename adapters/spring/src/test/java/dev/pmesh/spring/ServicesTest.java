@@ -8,31 +8,46 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.pki.Authority;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.testkit.TestMesh;
+import jakarta.servlet.Filter;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.nio.file.Path;
+import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.boot.restclient.RestTemplateBuilder;
+import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.ApplicationContext;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Import;
+import org.springframework.core.Ordered;
+import org.springframework.http.ResponseEntity;
+import org.springframework.http.client.SimpleClientHttpRequestFactory;
 import org.springframework.scheduling.annotation.Async;
 import org.springframework.scheduling.annotation.EnableAsync;
 import org.springframework.scheduling.annotation.EnableScheduling;
@@ -41,6 +56,7 @@ import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RequestBody;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.client.ResourceAccessException;
 import org.springframework.web.client.RestClient;
 import org.springframework.web.client.RestTemplate;
 import org.springframework.web.reactive.function.client.WebClient;
@@ -49,6 +65,8 @@ import org.springframework.web.reactive.function.client.WebClient;
 class ServicesTest {
   @AutoClose private static final TestMesh mesh = TestMesh.start(Policies.DATING);
   private static final List<ConfigurableApplicationContext> started = new ArrayList<>();
+  private static final List<List<String>> filteredUnder = new CopyOnWriteArrayList<>();
+  private static final CountDownLatch over = new CountDownLatch(1);
   private static String profiles;
   private static ApplicationContext ranker;
   private static ApplicationContext ads;
@@ -64,6 +82,28 @@ class ServicesTest {
     RestTemplate template() {
       return new RestTemplate();
     }
+
+    @Bean
+    RestTemplate impatient() {
+      var factory = new SimpleClientHttpRequestFactory();
+      factory.setReadTimeout(200);
+      return new RestTemplate(factory);
+    }
+
+    @Bean
+    FilterRegistrationBean<Filter> eagerFilter() {
+      var registration =
+          new FilterRegistrationBean<Filter>(
+              (request, response, chain) -> {
+                filteredUnder.add(
+                    Zone.find()
+                        .map(zone -> mesh.policy().categories(zone.label()))
+                        .orElse(List.of("no zone")));
+                chain.doFilter(request, response);
+              });
+      registration.setOrder(Ordered.HIGHEST_PRECEDENCE);
+      return registration;
+    }
   }
 
   @RestController
@@ -78,6 +118,16 @@ class ServicesTest {
     @GetMapping("/faith")
     String faith() {
       return background.faith().join();
+    }
+
+    @GetMapping("/moved")
+    ResponseEntity<Void> moved() {
+      return ResponseEntity.status(302).location(URI.create("/name")).build();
+    }
+
+    @GetMapping("/stuck")
+    void stuck() throws InterruptedException {
+      over.await();
     }
 
     @PostMapping("/echo")
@@ -130,6 +180,7 @@ class ServicesTest {
 
   @AfterAll
   static void stop() {
+    over.countDown();
     started.forEach(ConfigurableApplicationContext::close);
   }
 
@@ -151,6 +202,85 @@ class ServicesTest {
   void andATemplateBean() {
     assertThat(template(ranker, "/faith")).isEqualTo("quaker");
     assertThatThrownBy(() -> template(ads, "/faith")).isInstanceOf(BlockedException.class);
+  }
+
+  @Test
+  @SuppressWarnings("removal")
+  void andATemplateFromBootsBuilder() {
+    try (Scope request = mesh.enforcer("ads").enter("job")) {
+      RestTemplate template = ads.getBean(RestTemplateBuilder.class).build();
+      assertThat(template.getForObject(profiles + "/name", String.class)).isEqualTo("Ann");
+      assertThatThrownBy(() -> template.getForObject(profiles + "/faith", String.class))
+          .isInstanceOf(BlockedException.class);
+    }
+  }
+
+  @Test
+  void theApplicationsFirstFilterRunsInTheRequestsZone() {
+    filteredUnder.clear();
+    try (Scope request = mesh.enforcer("ranker").enter("edit-faith")) {
+      assertThat(rest(ranker, "/name")).isEqualTo("Ann");
+    }
+    assertThat(filteredUnder).contains(List.of("religion")).doesNotContain(List.of("no zone"));
+  }
+
+  @Test
+  void clientsFollowRedirectsUnlessBootIsToldNotTo() {
+    assertThat(
+            List.of(
+                "" + rest(ads, "/moved"), "" + web(ads, "/moved"), "" + template(ads, "/moved")))
+        .containsOnly("Ann");
+    assertThat(rest(client("spring.http.clients.redirects=dont-follow"), "/moved")).isNull();
+  }
+
+  @Test
+  @Timeout(120)
+  @SuppressWarnings("removal")
+  void clientsKeepBootsTimeoutAndATemplateItsOwn() {
+    ApplicationContext hurried = client("spring.http.clients.read-timeout=200ms");
+    assertThatThrownBy(() -> rest(hurried, "/stuck")).isInstanceOf(ResourceAccessException.class);
+    assertThatThrownBy(() -> web(hurried, "/stuck")).hasCauseInstanceOf(HttpTimeoutException.class);
+    try (Scope request = mesh.enforcer("ads").enter("job")) {
+      for (RestTemplate own :
+          List.of(
+              ads.getBean("impatient", RestTemplate.class),
+              ads.getBean(RestTemplateBuilder.class).readTimeout(Duration.ofMillis(200)).build())) {
+        assertThatThrownBy(() -> own.getForObject(profiles + "/stuck", String.class))
+            .hasCauseInstanceOf(HttpTimeoutException.class);
+      }
+    }
+  }
+
+  @Test
+  void theServerShowsARenewedCertificate() throws Exception {
+    Credentials own = mesh.enforcer("profiles").credentials();
+    Certificate first = shownByProfiles();
+    Path authority = own.dir().resolveSibling("authority");
+
+    Authority.open(authority).issue(own.identity(), own.dir());
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> !shownByProfiles().equals(first));
+    assertThat(rest(ads, "/name")).isEqualTo("Ann");
+  }
+
+  private static Certificate shownByProfiles() throws Exception {
+    SSLContext fresh = mesh.credentials(Role.SERVICE, "ads").sslContext(peer -> true);
+    try (var socket =
+        (SSLSocket)
+            fresh.getSocketFactory().createSocket("127.0.0.1", URI.create(profiles).getPort())) {
+      return socket.getSession().getPeerCertificates()[0];
+    }
+  }
+
+  private static ApplicationContext client(String property) {
+    return start(
+        "ads",
+        "spring.main.web-application-type=none",
+        "pmesh.services.profiles=" + profiles,
+        property);
   }
 
   @Test
@@ -225,7 +355,9 @@ class ServicesTest {
   @SuppressWarnings("removal")
   private static String template(ApplicationContext caller, String path) {
     try (Scope request = caller.getBean(Enforcer.class).enter("job")) {
-      return caller.getBean(RestTemplate.class).getForObject(profiles + path, String.class);
+      return caller
+          .getBean("template", RestTemplate.class)
+          .getForObject(profiles + path, String.class);
     }
   }
 

@@ -1,0 +1,147 @@
+package dev.pmesh.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.kafka.GuardedKafka;
+import dev.pmesh.kafka.admin.Brokers;
+import dev.pmesh.local.kafka.LocalKafka;
+import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.testkit.TestMesh;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Configuration;
+import org.springframework.kafka.annotation.EnableKafka;
+import org.springframework.kafka.annotation.KafkaListener;
+import org.springframework.kafka.core.ConsumerFactory;
+import org.springframework.kafka.core.DefaultKafkaConsumerFactory;
+import org.springframework.kafka.support.KafkaHeaders;
+import org.springframework.kafka.support.serializer.ErrorHandlingDeserializer;
+import org.springframework.kafka.support.serializer.ParseStringDeserializer;
+import org.springframework.messaging.handler.annotation.Header;
+
+/** Listeners as Spring's manual writes them, on a real broker. */
+class ListenersTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  @AutoClose private static final TestMesh mesh = TestMesh.start(Policies.DATING);
+  private static final List<String> ages = new CopyOnWriteArrayList<>();
+  private static final List<String> groups = new CopyOnWriteArrayList<>();
+  private static final List<Integer> polled = new CopyOnWriteArrayList<>();
+  private static LocalKafka broker;
+  private static ConfigurableApplicationContext app;
+
+  @Configuration(proxyBeanMethods = false)
+  @EnableAutoConfiguration
+  @EnableKafka
+  static class Application {
+    @Bean
+    ConsumerFactory<String, Integer> consumers() {
+      return new DefaultKafkaConsumerFactory<>(
+          Map.of(),
+          new StringDeserializer(),
+          new ErrorHandlingDeserializer<>(
+              new ParseStringDeserializer<>((String text) -> Integer.valueOf(text))));
+    }
+
+    @Bean
+    ListenerCustomizer parking() {
+      return (listener, consumer) -> consumer.deadLetters("t-failed");
+    }
+
+    @KafkaListener(topics = "t-ages", groupId = "ages")
+    void age(ConsumerRecord<String, Integer> record) {
+      ages.add(record.key() + "=" + record.value());
+    }
+
+    @KafkaListener(topics = "t-scores", groupId = "scores")
+    void score(Integer score, @Header(KafkaHeaders.GROUP_ID) String group) {
+      groups.add(group + " got " + score);
+    }
+
+    @KafkaListener(topics = "t-scores", groupId = "polls", batch = "true")
+    void poll(ConsumerRecords<String, Integer> records) {
+      records.forEach(record -> polled.add(record.value()));
+    }
+  }
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    broker = LocalKafka.start(dir, 1, mesh::credentials);
+    try (Brokers admin =
+        Brokers.connect(mesh.credentials(Role.OPERATOR, "test"), broker.bootstrap())) {
+      admin.awaitReady(1, PATIENCE);
+      admin.applyAcls(mesh.policy());
+      admin.createTopics(Map.of("t-ages", 1, "t-scores", 1, "t-failed", 1));
+    }
+    app =
+        new SpringApplicationBuilder(Application.class)
+            .initializers(
+                it -> it.getBeanFactory().registerSingleton("enforcer", mesh.enforcer("profiles")))
+            .properties(
+                "spring.main.web-application-type=none", "pmesh.kafka=" + broker.bootstrap())
+            .run();
+    send("t-scores", "ann", "7");
+  }
+
+  @AfterAll
+  static void stop() {
+    try (LocalKafka running = broker) {
+      app.close();
+    }
+  }
+
+  @Test
+  void aRecordThatCannotBeReadIsParkedAndOnlyATombstoneArrivesAsNull() {
+    send("t-ages", "ann", "thirty");
+    send("t-ages", "bo", null);
+    send("t-ages", "cy", "40");
+
+    await().atMost(PATIENCE).until(() -> ages.contains("cy=40"));
+    assertThat(ages).containsOnly("bo=null", "cy=40");
+    List<String> parked = new CopyOnWriteArrayList<>();
+    try (var reader =
+        app.getBean(GuardedKafka.class)
+            .consumer("reader", new StringDeserializer(), new StringDeserializer())
+            .topics("t-failed")
+            .start(record -> parked.add(record.value()))) {
+      await().atMost(PATIENCE).until(() -> parked.contains("thirty"));
+    }
+  }
+
+  @Test
+  void aListenerCanTakeItsGroup() {
+    await().atMost(PATIENCE).until(() -> groups.contains("scores got 7"));
+  }
+
+  @Test
+  void aBatchListenerCanTakeConsumerRecords() {
+    await().atMost(PATIENCE).until(() -> polled.contains(7));
+  }
+
+  private static void send(String topic, String key, String value) {
+    try (Scope request = mesh.enforcer("profiles").enter("job");
+        var producer =
+            app.getBean(GuardedKafka.class)
+                .producer(new StringSerializer(), new StringSerializer())) {
+      var unused = producer.send(new ProducerRecord<>(topic, key, value));
+    }
+  }
+}
