@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.pmesh.enforcer.RefusedException.Reason;
+import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.FlowCount;
@@ -82,6 +83,35 @@ class OutcomesTest extends MeshFixture {
             .label(List.of("height"));
     assertRefused(Reason.STALE_POLICY, () -> gate.check(newer, gate.self(), "ranker", ""));
     assertThat(mesh.audit()).isEmpty();
+  }
+
+  @Test
+  void aHandOverIsCountedOnceByItsFinalVerdictWhateverThePeersKind() {
+    mesh.apply(
+        POLICY.replace("  ad-log:", "  vault: {kind: table, purposes: [matchmaking]}\n  ad-log:"));
+    try (Scope request = enforcer.enter("home")) {
+      readReligion();
+      handOver("ranker");
+      assertBlocked(() -> handOver("gateway"));
+      assertBlocked(() -> handOver("vault"));
+    }
+    enforcer.close();
+
+    assertThat(mesh.tallies().stream().flatMap(tally -> tally.flows().stream()))
+        .filteredOn(flow -> flow.label().covers(religion))
+        .extracting(FlowCount::destination, FlowCount::outcome, FlowCount::count)
+        .containsExactlyInAnyOrder(
+            tuple("ranker", Outcome.ALLOWED, 1L),
+            tuple("gateway", Outcome.BLOCKED, 1L),
+            tuple("vault", Outcome.BLOCKED, 1L));
+    assertThat(mesh.audit()).hasSize(2).allMatch(event -> event.label().covers(religion));
+  }
+
+  private void handOver(String peer) {
+    Zone zone = Zone.current();
+    try (HandOver bytes = HandOver.begin(gate, zone, zone.label(), gate.target(peer), stop -> {})) {
+      bytes.require();
+    }
   }
 
   @Test

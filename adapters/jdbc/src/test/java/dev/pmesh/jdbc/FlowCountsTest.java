@@ -84,6 +84,15 @@ class FlowCountsTest extends OnDatabase {
         .contains("t_g.a", "t_g.g");
   }
 
+  @Test
+  void writeToATableNamedLikeAServiceIsCounted() throws SQLException {
+    site.create("CREATE TABLE ads (id int PRIMARY KEY)");
+    site.write("INSERT INTO ads VALUES (1)", "clicks");
+
+    assertThat(counted(Outcome.ALLOWED)).extracting(FlowCount::destination).contains("ads");
+    assertThat(counted(Outcome.LISTED)).extracting(FlowCount::destination).contains("ads");
+  }
+
   private List<FlowCount> counted(Outcome outcome) {
     site.mesh.enforcer("app").close();
     return site.mesh.tallies().stream()

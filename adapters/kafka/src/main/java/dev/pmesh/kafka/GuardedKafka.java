@@ -84,7 +84,7 @@ public final class GuardedKafka {
     if (topics.size() >= MAX_TOPICS_KEPT) {
       topics.clear();
     }
-    return topics.computeIfAbsent(name, n -> new Topic(n, gate.target(n)));
+    return topics.computeIfAbsent(name, n -> new Topic(n, gate.target(n).asStore()));
   }
 
   LabelReader labelReader() {

@@ -21,10 +21,13 @@ final class FlowCounter {
   private final AtomicReferenceArray<Flow> slots = new AtomicReferenceArray<>(SLOTS);
 
   /** Flows whose slots were all taken, which happens long before the table is full. */
-  private final Map<FlowCount, Long> spilled = new ConcurrentHashMap<>();
+  private final Map<Counted, Long> spilled = new ConcurrentHashMap<>();
 
   private final LongAdder uncounted = new LongAdder();
   private List<Flow> evicted = List.of();
+
+  /** A count, with what its adapter found at the destination. */
+  record Counted(FlowCount flow, Target.Role role) {}
 
   /** Its own counter, with its hash beside it: in a busy service each object is a cache miss. */
   private static final class Flow extends LongAdder {
@@ -50,9 +53,11 @@ final class FlowCounter {
       this.outcome = outcome;
     }
 
-    FlowCount take() {
+    Counted take() {
       List<String> through = origin == null ? List.of() : origin.through();
-      return new FlowCount(source, through, target.name(), label, outcome, sumThenReset());
+      return new Counted(
+          new FlowCount(source, through, target.name(), label, outcome, sumThenReset()),
+          target.role);
     }
   }
 
@@ -94,7 +99,7 @@ final class FlowCounter {
     spill(new Flow(hash, source, origin, target, label, outcome).take());
   }
 
-  private void spill(FlowCount flow) {
+  private void spill(Counted flow) {
     if (spilled.size() < MAX_SPILLED || spilled.containsKey(flow)) {
       spilled.merge(flow, 1L, Long::sum);
     } else {
@@ -103,26 +108,27 @@ final class FlowCounter {
   }
 
   /** Takes the counts since the last call, and frees the slots of flows that were idle. */
-  synchronized List<FlowCount> collect() {
-    List<FlowCount> counts = new ArrayList<>();
+  synchronized List<Counted> collect() {
+    List<Counted> counts = new ArrayList<>();
     // A thread may have counted into a flow just as it lost its slot.
-    evicted.stream().map(Flow::take).filter(count -> count.count() > 0).forEach(counts::add);
+    evicted.stream().map(Flow::take).filter(count -> count.flow.count() > 0).forEach(counts::add);
     evicted = new ArrayList<>();
     for (int index = 0; index < SLOTS; index++) {
       Flow flow = slots.get(index);
       if (flow == null) {
         continue;
       }
-      FlowCount count = flow.take();
-      if (count.count() > 0) {
+      Counted count = flow.take();
+      if (count.flow.count() > 0) {
         counts.add(count);
       } else {
         slots.set(index, null);
         evicted.add(flow);
       }
     }
-    for (FlowCount flow : List.copyOf(spilled.keySet())) {
-      counts.add(flow.with(flow.outcome(), Objects.requireNonNull(spilled.remove(flow))));
+    for (Counted key : List.copyOf(spilled.keySet())) {
+      long times = Objects.requireNonNull(spilled.remove(key));
+      counts.add(new Counted(key.flow.with(key.flow.outcome(), times), key.role));
     }
     return counts;
   }

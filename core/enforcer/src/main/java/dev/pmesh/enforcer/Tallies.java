@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer;
 
 import dev.pmesh.policy.Kind;
+import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditSink;
 import dev.pmesh.protocol.audit.FlowCount;
@@ -9,9 +10,11 @@ import dev.pmesh.protocol.audit.FlowReplay;
 import dev.pmesh.protocol.audit.Tally;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -73,10 +76,18 @@ final class Tallies {
   private List<FlowCount> flowCounts(Policy policy) {
     Policy candidate = lease.candidate();
     List<FlowCount> counts = new ArrayList<>();
-    for (FlowCount flow : flows.collect()) {
+    Set<String> disguised = new HashSet<>();
+    for (FlowCounter.Counted counted : flows.collect()) {
+      FlowCount flow = counted.flow();
+      String to = flow.destination();
+      Kind declared = policy.destination(to).kind();
+      if (counted.role() == Target.Role.STORE && !declared.isStore() && disguised.add(to)) {
+        counts.add(new FlowCount(to, to, Label.PUBLIC, Outcome.LISTED, 1));
+      }
       if (flow.outcome() == Outcome.ALLOWED
-          && !flow.destination().equals(self.name())
-          && policy.destination(flow.destination()).kind() == Kind.SERVICE) {
+          && counted.role() == Target.Role.ANY
+          && !to.equals(self.name())
+          && declared == Kind.SERVICE) {
         continue; // The receiver counts what really arrived.
       }
       counts.add(flow);

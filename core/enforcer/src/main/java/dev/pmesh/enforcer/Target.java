@@ -1,16 +1,38 @@
 package dev.pmesh.enforcer;
 
+import com.google.common.base.Suppliers;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A destination's name, which stays good across policy versions. Adapters keep one a peer. */
 public final class Target extends PerVersion<Destination, RuntimeException> {
+  /** What an adapter has found at the name, whatever kind the policy gives it. */
+  enum Role {
+    ANY,
+    STORE,
+    EXIT
+  }
+
   private final String name;
   final int nameHash;
+  final Role role;
+  private final Supplier<Target> store = Suppliers.memoize(() -> as(Role.STORE));
+  private final Supplier<Target> exit = Suppliers.memoize(() -> as(Role.EXIT));
+
+  /** Held so that the gate, which keeps targets weakly, goes on giving the same ones. */
+  private final Target named;
 
   Target(String name) {
+    this(name, Role.ANY, null);
+  }
+
+  private Target(String name, Role role, @Nullable Target named) {
+    this.role = role;
+    this.named = named == null ? this : named;
     this.name = name;
     this.nameHash = name.hashCode();
   }
@@ -19,9 +41,24 @@ public final class Target extends PerVersion<Destination, RuntimeException> {
     return name;
   }
 
+  /** The table or topic of this name. Its flows are counted by those who use it. */
+  public Target asStore() {
+    return named.store.get();
+  }
+
+  /** The place of this name that has no enforcer. See {@link Destination#asExit}. */
+  public Target asExit() {
+    return named.exit.get();
+  }
+
+  private Target as(Role found) {
+    return new Target(name, found, this);
+  }
+
   @Override
   protected Destination lookUp(Policy policy) {
-    return policy.destination(name);
+    Destination destination = policy.destination(name);
+    return role == Role.EXIT ? destination.asExit() : destination;
   }
 
   boolean allows(Policy policy, Label label) {

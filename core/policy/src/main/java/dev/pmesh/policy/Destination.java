@@ -15,14 +15,40 @@ public final class Destination {
 
   private final boolean carrier;
 
+  /** Why nothing may come here, or null. */
+  private final @Nullable String bar;
+
   Destination(
       String name, Rules rules, Vocabulary vocabulary, Rule.Place place, @Nullable Mask mask) {
+    this(name, rules, vocabulary, place, mask, null);
+  }
+
+  private Destination(
+      String name,
+      Rules rules,
+      Vocabulary vocabulary,
+      Rule.Place place,
+      @Nullable Mask mask,
+      @Nullable String bar) {
+    this.bar = bar;
     this.name = name;
     this.rules = rules;
     this.vocabulary = vocabulary;
     this.place = place;
     this.mask = mask;
-    this.carrier = place.kind() != Kind.UNKNOWN && place.carrier();
+    this.carrier = place.kind() != Kind.UNKNOWN && place.carrier() && bar == null;
+  }
+
+  /**
+   * The same name as a place where labels end, such as a peer with no enforcer. The entry of a
+   * carrier or a store was approved for a place whose exits are checked, so it admits nothing here.
+   */
+  public Destination asExit() {
+    if (!carrier && !kind().isStore()) {
+      return this;
+    }
+    String why = carrier ? "a carrier needs an enforcer" : "a table or topic needs an adapter";
+    return new Destination(name, rules, vocabulary, place, null, why);
   }
 
   /** Decides whether the label may flow here. It allocates nothing. */
@@ -38,7 +64,7 @@ public final class Destination {
     if (!vocabulary.knows(label)) {
       return Reason.UNKNOWN_ID;
     }
-    String obstacle = mask == null ? null : mask.obstacle(label);
+    String obstacle = mask == null ? bar : mask.obstacle(label);
     return obstacle != null
         ? obstacle
         : rules
@@ -49,7 +75,9 @@ public final class Destination {
 
   /** Explains {@link #check} in words. It is far slower. */
   public Reason why(Label label) {
-    return new Explanation(rules, vocabulary, this, label).reason();
+    return bar != null
+        ? new Reason(bar, bar, 0, "", List.of())
+        : new Explanation(rules, vocabulary, this, label).reason();
   }
 
   /** The name that was asked for, also where a prefix matched it. */

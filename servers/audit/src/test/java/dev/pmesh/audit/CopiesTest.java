@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import dev.pmesh.audit.copies.CopyFinder;
 import dev.pmesh.audit.copies.Debt;
 import dev.pmesh.audit.copies.Evidence;
+import dev.pmesh.audit.copies.Sightings;
 import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.audit.query.FlowReport;
 import dev.pmesh.audit.report.CopiesView;
@@ -21,6 +22,7 @@ import dev.pmesh.protocol.audit.wire.Reporter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -166,9 +168,12 @@ class CopiesTest {
             .addSpans(1)
             .addSpans(2)
             .build();
-    assertThat(weigh(whole, 0, 0, Map.of("w1", "down"))).isEqualTo(complete(List.of()));
+    Evidence noGap =
+        new Evidence(
+            List.of(), Map.of(), List.of(), new Sightings(Set.of(), Set.of("app")), Map.of());
+    assertThat(weigh(whole, 0, 0, Map.of("w1", "down"))).isEqualTo(noGap);
     Reporter stopped = whole.toBuilder().setRollCall(0).setSawLast(true).build();
-    assertThat(weigh(stopped, 0, 0, Map.of())).isEqualTo(complete(List.of()));
+    assertThat(weigh(stopped, 0, 0, Map.of())).isEqualTo(noGap);
 
     for (Reporter.Builder flawed :
         List.of(

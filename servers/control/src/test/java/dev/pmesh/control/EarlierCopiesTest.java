@@ -11,10 +11,14 @@ import dev.pmesh.audit.report.CopiesView;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.internal.audit.AuditClient;
 import dev.pmesh.local.Child;
+import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
+import dev.pmesh.protocol.internal.link.Adoption;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Change;
 import dev.pmesh.protocol.wire.CommitRequest;
@@ -49,6 +53,15 @@ class EarlierCopiesTest {
         ranker: {kind: service, purposes: [matchmaking]}
         "t_*": {kind: table, carrier: true}
         events: {kind: topic, carrier: true}
+        profiles: {kind: service, carrier: true}
+        exports: {kind: sink, purposes: [matchmaking]}
+        mailer: {kind: sink, purposes: [matchmaking]}
+        answers: {kind: topic, carrier: true}
+        relay: {kind: service, carrier: true}
+        importer: {kind: service, carrier: true}
+        clerk: {kind: service, carrier: true}
+      declassifiers:
+        mistake: {by: [importer], remove: [religion], approved_by: [privacy]}
       sources:
       """;
 
@@ -60,7 +73,8 @@ class EarlierCopiesTest {
   static void start(@TempDir Path dir) {
     plane = new Plane(dir, 3, Duration.ofSeconds(3));
     privacy = plane.client(Role.OWNER, "privacy");
-    List.of("profile", "survey", "poll", "quiz", "form").forEach(route -> sources.put(route, ""));
+    List.of("profile", "survey", "poll", "quiz", "form", "bio", "essay", "plain-app", "answers")
+        .forEach(route -> sources.put(route, ""));
     plane.admin.apply(with());
   }
 
@@ -145,6 +159,77 @@ class EarlierCopiesTest {
 
   @Test
   @Order(4)
+  void copyIsFoundWhateverKindThePolicyGivesItsStoreOrTheServiceBeforeIt() {
+    try (Enforcer clerk = plane.enforcer("clerk");
+        Enforcer mailer = plane.enforcer("mailer")) {
+      Gate gate = clerk.gate();
+      try (Scope request = clerk.enter("bio")) {
+        gate.send(gate.target("profiles").asStore());
+        gate.send(gate.target("exports").asStore());
+        gate.send(gate.target("mailer"));
+      }
+      store(mailer, "profile", "t_mailed");
+
+      assertThat(open(with("bio"))).containsExactly("exports", "profiles", "t_mailed");
+      apply("bio", "exports", "profiles", "t_mailed");
+    }
+  }
+
+  @Test
+  @Order(5)
+  void copyThatHadTheCategoryByChanceIsOpenOnceItsLabelWasCorrected() {
+    try (Enforcer importer = plane.enforcer("importer");
+        Enforcer relay = plane.enforcer("relay")) {
+      Label religion = importer.label("religion");
+      try (Scope request = importer.enter("essay")) {
+        Zone.current().join(religion, "elsewhere");
+        importer.gate().send(importer.gate().target("t_kept"));
+      }
+      Gate gate = relay.gate();
+      gate.check(religion, gate.self(), "t_kept", "");
+      gate.check(religion, gate.target("t_notes"), "relay", "");
+      gate.check(Label.PUBLIC, gate.target("t_onward"), "t_notes", "");
+      assertThat(open(with("essay"))).isEmpty();
+
+      importer.gate().record(event(AuditEvent.Kind.CORRECTION, religion, "t_notes", "mistake", ""));
+
+      assertThat(open(with("essay"))).containsExactly("t_notes", "t_onward");
+      apply("essay", "t_notes", "t_onward");
+    }
+  }
+
+  @Test
+  @Order(6)
+  void topicThatAPlainProducerWasLetWriteHoldsItsCopies() {
+    assertThat(open(with("plain-app"))).isEmpty();
+    String stored =
+        "assume the source label for bare records, and let [other, plain-app] write them";
+    assertThat(Adoption.words(List.of("other", "plain-app"))).isEqualTo(stored);
+    try (var audit = new AuditClient(plane.credentials(Role.ADMIN, "ada"), plane.admin::cells)) {
+      audit
+          .append(event(AuditEvent.Kind.DECISION, Label.PUBLIC, "admin:ada", "answers", stored))
+          .join();
+    }
+    plane.admin.registry().compareAndSet("kafka/its-id", null, new byte[] {1});
+
+    assertThatThrownBy(() -> plane.admin.apply(with("plain-app"))).hasMessageContaining("answers");
+    apply("plain-app", "answers");
+  }
+
+  private static AuditEvent event(
+      AuditEvent.Kind kind, Label label, String from, String to, String rule) {
+    return new AuditEvent(kind, label, from, to, rule, 1, "", List.of(), 1);
+  }
+
+  private static List<String> open(String text) {
+    return copies(text).stores().stream()
+        .filter(some -> !some.open().isEmpty())
+        .flatMap(some -> some.names().stream())
+        .toList();
+  }
+
+  @Test
+  @Order(7)
   void afterAnEnforcerDiedAllThatThePolicyAllowedIsOpenButNotForANewRoute() {
     Path credentials = plane.credentialsDir(Role.SERVICE, "gateway");
     plane.credentials(Role.SERVICE, "gateway");

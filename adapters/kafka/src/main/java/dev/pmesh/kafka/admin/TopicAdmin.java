@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.kafka.admin.TopicDecisions.Phase;
 import dev.pmesh.kafka.admin.TopicDecisions.Skip;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.link.Adoption;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -58,7 +59,7 @@ public final class TopicAdmin {
           "the policy's sources must give " + peer + " a label that " + topic + "'s covers");
     }
     decide(
-        "assume the source label for bare records, and let " + plainWriters + " write them",
+        Adoption.words(plainWriters),
         now -> {
           require(now.phase() != Phase.CUT_OVER, topic + " has been cut over, which is final");
           return new TopicDecisions(Phase.ADOPTING, List.of(), now.skips());

@@ -3,6 +3,7 @@ package dev.pmesh.kafka.admin;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.protocol.internal.link.Adoption;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -44,7 +45,7 @@ public record TopicDecisions(Phase phase, List<Long> cutOver, List<Skip> skips) 
   }
 
   static String key(Uuid topicId) {
-    return "kafka/" + topicId;
+    return Adoption.REGISTRY_PREFIX + topicId;
   }
 
   /** The decisions in force. */

@@ -75,9 +75,9 @@ public final class HandOver implements AutoCloseable {
     this.armedThroughout = writes > 0;
     this.gate = gate;
     this.zone = zone;
-    this.target = target;
+    this.target = target.asExit();
     this.abort = abort;
-    this.transfer = gate.tryBegin(zone, label, target);
+    this.transfer = gate.tryBegin(zone, label, this.target);
   }
 
   /**
@@ -105,7 +105,7 @@ public final class HandOver implements AutoCloseable {
   private HandOver start() {
     boolean armed = false;
     try {
-      Denial denied = transfer.denial() != null ? transfer.denial() : arm();
+      Denial denied = transfer.denial() != null ? transfer.denial() : timerDenial();
       if (denied != null) {
         denial = denied;
       }
@@ -119,15 +119,6 @@ public final class HandOver implements AutoCloseable {
       }
     }
     return this;
-  }
-
-  private @Nullable Denial arm() {
-    // A carrier may hold any label only because its exits are checked, and here they are not.
-    if (transfer.destination().carrier()) {
-      return gate.reject(
-          gate.self().name(), target.name(), "a carrier needs an enforcer", zone.id());
-    }
-    return timerDenial();
   }
 
   private @Nullable Denial timerDenial() {

@@ -44,7 +44,10 @@ public record FlowCount(
     DECLASSIFIED,
     /** Made of data that was there already: a join's whole result, or a table's own values. */
     DERIVED,
-    /** No data moved. {@code through} has all of a table's columns that need no source. */
+    /**
+     * No data moved. The name is a store's, and {@code through} has all of a table's columns that
+     * need no source, or nothing.
+     */
     LISTED,
     /**
      * No data moved. The source is a table or column that has also had the names in {@code

@@ -73,7 +73,7 @@ final class Allowance {
 
   /** What a recorded destination is. One that was ever a store may still hold data. */
   Kind kind(String destination) {
-    return kinds.getOrDefault(destination, Kind.TABLE);
+    return evidence.sightings().kind(destination, kinds.getOrDefault(destination, Kind.TABLE));
   }
 
   boolean exposes(String source) {
@@ -108,6 +108,14 @@ final class Allowance {
                 unreached.put(place, entry);
               }
             });
+    for (String store : evidence.sightings().stores()) {
+      policy
+          .rules()
+          .entryFor(store)
+          .flatMap(policy.rules().destinations()::find)
+          .filter(place -> !place.kind().isStore())
+          .ifPresent(place -> unreached.put(place, store));
+    }
   }
 
   private boolean becomesReadable(Policy policy, String source, Label gain) {

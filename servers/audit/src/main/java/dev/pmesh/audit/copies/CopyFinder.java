@@ -28,6 +28,7 @@ public final class CopyFinder {
   private final Aliases aliases;
   private final Allowance allowance;
   private final Lineage lineage;
+  private final Set<String> guarded;
   private final Map<String, Map<String, State>> states = new TreeMap<>();
   private final Map<String, List<String>> paths = new HashMap<>();
   private final Set<String> services = new TreeSet<>();
@@ -48,7 +49,16 @@ public final class CopyFinder {
     }
     // Work that began under an older version can still write where only the next one lets it.
     this.allowance = new Allowance(evidence, gains, Iterables.concat(versions, List.of(next)));
-    this.lineage = new Lineage(evidence.flows(), next, allowance::kind);
+    Map<String, Label> corrected = new HashMap<>();
+    evidence
+        .corrected()
+        .forEach(
+            (table, label) ->
+                aliases
+                    .of(List.of(table))
+                    .forEach(name -> corrected.merge(name, label, Label::join)));
+    this.lineage = new Lineage(evidence.flows(), next, allowance::kind, corrected);
+    this.guarded = evidence.sightings().services();
   }
 
   /**
@@ -93,7 +103,8 @@ public final class CopyFinder {
       if (allowance.kind(place).isStore()) {
         paths.computeIfAbsent(place, spread::pathTo);
         note(place, part, category, waived.contains(place));
-      } else {
+      }
+      if (!allowance.kind(place).isStore() || guarded.contains(place)) {
         services.add(place);
       }
     }

@@ -1,12 +1,19 @@
 package dev.pmesh.audit.copies;
 
+import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.audit.query.FlowReport;
+import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.audit.wire.Reporter;
+import dev.pmesh.protocol.internal.link.Adoption;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -14,9 +21,20 @@ import java.util.TreeMap;
  *
  * @param blindServices those that may have carried other flows too, each with the cause
  * @param blindToAll causes for which any service may have
+ * @param corrected for each table, all that its labels held before a correction lowered them
  */
 public record Evidence(
-    List<FlowCount> flows, Map<String, String> blindServices, List<String> blindToAll) {
+    List<FlowCount> flows,
+    Map<String, String> blindServices,
+    List<String> blindToAll,
+    Sightings sightings,
+    Map<String, Label> corrected) {
+
+  /** The evidence of counts alone. */
+  public Evidence(
+      List<FlowCount> flows, Map<String, String> blindServices, List<String> blindToAll) {
+    this(flows, blindServices, blindToAll, Sightings.of(flows, Set.of()), Map.of());
+  }
 
   /** No flows at all, for this cause. */
   public static Evidence none(String cause) {
@@ -43,18 +61,40 @@ public record Evidence(
     if (report.keptFromMillis() > foundedMillis) {
       all.add("the oldest counts are past retention");
     }
-    // Each report is on two wardens.
-    if (report.completeness().unreached().size() > 1) {
-      all.add("the audit is " + report.completeness());
+    return new Evidence(report.total().flows(), blind, all, Sightings.of(report), Map.of())
+        .doubting(report.completeness());
+  }
+
+  /** The same, with the corrections and adoptions among these records. Neither is in any count. */
+  public Evidence with(List<AuditEvent> records) {
+    List<FlowCount> more = new ArrayList<>(flows);
+    Map<String, Label> lowered = new HashMap<>(corrected);
+    Set<String> stores = new HashSet<>(sightings.stores());
+    for (AuditEvent event : records) {
+      Label label = event.label();
+      if (event.kind() == AuditEvent.Kind.CORRECTION && label != null) {
+        lowered.merge(event.source(), label, Label::join);
+      }
+      for (String writer : Adoption.writers(event)) {
+        more.add(
+            new FlowCount(writer, event.destination(), Label.PUBLIC, FlowCount.Outcome.ALLOWED, 1));
+        stores.add(event.destination());
+      }
     }
-    return new Evidence(report.total().flows(), blind, all);
+    return new Evidence(
+        more, blindServices, blindToAll, new Sightings(stores, sightings.services()), lowered);
+  }
+
+  /** The same, with a doubt if an answer may lack something. Each record is on two wardens. */
+  public Evidence doubting(Completeness answer) {
+    return answer.unreached().size() > 1 ? doubting("the audit is " + answer) : this;
   }
 
   /** The same, with one more cause for which any flow may be missing. */
   public Evidence doubting(String cause) {
     List<String> all = new ArrayList<>(blindToAll);
     all.add(cause);
-    return new Evidence(flows, blindServices, all);
+    return new Evidence(flows, blindServices, all, sightings, corrected);
   }
 
   private static Optional<String> flaw(Reporter reporter, long rollCall) {

@@ -2,6 +2,7 @@ package dev.pmesh.audit.copies;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -9,7 +10,6 @@ import dev.pmesh.protocol.audit.FlowCount;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,13 +25,20 @@ public final class Lineage {
   private final ListMultimap<String, FlowCount> leaving = ArrayListMultimap.create();
   private final Policy declassifiers;
   private final Function<String, Kind> kinds;
+  private final Map<String, Label> corrected;
 
   /**
    * Indexes the flows that took place.
    *
    * @param declassifiers the policy whose declassifiers may take a gained category off again
+   * @param corrected as in {@link Evidence}
    */
-  public Lineage(List<FlowCount> flows, Policy declassifiers, Function<String, Kind> kinds) {
+  public Lineage(
+      List<FlowCount> flows,
+      Policy declassifiers,
+      Function<String, Kind> kinds,
+      Map<String, Label> corrected) {
+    this.corrected = corrected;
     this.declassifiers = declassifiers;
     this.kinds = kinds;
     for (FlowCount flow : flows) {
@@ -56,13 +63,23 @@ public final class Lineage {
     private final Map<String, List<FlowCount>> untouched = new HashMap<>();
     private final Map<String, List<Label>> arrived = new HashMap<>();
 
-    /** For each place reached, the one from which it first was. */
-    private final Map<String, String> from = new LinkedHashMap<>();
+    /** For each place that the data came to, the one from which it first did. */
+    private final Map<String, String> from = new HashMap<>();
+
+    private final Set<String> reached = new LinkedHashSet<>();
+
+    /**
+     * Data can have the part by chance, from something else that its request held. That is as good
+     * as its own, except in these tables, where a correction may have taken it off.
+     */
+    private final Set<String> lowered;
 
     private final Set<String> starts = new LinkedHashSet<>();
 
     private Spread(Label lacking) {
       this.lacking = lacking;
+      this.lowered =
+          Set.copyOf(Maps.filterValues(corrected, label -> label.covers(lacking)).keySet());
     }
 
     /** Adds all that left these sources. */
@@ -80,9 +97,9 @@ public final class Lineage {
       return carriers;
     }
 
-    /** The places that may have got it, nearest first. */
+    /** The places that may have got it without the part, nearest first. */
     Set<String> reached() {
-      return from.keySet();
+      return reached;
     }
 
     /** One way from a source to a place that was reached, with both ends. */
@@ -99,7 +116,9 @@ public final class Lineage {
       Queue<Arrival> queue = new ArrayDeque<>(first);
       for (Arrival at = queue.poll(); at != null; at = queue.poll()) {
         for (FlowCount flow : take(at)) {
-          carriers.add(flow);
+          if (!flow.label().covers(lacking)) {
+            carriers.add(flow);
+          }
           pass(flow, at.place, queue);
         }
       }
@@ -115,7 +134,7 @@ public final class Lineage {
       List<FlowCount> taken = new ArrayList<>();
       List<FlowCount> left = new ArrayList<>();
       for (FlowCount flow : untouched.getOrDefault(at.place, leaving.get(at.place))) {
-        if (!flow.label().covers(lacking)) {
+        if (!flow.label().covers(lacking) || !lowered.isEmpty()) {
           (flow.label().covers(at.label) ? taken : left).add(flow);
         }
       }
@@ -125,21 +144,26 @@ public final class Lineage {
 
     private void pass(FlowCount flow, String place, Queue<Arrival> queue) {
       String to = flow.destination();
+      boolean covered = flow.label().covers(lacking) && !lowered.contains(to);
+      Label least = covered ? lacking : Label.PUBLIC;
       if (flow.outcome() == FlowCount.Outcome.DECLASSIFIED) {
         // Its rule may have been another then, so the result may have had any label.
         if (declassifiers
             .declassifier(to)
             .map(d -> d.apply(lacking).covers(lacking))
             .orElse(true)) {
-          queue.add(new Arrival(place, Label.PUBLIC));
+          queue.add(new Arrival(place, least));
         }
         return;
       }
       Kind kind = kinds.apply(to);
       if (kind != Kind.SINK) {
         from.putIfAbsent(to, place);
+        if (!covered) {
+          reached.add(to);
+        }
         // A stored label may have been corrected since, and a new source covers the whole store.
-        queue.add(new Arrival(to, kind.isStore() ? Label.PUBLIC : flow.label()));
+        queue.add(new Arrival(to, kind.isStore() ? least : flow.label()));
       }
     }
   }

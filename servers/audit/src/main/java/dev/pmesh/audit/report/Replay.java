@@ -1,6 +1,7 @@
 package dev.pmesh.audit.report;
 
 import dev.pmesh.audit.copies.Lineage;
+import dev.pmesh.audit.copies.Sightings;
 import dev.pmesh.audit.query.FlowReport;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -43,7 +44,7 @@ public record Replay(
   public static Replay of(FlowReport report, Policy current, Policy candidate) {
     List<FlowCount> flows = report.total().flows();
     FlowReplay retrial = new FlowReplay(current, candidate);
-    Map<FlowCount, Label> upstream = upstream(flows, retrial);
+    Map<FlowCount, Label> upstream = upstream(flows, Sightings.of(report), retrial);
     Map<Boolean, List<FlowCount>> breaks =
         flows.stream().collect(Collectors.partitioningBy(flow -> retrial.breaks(flow).isPresent()));
     List<FlowCount> others = breaks.getOrDefault(false, List.of());
@@ -68,9 +69,15 @@ public record Replay(
   }
 
   /** What each flow may gain from the flows before it. */
-  private static Map<FlowCount, Label> upstream(List<FlowCount> flows, FlowReplay retrial) {
+  private static Map<FlowCount, Label> upstream(
+      List<FlowCount> flows, Sightings seen, FlowReplay retrial) {
     Policy current = retrial.current();
-    Lineage lineage = new Lineage(flows, retrial.candidate(), to -> current.destination(to).kind());
+    Lineage lineage =
+        new Lineage(
+            flows,
+            retrial.candidate(),
+            to -> seen.kind(to, current.destination(to).kind()),
+            Map.of());
     Map<Label, Lineage.Spread> spreads = new HashMap<>();
     Growth.between(current, retrial.candidate())
         .sources()

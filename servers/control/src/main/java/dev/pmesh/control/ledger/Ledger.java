@@ -123,6 +123,10 @@ public final class Ledger {
     return records.read(request);
   }
 
+  public synchronized boolean hasValueUnder(String prefix) {
+    return records.hasValueUnder(prefix);
+  }
+
   /** How a recent command with this id ended. */
   public synchronized Optional<Outcome> outcome(long id) {
     return Optional.ofNullable(done.get(id));

@@ -48,6 +48,10 @@ final class Records {
     writtenSinceLoss.clear();
   }
 
+  boolean hasValueUnder(String prefix) {
+    return values.keySet().stream().anyMatch(key -> key.startsWith(prefix));
+  }
+
   RegistryReply read(RegistryRequest request) {
     RegistryReply.Builder reply = RegistryReply.newBuilder();
     String key = request.getKey();

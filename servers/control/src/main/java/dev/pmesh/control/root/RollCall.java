@@ -4,9 +4,13 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Empty;
 import dev.pmesh.audit.copies.Evidence;
 import dev.pmesh.audit.query.AuditReader;
+import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.audit.query.FlowReport;
+import dev.pmesh.audit.query.Search;
 import dev.pmesh.control.ledger.History;
 import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.internal.link.Adoption;
 import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Directory;
@@ -14,6 +18,10 @@ import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Has every enforcer report its counts, and then reads all that were ever reported. */
 record RollCall(Consensus consensus, Credentials credentials) {
@@ -39,12 +47,34 @@ record RollCall(Consensus consensus, Credentials credentials) {
       long founded = history.versions().get(0).getInfo().getCommittedMillis();
       Evidence evidence =
           Evidence.of(audit.flows(Instant.EPOCH, END), directory.getRollCall(), founded);
+      for (Search search : uncounted(ledger)) {
+        List<AuditEvent> records = new ArrayList<>();
+        Completeness answer = audit.search(search, found -> records.add(found.event()));
+        evidence = evidence.with(records).doubting(answer);
+      }
       return history.hasHoles()
           ? evidence.doubting("the control plane was once restored")
           : evidence;
     } catch (StatusRuntimeException e) {
       return Evidence.none(String.valueOf(e.getStatus().getDescription()));
     }
+  }
+
+  /** Finds the corrections, by the index of their declassifiers, and the adoptions of topics. */
+  private static List<Search> uncounted(Ledger ledger) {
+    Set<String> declassifiers = new TreeSet<>();
+    ledger
+        .history()
+        .policies(Long.MAX_VALUE)
+        .forEach(policy -> declassifiers.addAll(policy.rules().declassifiers().names()));
+    List<Search> searches = new ArrayList<>();
+    declassifiers.forEach(
+        name -> searches.add(Search.ALL.kind(AuditEvent.Kind.CORRECTION).destination(name)));
+    // This one reads the whole audit.
+    if (ledger.hasValueUnder(Adoption.REGISTRY_PREFIX)) {
+      searches.add(Search.ALL.kind(AuditEvent.Kind.DECISION));
+    }
+    return searches;
   }
 
   private static void awaitAnswers(AuditReader audit, long rollCall) {

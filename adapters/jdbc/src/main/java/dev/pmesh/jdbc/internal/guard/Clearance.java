@@ -116,9 +116,8 @@ final class Clearance {
     for (int i = 0; i < inputs.size(); i++) {
       requireNoDoubt(inputs.get(i).table(), sources, i);
     }
-    for (Target reader : readers.targets()) {
-      countInto(reader);
-    }
+    // What goes on to another reader is checked and counted when it is sent.
+    countInto(gate.self());
   }
 
   /**

@@ -82,7 +82,8 @@ final class Conflicts {
     Gate gate = session.readers().gate();
     List<Input> inputs = new ArrayList<>();
     columns.forEach(
-        (table, read) -> inputs.add(new Input(table, gate.target(table.name()), read, null, true)));
+        (table, read) ->
+            inputs.add(new Input(table, gate.target(table.name()).asStore(), read, null, true)));
     Footprint footprint = new Footprint(inputs, List.copyOf(views), plans.schema().stamp());
     Access access = session.access();
     RowLabels rows = new RowLabels(footprint).addList(access.run(footprint.probe().text()).get(0));

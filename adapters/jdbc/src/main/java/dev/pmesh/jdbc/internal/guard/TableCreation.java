@@ -23,7 +23,7 @@ record TableCreation(
     }
     Relation created = Objects.requireNonNull(plan.analysis().created());
     Gate gate = session.readers().gate();
-    Target table = gate.target(created.displayName());
+    Target table = gate.target(created.displayName()).asStore();
     Clearance inputs = clearance(runner.probe(plan.footprint(), parameters));
     Label before = inputs.check(gate.zone());
     Label label = gate.send(table).join(before);

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Who must approve a change. Owners are read from the policy in force, never from the new file.
@@ -21,7 +22,7 @@ import java.util.function.Predicate;
  * new destination counts as a gain. Otherwise two harmless steps could add up to a loosening.
  */
 public final class Approvals {
-  private static final int MAX_REASONS = 20;
+  private static final int MAX_REASONS = 200;
 
   private final Policy before;
   private final Policy after;
@@ -45,8 +46,9 @@ public final class Approvals {
   }
 
   /**
-   * The owners whose approval it takes to go from a policy to one made from it, each with the first
-   * few reasons. A change that only tightens gives none.
+   * The owners whose approval it takes to go from a policy to one made from it, each with its
+   * reasons, or the first of them and the number of the rest. A change that only tightens gives
+   * none.
    */
   public static Map<String, List<String>> required(Policy before, Policy after) {
     var approvals = new Approvals(before, after);
@@ -58,8 +60,16 @@ public final class Approvals {
     approvals.is.pureFunctions().names().forEach(approvals::pureFunction);
     approvals.is.optOuts().names().forEach(approvals::optOut);
     Map<String, List<String>> required = new TreeMap<>();
-    approvals.reasons.forEach((owner, why) -> required.put(owner, List.copyOf(why)));
+    approvals.reasons.forEach((owner, why) -> required.put(owner, listed(why)));
     return required;
+  }
+
+  private static List<String> listed(Set<String> reasons) {
+    List<String> first = new ArrayList<>(reasons.stream().limit(MAX_REASONS).toList());
+    if (reasons.size() > MAX_REASONS) {
+      first.add("and " + (reasons.size() - MAX_REASONS) + " more, which the diff shows");
+    }
+    return List.copyOf(first);
   }
 
   private void category(String name, Rule.Category old) {
@@ -73,13 +83,10 @@ public final class Approvals {
         .allMatch(n -> was.categories().find(n).equals(is.categories().find(n)))) {
       return;
     }
-    firstPurpose(purpose -> is.permits(name, purpose) && !was.permits(name, purpose))
-        .map(purpose -> name + " may now go to " + purpose)
-        .or(
-            () ->
-                firstPurpose(purpose -> old.bars(purpose) && !now.bars(purpose))
-                    .map(purpose -> "the rule of " + name + " no longer bars " + purpose))
-        .ifPresent(reason -> ask(old.owner(), reason));
+    Predicate<String> opened = purpose -> is.permits(name, purpose) && !was.permits(name, purpose);
+    purposesThat(opened).ifPresent(list -> ask(old.owner(), name + " may now go to " + list));
+    purposesThat(opened.negate().and(purpose -> old.bars(purpose) && !now.bars(purpose)))
+        .ifPresent(list -> ask(old.owner(), "the rule of " + name + " no longer bars " + list));
   }
 
   private void combination(Rule.Combination old) {
@@ -88,8 +95,8 @@ public final class Approvals {
             .filter(now -> now.allOf().stream().allMatch(root -> anyWithin(old.allOf(), root)))
             .flatMap(now -> now.deny().stream())
             .toList();
-    firstPurpose(purpose -> Names.hits(old.deny(), purpose) && !Names.hits(stillDenied, purpose))
-        .ifPresent(purpose -> askAbout(old, " is no longer denied to " + purpose));
+    purposesThat(purpose -> Names.hits(old.deny(), purpose) && !Names.hits(stillDenied, purpose))
+        .ifPresent(list -> askAbout(old, " is no longer denied to " + list));
   }
 
   private void never(Rule.Never old) {
@@ -144,8 +151,7 @@ public final class Approvals {
       }
       String where =
           region.describe() + (now.carrier() ? ", as a carrier" : ", for " + now.purposes());
-      Set<String> gained = region.admitted(after);
-      gained.removeAll(region.admitted(before));
+      Set<String> gained = region.gained(before, after);
       gained.retainAll(Set.copyOf(was.categories().names()));
       for (String category : gained) {
         if (restricted.computeIfAbsent(category, this::isRestricted)) {
@@ -172,7 +178,7 @@ public final class Approvals {
 
   /** The owner of a category that may go anywhere has no say in which destinations exist. */
   private boolean isRestricted(String category) {
-    return firstPurpose(purpose -> !was.permits(category, purpose)).isPresent()
+    return purposes.stream().anyMatch(purpose -> !was.permits(category, purpose))
         || was.combinations().rules().stream()
             .flatMap(rule -> rule.allOf().stream())
             .anyMatch(root -> Names.within(category, root));
@@ -182,8 +188,15 @@ public final class Approvals {
     return names.stream().anyMatch(name -> Names.within(name, root));
   }
 
-  private Optional<String> firstPurpose(Predicate<String> test) {
-    return purposes.stream().filter(test).findFirst();
+  /** All that pass a test, in words. A purpose stands for those below it. */
+  private Optional<String> purposesThat(Predicate<String> test) {
+    Set<String> all =
+        purposes.stream().filter(test).collect(Collectors.toCollection(LinkedHashSet::new));
+    String topmost =
+        all.stream()
+            .filter(name -> Names.lineage(name).stream().filter(all::contains).count() == 1)
+            .collect(Collectors.joining(", "));
+    return Optional.of(topmost).filter(list -> !list.isEmpty());
   }
 
   private void askAbout(Rule.Combination rule, String what) {
@@ -202,9 +215,6 @@ public final class Approvals {
       // An id that a restore set aside has no owner who could ever answer.
       return;
     }
-    Set<String> given = reasons.computeIfAbsent(owner, unused -> new LinkedHashSet<>());
-    if (given.size() < MAX_REASONS) {
-      given.add(reason);
-    }
+    reasons.computeIfAbsent(owner, unused -> new LinkedHashSet<>()).add(reason);
   }
 }

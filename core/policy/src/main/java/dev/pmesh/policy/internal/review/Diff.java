@@ -47,7 +47,7 @@ public record Diff(
       Set<String> wasReleased = region.released(before);
       Set<String> isReleased = region.released(after);
       List<String> where = region.names();
-      add(gained, less(is, was), "%s", where);
+      add(gained, region.gained(before, after), "%s", where);
       add(lost, less(was, is), "%s", where);
       add(gained, less(less(isReleased, was), wasReleased), DECLASSIFIED, where);
       add(lost, less(less(wasReleased, is), isReleased), DECLASSIFIED, where);

@@ -27,7 +27,22 @@ final class Regions {
 
     /** The categories that may, each by itself, flow here under one of the two policies. */
     Set<String> admitted(Policy policy) {
-      Destination destination = policy.destination(names.get(0));
+      return admitted(policy, policy.destination(names.get(0)));
+    }
+
+    /**
+     * Those that may flow here after a change and not before it, to a peer with no enforcer too.
+     */
+    Set<String> gained(Policy from, Policy to) {
+      Set<String> gained = admitted(to);
+      gained.removeAll(admitted(from));
+      Set<String> plain = admitted(to, to.destination(names.get(0)).asExit());
+      plain.removeAll(admitted(from, from.destination(names.get(0)).asExit()));
+      gained.addAll(plain);
+      return gained;
+    }
+
+    private static Set<String> admitted(Policy policy, Destination destination) {
       return policy.rules().categories().names().stream()
           .filter(name -> destination.check(policy.label(List.of(name))) == Verdict.ALLOW)
           .collect(Collectors.toCollection(TreeSet::new));

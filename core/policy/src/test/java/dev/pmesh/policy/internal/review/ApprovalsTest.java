@@ -9,7 +9,9 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Samples;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.policy.World;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +46,9 @@ class ApprovalsTest {
           coarsen:                         | blur:                             | geo
           [ads, training]                  | [ads.targeting, training]         | privacy
           [ads, training]                  | [ads, training], except: [coarsen]| privacy
+          gateway:  {kind: service, carrier: true} | gateway: {kind: sink, purposes: [safety]} | geo product
+          ads_raw_safety: {kind: table     | ads_raw_safety: {kind: sink       | geo product
+          table, carrier: true             | table, purposes: [safety]         | ``
           , compacted: true                | ``                                | geo
           """)
   void namesTheOwnersAffected(String from, String to, String owners) {
@@ -68,6 +73,56 @@ class ApprovalsTest {
             owners(
                 "[a, b]", "{p: {owner: parent, deny: [a]}" + child, "{p: {owner: parent}" + child))
         .containsExactly("child", "parent");
+  }
+
+  @Test
+  void anOutsidePartyUnderACarriersPrefixIsAGainThatNeedsItsOwners() {
+    Policy after =
+        POLICY.next(
+            Samples.edited(
+                "  trainer:",
+                "  ads_raw_vendor: {kind: sink, purposes: [matchmaking.ranking]}\n  trainer:"));
+
+    assertThat(Approvals.required(POLICY, after).get("privacy"))
+        .containsExactly(
+            "profile.religion may now go to ads_raw_vendor, for [matchmaking.ranking]");
+    assertThat(Diff.between(POLICY, after).gained())
+        .anyMatch(
+            f ->
+                f.categories().contains("profile.religion")
+                    && f.destinations().contains("ads_raw_vendor"));
+  }
+
+  @Test
+  void anOwnerIsToldOfEveryPurposeThatOpens() {
+    String text =
+        """
+        purposes: [match, product, ads.targeting]
+        destinations: {}
+        categories: {c: {owner: o, allow: [match]}, d: {owner: p, allow: ["*"]}}
+        combinations: [{all_of: [c, d], deny: [product, ads]}]
+        """;
+    Policy before = Policy.EMPTY.next(text);
+
+    Policy wider = before.next(text.replace("allow: [match]", "allow: [match, product, ads]"));
+    assertThat(Approvals.required(before, wider).get("o"))
+        .containsExactly("c may now go to product, ads");
+    Policy free = before.next(text.replaceAll("combinations.*", ""));
+    assertThat(Approvals.required(before, free).get("p"))
+        .containsExactly("c with d is no longer denied to product, ads");
+  }
+
+  @Test
+  void aListOfReasonsThatIsCutSaysSo() {
+    String head = "purposes: [a]\ndestinations: {}\ncategories: {c: {owner: o, allow: []}}\n";
+    Policy before = Policy.EMPTY.next(head);
+    List<String> functions = IntStream.range(0, 205).mapToObj(i -> "f" + i).toList();
+
+    assertThat(
+            Approvals.required(before, before.next(head + "pure_functions: " + functions)).get("o"))
+        .last()
+        .asString()
+        .startsWith("and 5 more");
   }
 
   @Test
