@@ -3,6 +3,7 @@ package dev.pmesh.jdbc;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.jdbc.internal.guard.Tombstones;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Control;
 import dev.pmesh.jdbc.internal.store.HighWater;
@@ -49,7 +50,8 @@ public final class Correction {
   private record Place(String table, String column, String where) {}
 
   /**
-   * Corrects the rows whose first key column has one of some values, and counts the labels changed.
+   * Corrects the rows whose first key column has one of some values, with the tombstones of their
+   * keys, and counts the labels changed.
    */
   public long rows(String table, List<String> keys) throws SQLException {
     return correct(table, keys.toArray(String[]::new));
@@ -174,7 +176,13 @@ public final class Correction {
     // Without its length, to which a cast would cut a longer key.
     String type = key.type().replaceAll("\\(.*\\)", "").replaceAll("^character$", "bpchar");
     String listed = Sql.quote(key.name()) + " = ANY (?::text[]::" + type + "[])";
-    return List.of(new Place(relation.sqlName(), StoredLabel.COLUMN, listed));
+    // A read of a row joins the tombstone of its key.
+    String buried =
+        "EXISTS (SELECT FROM %s r WHERE r.%s AND %s)"
+            .formatted(relation.sqlName(), listed, new Tombstones(table).isOf("r"));
+    return List.of(
+        new Place(relation.sqlName(), StoredLabel.COLUMN, listed),
+        new Place("pmesh.tombstones g", "label", buried));
   }
 
   private Table find(Installation installation, String name) throws SQLException {

@@ -13,11 +13,14 @@ import java.sql.Types;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +40,13 @@ class BatchTest extends OnDatabase {
           "UPDATE %s r SET body = r.body || ? WHERE id = ? AND n < 3",
           "UPDATE %s SET body = ? WHERE id = ? + 0",
           "DELETE FROM %s WHERE body <> ? AND id = ?");
+
+  private final Map<String, List<String>> sent = new HashMap<>();
+
+  @BeforeEach
+  void watch() {
+    List.of("app", "matcher", "ads").forEach(service -> sent.put(service, site.watch(service)));
+  }
 
   @Test
   void generatedBatchesGiveTheCountsRowsAndLabelsOfTheirEntries() throws SQLException {
@@ -324,10 +334,11 @@ class BatchTest extends OnDatabase {
     return all;
   }
 
-  private boolean lastWasCombined(String service) throws SQLException {
-    String sql =
-        "SELECT 1 FROM pg_stat_activity WHERE datname = current_database()"
-            + " AND usename = 'service:%s' AND strpos(query, 'pmesh_entry') > 0";
-    return !site.admin(sql.formatted(service)).isEmpty();
+  /** Whether the last write that the service has sent, since this was last asked, was combined. */
+  private boolean lastWasCombined(String service) {
+    List<String> texts = sent.get(service);
+    List<String> writes = texts.stream().filter(text -> text.contains("RETURNING")).toList();
+    texts.clear();
+    return !writes.isEmpty() && writes.get(writes.size() - 1).contains("pmesh_entry");
   }
 }

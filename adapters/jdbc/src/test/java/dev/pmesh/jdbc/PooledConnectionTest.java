@@ -10,6 +10,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pool of one connection, so that each borrower gets what the last one left. */
 class PooledConnectionTest extends OnDatabase {
@@ -55,6 +57,41 @@ class PooledConnectionTest extends OnDatabase {
       }
       assertThat(site.admin(IDS)).containsExactly("2");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"failed", "written", "read-only"})
+  void workThatThePoolDidNotSeeIsUndoneAndTheNextBorrowersIsStored(String left)
+      throws SQLException {
+    try (HikariDataSource pool = pool();
+        Scope zone = site.enter("app")) {
+      try (Connection first = pool.getConnection()) {
+        first.setAutoCommit(false);
+        first.setReadOnly(left.equals("read-only"));
+        GuardedConnection guarded = first.unwrap(GuardedConnection.class);
+        switch (left) {
+          case "failed" -> assertFails("22012", () -> Site.run(guarded, "SELECT 1 / 0"));
+          case "written" -> Site.run(guarded, "INSERT INTO notes (id) VALUES (1)");
+          default -> guarded.setTimeZone("Pacific/Chatham");
+        }
+      }
+      try (Connection next = pool.getConnection()) {
+        Site.run(next, "INSERT INTO notes (id) VALUES (2)");
+      }
+      assertThat(site.admin(IDS)).containsExactly("2");
+    }
+  }
+
+  @Test
+  void leavingAutoCommitModeCommitsNothing() throws SQLException {
+    Connection app = site.connection("app");
+    site.write("BEGIN");
+    site.write("INSERT INTO notes (id) VALUES (1)");
+    app.setAutoCommit(false);
+    app.rollback();
+    site.write("INSERT INTO notes (id) VALUES (2)");
+    app.setAutoCommit(true);
+    assertThat(site.admin(IDS)).containsExactly("2");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc;
 
 import com.google.common.collect.Iterables;
+import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
@@ -8,14 +9,24 @@ import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.testkit.TestMesh;
+import java.lang.reflect.InvocationTargetException;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.DataSource;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** A mesh with an enrolled database of its own, and its services. */
@@ -54,6 +65,7 @@ final class Site extends Fixtures implements AutoCloseable {
   final TestMesh mesh;
   final String database;
   private final Server server;
+  private final ExecutorService threads = Executors.newCachedThreadPool();
   private final Map<String, GuardedDataSource> sources = new ConcurrentHashMap<>();
   private final Map<String, Connection> connections = new ConcurrentHashMap<>();
 
@@ -119,6 +131,32 @@ final class Site extends Fixtures implements AutoCloseable {
         service, name -> new GuardedDataSource(mesh.enforcer(name), plain(Role.SERVICE, name)));
   }
 
+  /** Call before a service's first statement. Gives a list to which its guard's are then added. */
+  List<String> watch(String service) {
+    List<String> texts = new CopyOnWriteArrayList<>();
+    DataSource driver = plain(Role.SERVICE, service);
+    DataSource watched =
+        Reflection.newProxy(
+            DataSource.class,
+            (source, getConnection, none) -> {
+              Connection connection = driver.getConnection();
+              return Reflection.newProxy(
+                  Connection.class,
+                  (proxy, method, arguments) -> {
+                    if (method.getName().equals("prepareStatement")) {
+                      texts.add((String) arguments[0]);
+                    }
+                    try {
+                      return method.invoke(connection, arguments);
+                    } catch (InvocationTargetException e) {
+                      throw e.getTargetException();
+                    }
+                  });
+            });
+    sources.put(service, new GuardedDataSource(mesh.enforcer(service), watched));
+    return texts;
+  }
+
   /** The service's one connection, which keeps its prepared statements from call to call. */
   Connection connection(String service) throws SQLException {
     Connection known = connections.get(service);
@@ -153,6 +191,48 @@ final class Site extends Fixtures implements AutoCloseable {
     }
   }
 
+  /** Runs a statement of one parameter as a batch, in a new zone with some categories. */
+  int[] batch(String service, String sql, List<?> values, String... categories)
+      throws SQLException {
+    try (Scope scope = enter(service, categories);
+        PreparedStatement statement = connection(service).prepareStatement(sql)) {
+      for (Object value : values) {
+        statement.setObject(1, value);
+        statement.addBatch();
+      }
+      return statement.executeBatch();
+    }
+  }
+
+  /** Takes locks past the guard, and holds them until the connection is closed. */
+  Connection lock(String sql) throws SQLException {
+    Connection holder = operator();
+    holder.setAutoCommit(false);
+    run(holder, sql);
+    return holder;
+  }
+
+  <T> Future<T> inBackground(Callable<T> work) {
+    return threads.submit(work);
+  }
+
+  /** Starts work, and returns once it waits for a lock. */
+  <T> Future<T> waiting(Callable<T> work) {
+    return waitingFor("%", work);
+  }
+
+  /** The same for one type of lock, as {@code pg_locks} names it. */
+  <T> Future<T> waitingFor(String type, Callable<T> work) {
+    Future<T> result = inBackground(work);
+    String waits = "SELECT 1 FROM pg_locks WHERE NOT granted AND locktype LIKE '" + type + "'";
+    patiently().until(() -> !admin(waits).isEmpty());
+    return result;
+  }
+
+  static ConditionFactory patiently() {
+    return Awaitility.await().atMost(Duration.ofMinutes(1));
+  }
+
   /** The label under which one key of a table is read. */
   List<String> labelOf(String table, Object key) throws SQLException {
     return ask("app", "SELECT id FROM " + table + " WHERE id = ?", key).label();
@@ -164,6 +244,7 @@ final class Site extends Fixtures implements AutoCloseable {
 
   @Override
   public void close() throws SQLException {
+    threads.shutdownNow();
     reconnect();
     sources.values().forEach(GuardedDataSource::close);
     mesh.close();

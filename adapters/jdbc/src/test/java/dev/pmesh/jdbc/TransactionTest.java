@@ -26,6 +26,8 @@ import org.junit.jupiter.api.Test;
 class TransactionTest extends OnDatabase {
   private final ExecutorService pool = Executors.newCachedThreadPool();
 
+  private Connection holder;
+
   @AfterEach
   void stopPool() {
     pool.shutdownNow();
@@ -68,7 +70,7 @@ class TransactionTest extends OnDatabase {
     Future<?> write = heldUpWrite(site);
     CompletableFuture<Void> acknowledged = site.mesh.applyAsync(Site.TIGHTER);
     await().during(Duration.ofMillis(300)).until(() -> !acknowledged.isDone());
-    releaseLock(site);
+    holder.close();
     write.get();
     acknowledged.get();
     assertBlocked(() -> site.ask("matcher", "SELECT body FROM ads_picks WHERE id = 1"));
@@ -80,7 +82,7 @@ class TransactionTest extends OnDatabase {
       Future<?> write = heldUpWrite(brief);
       brief.mesh.dropLeases();
       brief.admin("SELECT pg_sleep(4.1)");
-      releaseLock(brief);
+      holder.close();
       assertThatThrownBy(write::get).hasCauseInstanceOf(RefusedException.class);
       assertThat(brief.admin("SELECT count(*) FROM ads_picks")).containsExactly("0");
     }
@@ -247,21 +249,18 @@ class TransactionTest extends OnDatabase {
     return connection;
   }
 
-  /** A write of location to an ads table that has passed its check, and waits for a lock. */
+  /** A write of location to an ads table whose commit has passed its check, and is held up. */
   private Future<?> heldUpWrite(Site at) throws SQLException {
     String insert = "INSERT INTO ads_picks VALUES (1, 'x')";
-    Connection holder = at.connection("ads");
-    holder.setAutoCommit(false);
-    try (Scope zone = at.enter("ads")) {
-      Site.run(holder, insert);
-    }
+    at.admin(
+        """
+        ALTER FUNCTION pmesh.before RENAME TO punctual;
+        CREATE FUNCTION pmesh.before(deadline float8) RETURNS text LANGUAGE sql
+        AS 'SELECT pg_advisory_xact_lock(1); SELECT pmesh.punctual(deadline)'""");
+    holder = at.lock("SELECT pg_advisory_xact_lock(1)");
     Future<?> write = pool.submit(() -> at.write(insert, "location"));
     awaitWaiter(at);
     return write;
-  }
-
-  private static void releaseLock(Site at) throws SQLException {
-    at.connection("ads").rollback();
   }
 
   private static void awaitWaiter(Site at) {

@@ -22,5 +22,8 @@ public final class Limits {
   /** Result columns of one query, as in PostgreSQL. */
   public static final int COLUMNS = 1_664;
 
+  /** Parameters of one statement, as in PostgreSQL. */
+  public static final int PARAMETERS = 65_535;
+
   private Limits() {}
 }

@@ -33,6 +33,17 @@ public final class Script {
     return statements;
   }
 
+  /** The main keyword of each statement in text written for JDBC, after any WITH. */
+  public static List<String> verbs(String text) {
+    List<String> verbs = new ArrayList<>();
+    Lexer lexer = lexer(text, Lexer.Dialect.JDBC);
+    for (List<Token> next = lexer.nextStatement(); !next.isEmpty(); next = lexer.nextStatement()) {
+      Tokens tokens = new Tokens(next);
+      verbs.add(tokens.get(tokens.afterWith()).text());
+    }
+    return verbs;
+  }
+
   static Lexer lexer(String text, Lexer.Dialect dialect) {
     if (text.length() > Limits.CHARACTERS) {
       throw UntraceableException.tooLarge("characters", Limits.CHARACTERS);

@@ -1,5 +1,6 @@
 package dev.pmesh.query;
 
+import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
@@ -10,9 +11,14 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
+import dev.pmesh.jdbc.ResultWithheldException;
+import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.query.wire.EngineSocketFactory;
+import dev.pmesh.query.wire.Fates;
 import dev.pmesh.query.wire.Labels;
+import dev.pmesh.sql.Script;
+import dev.pmesh.sql.UntraceableException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -20,8 +26,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.core.Parser;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
@@ -35,6 +43,21 @@ import org.postgresql.util.ServerErrorMessage;
 public final class QueryClient implements AutoCloseable {
   private static final int CONNECTIONS = 16;
   private static final int FETCH_ROWS = 1_000;
+  private static final Set<String> CHANGES_ROWS = Set.of("insert", "update", "delete");
+  private static final Set<String> OUTLASTS_A_CALL =
+      Set.of(
+          "begin",
+          "start",
+          "commit",
+          "end",
+          "rollback",
+          "abort",
+          "savepoint",
+          "release",
+          "set",
+          "reset",
+          "discard",
+          "deallocate");
 
   private final Gate gate;
   private final Target target;
@@ -108,39 +131,44 @@ public final class QueryClient implements AutoCloseable {
 
   /** Runs and commits a write, and returns the number of rows that it changed. */
   public long update(String sql, @Nullable Object... arguments) throws SQLException {
-    return run(sql, arguments, false, row -> {});
+    return run(sql, arguments, false, null);
   }
 
-  private long run(String sql, @Nullable Object[] arguments, boolean streamed, RowHandler handler)
+  private long run(
+      String sql, @Nullable Object[] arguments, boolean streamed, @Nullable RowHandler handler)
       throws SQLException {
     Zone zone = gate.zone();
+    String verb = verb(sql);
+    if (!streamed && (verb.equals("create") || CHANGES_ROWS.contains(verb))) {
+      return write(sql, arguments, verb.equals("create"), handler);
+    }
     try (Connection connection = pool.getConnection();
         PreparedStatement statement =
             connection.prepareStatement(Labels.attach(gate.send(target), sql))) {
       PGConnection driver = connection.unwrap(PGConnection.class);
       connection.setAutoCommit(!streamed);
       statement.setFetchSize(FETCH_ROWS);
-      for (int i = 0; i < arguments.length; i++) {
-        statement.setObject(i + 1, arguments[i]);
-      }
+      bind(statement, arguments);
       try {
         long count = 0;
         if (checked(driver, zone, statement::execute)) {
           ResultSet rows = statement.getResultSet();
           for (; checked(driver, zone, rows::next); count++) {
-            handler.handle(rows);
+            if (handler != null) {
+              handler.handle(rows);
+            }
           }
         } else {
           count = statement.getLargeUpdateCount();
         }
         if (streamed) {
-          checked(driver, zone, () -> end(connection, "COMMIT"));
+          commit(connection, zone, gate.send(target));
         }
         return count;
       } catch (SQLException | RuntimeException e) {
         try {
           if (streamed && !connection.isClosed()) {
-            end(connection, "ROLLBACK");
+            end(connection, gate.send(target), "ROLLBACK");
           }
         } catch (SQLException | FlowException alsoFailed) {
           e.addSuppressed(alsoFailed);
@@ -150,41 +178,144 @@ public final class QueryClient implements AutoCloseable {
     }
   }
 
+  /**
+   * Commits only once the answer has passed its check. The caller has seen none of that by then, so
+   * the transaction ends under the label with which it began.
+   *
+   * @param alone whether the statement commits by itself, as CREATE TABLE AS does
+   */
+  private long write(
+      String sql, @Nullable Object[] arguments, boolean alone, @Nullable RowHandler handler)
+      throws SQLException {
+    Zone zone = gate.zone();
+    Label label = gate.send(target);
+    try (Connection connection = pool.getConnection();
+        PreparedStatement statement = connection.prepareStatement(Labels.attach(label, sql))) {
+      PGConnection driver = connection.unwrap(PGConnection.class);
+      connection.setAutoCommit(alone);
+      bind(statement, arguments);
+      if (alone) {
+        answered(driver, zone, statement::execute);
+        requireVisible(zone, driver.getParameterStatus(Labels.STATUS));
+        return statement.getLargeUpdateCount();
+      }
+      try {
+        checked(driver, zone, statement::execute);
+      } catch (SQLException | RuntimeException e) {
+        try {
+          if (!connection.isClosed()) {
+            end(connection, label, "ROLLBACK");
+          }
+        } catch (SQLException alsoFailed) {
+          e.addSuppressed(alsoFailed);
+        }
+        throw e;
+      }
+      String seal = driver.getParameterStatus(Labels.STATUS);
+      commit(connection, zone, label);
+      ResultSet rows = statement.getResultSet();
+      long count = rows == null ? statement.getLargeUpdateCount() : 0;
+      for (; rows != null && rows.next(); count++) {
+        if (handler != null) {
+          requireVisible(zone, seal);
+          handler.handle(rows);
+        }
+      }
+      return count;
+    }
+  }
+
+  /** Checks the result of a write that has been committed. */
+  private void requireVisible(Zone zone, @Nullable String seal) throws SQLException {
+    try {
+      receive(zone, seal);
+    } catch (FlowException denied) {
+      throw new ResultWithheldException(denied);
+    }
+  }
+
+  /** In lower case. What would outlast the call is refused, as the connection is shared. */
+  private static String verb(String sql) throws SQLException {
+    List<String> verbs;
+    try {
+      verbs = Script.verbs(Parser.replaceProcessing(sql, true, true));
+    } catch (UntraceableException e) {
+      throw new SQLException(e.getMessage(), e.sqlState());
+    }
+    for (String verb : verbs) {
+      if (OUTLASTS_A_CALL.contains(verb)) {
+        throw new SQLException(
+            Ascii.toUpperCase(verb)
+                + " is not available in QueryClient, where each call is a transaction on a shared"
+                + " connection: give settings as options of the source",
+            "42000");
+      }
+    }
+    if (verbs.size() > 1) {
+      throw new SQLException("QueryClient takes one statement in each call", "42000");
+    }
+    return verbs.isEmpty() ? "" : verbs.get(0);
+  }
+
+  private static void bind(PreparedStatement statement, @Nullable Object[] arguments)
+      throws SQLException {
+    for (int i = 0; i < arguments.length; i++) {
+      statement.setObject(i + 1, arguments[i]);
+    }
+  }
+
   private interface Exchange {
     boolean run() throws SQLException;
   }
 
-  /** Whether a write stands may depend on what the handler of its rows has read. */
+  /** Its success tells nothing new, and so is not checked. */
+  private void commit(Connection connection, Zone zone, Label label) throws SQLException {
+    answered(connection.unwrap(PGConnection.class), zone, () -> end(connection, label, "COMMIT"));
+  }
+
+  /** Ends a transaction, under the label of all that the choice depends on. */
   @CanIgnoreReturnValue
-  private boolean end(Connection connection, String how) throws SQLException {
+  private static boolean end(Connection connection, Label label, String how) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      return statement.execute(Labels.attach(gate.send(target), how));
+      return statement.execute(Labels.attach(label, how));
     }
   }
 
   /** Whatever the engine answers is checked before the caller learns of it. */
+  @CanIgnoreReturnValue
   private boolean checked(PGConnection driver, Zone zone, Exchange exchange) throws SQLException {
+    boolean outcome = answered(driver, zone, exchange);
+    receive(zone, driver.getParameterStatus(Labels.STATUS));
+    return outcome;
+  }
+
+  /** Checks only an error. */
+  @CanIgnoreReturnValue
+  private boolean answered(PGConnection driver, Zone zone, Exchange exchange) throws SQLException {
     try {
-      boolean outcome = exchange.run();
-      receive(driver, zone);
-      return outcome;
+      return exchange.run();
     } catch (PSQLException e) {
       ServerErrorMessage sent = e.getServerErrorMessage();
       FlowException verdict = sent == null ? null : verdict(sent);
       if (verdict != null) {
         throw verdict;
       }
-      if (sent != null) {
-        receive(driver, zone);
+      try {
+        if (sent != null) {
+          receive(zone, driver.getParameterStatus(Labels.STATUS));
+        }
+      } catch (FlowException denied) {
+        if (Fates.mayHaveCommitted(e)) {
+          throw new SQLException(Fates.text(e.getSQLState()), e.getSQLState());
+        }
+        throw denied;
       }
       throw e;
     }
   }
 
-  private void receive(PGConnection driver, Zone zone) {
-    Denial.requireNone(
-        engine.receive(
-            zone, zone.id(), () -> Labels.decode(driver.getParameterStatus(Labels.STATUS))));
+  private void receive(Zone zone, @Nullable String seal) {
+    Denial.requireNone(engine.receive(zone, zone.id(), () -> Labels.decode(seal)));
   }
 
   private static @Nullable FlowException verdict(ServerErrorMessage error) {

@@ -2,14 +2,18 @@ package dev.pmesh.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.policy.Label;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 /** What a client is told besides rows, and what its own decisions tell. */
@@ -77,6 +81,92 @@ class OutcomesTest extends OnEngine {
     assertThat(ask("marketer", "SELECT id FROM t_clicks WHERE id = 8")).isEmpty();
     assertThatThrownBy(() -> ask("marketer", "SELECT id FROM t_clicks WHERE id = 7"))
         .hasFieldOrPropertyWithValue("SQLState", "42501");
+  }
+
+  @Test
+  void whatWouldOutlastACallIsRefused() throws SQLException {
+    try (QueryClient app = app();
+        Scope scope = enter()) {
+      for (String sql :
+          List.of(
+              "BEGIN",
+              "/**/ start transaction",
+              "SET pmesh.permitted_rows = on",
+              "SELECT 1; BEGIN")) {
+        assertThatThrownBy(() -> app.update(sql))
+            .as(sql)
+            .hasFieldOrPropertyWithValue("SQLState", "42000");
+      }
+      assertThat(app.update("INSERT INTO t_clicks VALUES (20, {d '2020-01-02'}::text)")).isOne();
+    }
+    assertThat(direct("SELECT page FROM t_clicks WHERE id = 20")).containsExactly("2020-01-02");
+  }
+
+  @Test
+  void writeWhoseAnswerTheClientRefusesIsUndone() throws Exception {
+    String count = "UPDATE t_clicks SET page = page || '+' WHERE id = 30";
+    Enforcer own = mesh.newEnforcer("app");
+    try (QueryClient app = QueryClient.connect(own, "query", addresses());
+        Scope scope = own.enter("job");
+        Connection holder = warehouse.admin()) {
+      app.update("INSERT INTO t_clicks VALUES (30, 'n')");
+      app.update(count);
+      holder.setAutoCommit(false);
+      run(holder, "SELECT FROM t_clicks WHERE id = 30 FOR UPDATE");
+      FutureTask<Long> write =
+          new FutureTask<>(
+              () -> {
+                try (Scope same = scope.zone().bind()) {
+                  return app.update(count);
+                }
+              });
+      new Thread(write).start();
+      await()
+          .atMost(PATIENCE)
+          .until(() -> !direct("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
+      // The engine keeps its lease.
+      own.close();
+      holder.rollback();
+      assertThatThrownBy(write::get).hasCauseInstanceOf(RefusedException.class);
+    }
+    assertThat(direct("SELECT page FROM t_clicks WHERE id = 30")).containsExactly("n+");
+  }
+
+  @Test
+  void rowsOfOneUpdateKeepTheirOwnLabels() throws SQLException {
+    try (QueryClient app = app()) {
+      try (Scope scope = enter("religion")) {
+        app.update("INSERT INTO t_clicks VALUES (40)");
+      }
+      try (Scope scope = enter()) {
+        app.update("INSERT INTO t_clicks VALUES (41)");
+        assertThat(
+                app.query(
+                    "UPDATE t_clicks SET page = 'p' WHERE id IN (40, 41) RETURNING page",
+                    row -> row.getString(1)))
+            .containsExactly("p", "p");
+        assertThat(scope.zone().label()).isEqualTo(mesh.label("religion"));
+      }
+    }
+    assertThat(ask("marketer", "SELECT page FROM t_clicks WHERE id = 41")).containsExactly("p");
+  }
+
+  @Test
+  void rowsOfACommittedWriteAreWithheldAndNotRefused() throws SQLException {
+    String insert = "INSERT INTO t_clicks VALUES (50), (51) RETURNING id";
+    try (QueryClient app = app();
+        Scope scope = enter()) {
+      assertThatThrownBy(
+              () ->
+                  app.query(
+                      insert,
+                      row -> {
+                        mesh.dropLeases();
+                        return 1;
+                      }))
+          .hasFieldOrPropertyWithValue("SQLState", "PM100");
+    }
+    assertThat(direct("SELECT id FROM t_clicks WHERE id IN (50, 51)")).hasSize(2);
   }
 
   private static QueryClient app() {

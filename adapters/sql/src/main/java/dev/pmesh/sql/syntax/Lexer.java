@@ -2,6 +2,7 @@ package dev.pmesh.sql.syntax;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
+import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.UntraceableException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,7 @@ public final class Lexer {
   }
 
   private static final int MAX_NAME_BYTES = 63;
-  private static final int MAX_PARAMETERS = 65_535;
+
   private static final String OPERATOR_CHARS = "+-*/<>=~!@#%^&|`?";
   private static final Pattern NUMBER = Pattern.compile("(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?");
   private static final Pattern NEWER_NUMBER = Pattern.compile("0[xXoObB]_?\\p{XDigit}|[\\d.]+_\\d");
@@ -171,8 +172,8 @@ public final class Lexer {
   }
 
   private static Token parameter(int number, int start) {
-    if (number > MAX_PARAMETERS) {
-      throw UntraceableException.tooLarge("parameters", MAX_PARAMETERS);
+    if (number > Limits.PARAMETERS) {
+      throw UntraceableException.tooLarge("parameters", Limits.PARAMETERS);
     }
     return new Token(Token.Type.PARAMETER, Integer.toString(number), start);
   }

@@ -73,6 +73,11 @@ record Command(
         null);
   }
 
+  /** Whether it is just the word with which {@code QueryClient} ends a transaction. */
+  boolean endsTransaction() {
+    return (verb.equals("COMMIT") || verb.equals("ROLLBACK")) && tokens().size() == 1;
+  }
+
   /** For the short statements that the engine answers itself. */
   Tokens tokens() {
     return Script.splitNative(sql).get(0);

@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.query.wire.Fates;
 import dev.pmesh.query.wire.Labels;
 import dev.pmesh.query.wire.Replies;
 import dev.pmesh.sql.UntraceableException;
@@ -37,7 +38,12 @@ final class Failures {
       try {
         client.deliver(zone, out -> describe(asSqlError(failure, zone), out));
       } catch (FlowException denied) {
-        report(denied, zone, client, replies);
+        if (failure instanceof SQLException error && Fates.mayHaveCommitted(error)) {
+          String state = error.getSQLState();
+          replies.error("ERROR", state, Fates.text(state), Map.of());
+        } else {
+          report(denied, zone, client, replies);
+        }
       } catch (SQLException gone) {
         log.debug("{} left before an error reached it", client.name());
       }

@@ -1,6 +1,8 @@
 package dev.pmesh.query.session;
 
+import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.jdbc.ResultWithheldException;
 import dev.pmesh.query.wire.Replies;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -87,7 +89,14 @@ final class Portal {
     if (rows == null || shape == null) {
       String tag = command.tag(statement.getLargeUpdateCount());
       done = true;
-      with.client.deliver(zone, out -> out.complete(tag));
+      try {
+        with.client.deliver(zone, out -> out.complete(tag));
+      } catch (FlowException denied) {
+        if (statement.getConnection().getAutoCommit()) {
+          throw new ResultWithheldException(denied);
+        }
+        throw denied;
+      }
       return;
     }
     with.activity.begin(statement, zone, with.settings.timeoutMillis());

@@ -99,6 +99,10 @@ final class Transaction {
 
   /** Carries out a transaction statement, and returns its tag. */
   String control(Command command) throws SQLException {
+    if (command.label() != null && command.endsTransaction()) {
+      // Its enforcer has said all that the choice depends on.
+      told = Label.PUBLIC;
+    }
     Zone.current().join(told, reader);
     Tokens tokens = command.tokens();
     int rest = tokens.skip(tokens.skip(1, "transaction"), "work");
@@ -133,6 +137,7 @@ final class Transaction {
           throw tokens.errorAt(rest);
         }
         boolean commit = !failed && (tokens.is(0, "commit") || tokens.is(0, "end"));
+
         end(commit);
         return commit ? "COMMIT" : "ROLLBACK";
       }

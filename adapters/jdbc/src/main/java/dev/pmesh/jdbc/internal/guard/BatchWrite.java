@@ -1,17 +1,19 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.Sql;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /** Runs a batch of a self-labelled plan without RETURNING. All entries get one label. */
 final class BatchWrite {
@@ -56,14 +58,17 @@ final class BatchWrite {
         });
   }
 
-  /** Writes one row for each entry and commits, in one statement. If false, nothing has changed. */
+  /** Writes one row for each entry in one statement, and commits. If false, nothing has changed. */
   private boolean committedAsOne(List<Parameters> entries) throws SQLException {
     Entries arrays = plan.combination().entries(entries, runner.typesStrings());
     try {
       return arrays != null
-          && writes.autoCommitted(
-                  label, (deadline, ceiling) -> combined(arrays, entries.size(), deadline, ceiling))
-              != null;
+          && transaction.atomically(
+              () -> {
+                transaction.wrote(plan.whole(), label);
+                combined(arrays, entries.size());
+                return true;
+              });
     } catch (SQLException e) {
       if (!plan.combination().givesWayAfter(e)) {
         throw e;
@@ -77,30 +82,52 @@ final class BatchWrite {
     Entries arrays = plan.combination().entries(entries, runner.typesStrings());
     return arrays != null
         && runner.attempt(
-            () -> combined(arrays, entries.size(), Writes.NO_DEADLINE, null),
-            plan.combination()::givesWayAfter);
+            () -> combined(arrays, entries.size()), plan.combination()::givesWayAfter);
   }
 
-  @CanIgnoreReturnValue
-  private Outcome combined(Entries arrays, int count, Double deadline, @Nullable String ceiling)
-      throws SQLException {
+  private void combined(Entries arrays, int count) throws SQLException {
     boolean tracked = transaction.isCallers();
-    Sql sql =
-        plan.combination().sql(runner, arrays, !deadline.isInfinite(), ceiling != null, tracked);
-    Object[] own = arrays.after(StoredLabel.text(label), deadline, ceiling, count);
+    Sql sql = plan.combination().sql(runner, arrays, tracked);
+    Object[] own = arrays.after(StoredLabel.text(label), count);
     ResultSet result = runner.run(sql, arrays.first(), own).getResultSet();
-    String written = Runner.text(result);
+    List<String> written = Splitter.on(';').splitToList(Runner.text(result));
     if (!plan.isBlind()) {
-      deliver(new RowLabels(plan.footprint()).addList(written));
+      RowLabels labels = new RowLabels(plan.footprint());
+      written.forEach(labels::addList);
+      deliver(labels);
     }
+    writes.requireSuitable(written);
     if (tracked) {
       writes.leaveToCaller(label, result.getString(2));
     }
     plan.combination().noteHit();
-    return Outcome.count(count);
+  }
+
+  /**
+   * The driver sends entries ahead without reading, as many as leave room for one short row each.
+   * More would fill the socket both ways. And no probe could complete an insert's label.
+   */
+  private boolean fitsAPipeline() {
+    Policy policy = writes.session().readers().gate().policy();
+    return plan.writesOneRow() && (!plan.isBlind() || plan.whole().store().under(policy).carrier());
+  }
+
+  private long[] oneByOne(List<Parameters> entries) throws SQLException {
+    long[] counts = new long[entries.size()];
+    for (int i = 0; i < counts.length; i++) {
+      counts[i] = writes.selfLabelled(entries.get(i), label).count();
+      runner.release();
+    }
+    if (Arrays.stream(counts).allMatch(count -> count == 0)) {
+      transaction.confirmAtCommit();
+    }
+    return counts;
   }
 
   private long[] pipelined(List<Parameters> entries) throws SQLException {
+    if (!fitsAPipeline()) {
+      return oneByOne(entries);
+    }
     boolean tracked = transaction.isCallers();
     List<String> written = new ArrayList<>();
     List<String> keys = new ArrayList<>();
@@ -125,6 +152,7 @@ final class BatchWrite {
   private void deliverCounts(List<Parameters> entries, long[] counts, List<String> written)
       throws SQLException {
     RowLabels labels = new RowLabels(plan.footprint());
+    Set<String> whole = new HashSet<>();
     int next = 0;
     for (int i = 0; i < counts.length; i++) {
       String row = counts[i] == 1 ? written.get(next++) : null;
@@ -132,8 +160,12 @@ final class BatchWrite {
         row = runner.probe(plan.footprint(), entries.get(i));
       }
       labels.addList(row);
+      if (counts[i] == 1) {
+        whole.add(row);
+      }
     }
     deliver(labels);
+    writes.requireSuitable(whole);
     for (int i = 0; i < counts.length; i++) {
       if (counts[i] == 0) {
         writes.leftovers().label(labels, entries.get(i));

@@ -14,13 +14,13 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A batch of a self-labelled write as one statement over arrays, which needs one result and no
- * round trip to commit. It fails unless it writes as many rows as there are entries. No entry can
- * write two, so each has then written a row of its own, as it would have one by one.
+ * A batch of a self-labelled write as one statement over arrays, which needs one result. It fails
+ * unless it writes as many rows as there are entries. No entry can write two, so each has then
+ * written a row of its own, as it would have one by one.
  */
 final class Combination {
   private static final String ENTRY = "pmesh_entry";
-  private static final int COUNT = -4;
+  private static final int COUNT = -2;
 
   /** Not one row for each entry, bad data, a broken constraint, or a type that does not fit. */
   private static final List<String> GIVES_WAY = List.of("21", "22", "23", "42");
@@ -38,7 +38,7 @@ final class Combination {
   private int debt;
   private int rest;
 
-  private record Form(List<ArrayType> types, boolean deadline, boolean ceiling, boolean tracked) {}
+  private record Form(List<ArrayType> types, boolean tracked) {}
 
   private record Rendered(Form form, Sql sql) {}
 
@@ -87,12 +87,12 @@ final class Combination {
   }
 
   /**
-   * Gives the joined label of the written rows, and if tracked their {@link WrittenKeys}. After
-   * {@link WritePlan}'s three parameters, it takes the number of entries and their arrays.
+   * Gives the labels of the written rows with semicolons between, and if tracked their {@link
+   * WrittenKeys}. After {@link WritePlan}'s parameter, it takes the number of entries and their
+   * arrays.
    */
-  Sql sql(Runner runner, Entries entries, boolean deadline, boolean ceiling, boolean tracked)
-      throws SQLException {
-    Form form = new Form(entries.types(), deadline, ceiling, tracked);
+  Sql sql(Runner runner, Entries entries, boolean tracked) throws SQLException {
+    Form form = new Form(entries.types(), tracked);
     Rendered known = last;
     if (known == null || !known.form.equals(form)) {
       known =
@@ -122,15 +122,12 @@ final class Combination {
     String key = new WrittenKeys(plan.table()).returned(plan.write().alias(), false, false);
     return Sql.concat(
         "WITH w (label) AS (",
-        plan.render(false, false, form.tracked ? ", " + key : "", source),
+        plan.render(form.tracked ? ", " + key : "", source),
         ") SELECT CASE WHEN n = ",
         Sql.of("?::int", COUNT),
-        " THEN coalesce(",
-        WritePlan.stops(form.deadline, form.ceiling, "label"),
-        "label) ELSE pmesh.fail('21000') END, keys FROM (SELECT count(*) n, ",
+        " THEN label ELSE pmesh.fail('21000') END, keys FROM (SELECT count(*) n, ",
         form.tracked ? "string_agg(" + WrittenKeys.COLUMN + ", ',') keys, " : "NULL keys, ",
-        plan.isBlind() ? "'-'::text" : "string_agg(DISTINCT label COLLATE \"C\", ',')",
-        " AS label FROM w) written");
+        "string_agg(DISTINCT label COLLATE \"C\", ';') AS label FROM w) written");
   }
 
   private static Sql from(List<ArrayType> types, Sql lock) {

@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.GuardedConnection;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.sql.Relation;
@@ -14,13 +15,28 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.Oid;
 import org.postgresql.core.TypeInfo;
+import org.postgresql.jdbc.PSQLSavepoint;
 
 final class ConnectionFacade extends Facade {
+  /** The calls with which a pool may reset a connection that it takes back. */
+  private static final Set<String> RESETS =
+      Set.of(
+          "rollback",
+          "endRequest",
+          "setAutoCommit",
+          "setReadOnly",
+          "setTransactionIsolation",
+          "setCatalog",
+          "setSchema",
+          "setHoldability",
+          "setNetworkTimeout");
+
   private final Session session;
   private final Connection physical;
   private final Runner runner;
@@ -49,7 +65,41 @@ final class ConnectionFacade extends Facade {
 
   @Override
   @Nullable Object call(Object proxy, Method method, Object[] arguments) throws SQLException {
-    Connection self = (Connection) proxy;
+    if (!RESETS.contains(method.getName())) {
+      return answer((Connection) proxy, method, arguments);
+    }
+    return resetting(
+        () -> {
+          endLoanIfOver();
+          return answer((Connection) proxy, method, arguments);
+        });
+  }
+
+  private interface Reset {
+    @Nullable Object run() throws SQLException;
+  }
+
+  /**
+   * A pool skips its other resets after an error, and would lend the connection as it is. So that
+   * is closed, and the error has a code on which pools discard it.
+   */
+  @CanIgnoreReturnValue
+  private @Nullable Object resetting(Reset reset) throws SQLException {
+    try {
+      return reset.run();
+    } catch (SQLException | RuntimeException e) {
+      if (!Loan.isEnding()) {
+        throw e;
+      }
+      physical.close();
+      throw e instanceof SQLException lost && String.valueOf(lost.getSQLState()).startsWith("08")
+          ? lost
+          : new SQLException("the connection could not be reset, and was closed", "08003", e);
+    }
+  }
+
+  private @Nullable Object answer(Connection self, Method method, Object[] arguments)
+      throws SQLException {
     Transaction transaction = session.transaction();
     switch (method.getName()) {
       case "createStatement" -> {
@@ -70,31 +120,35 @@ final class ConnectionFacade extends Facade {
         if (arguments.length > 0) {
           boolean failed = transaction.hasFailed();
           forward(physical, method, arguments);
+          transaction.noteControl("ROLLBACK TO " + name(arguments[0]));
           transaction.decision().undo(arguments[0], failed);
         } else if (physical.getAutoCommit()) {
           throw new SQLException("there is nothing to roll back in auto-commit mode", "25P01");
         } else {
           session.workFor(runner);
           transaction.rollback();
-          endLoanIfOver();
         }
       }
       case "setSavepoint" -> {
+        resetTimeZoneIfOver();
         transaction.forgetIfOver();
-        session.awaitReplayIfIdle();
         Object savepoint = Objects.requireNonNull(forward(physical, method, arguments));
+        transaction.noteControl("SAVEPOINT " + name(savepoint));
         transaction.decision().save(savepoint);
         return savepoint;
       }
       case "releaseSavepoint" -> {
+        String name = name(arguments[0]);
         forward(physical, method, arguments);
+        transaction.noteControl("RELEASE " + name);
         transaction.decision().release(arguments[0]);
       }
       case "setAutoCommit" -> {
-        if (!arguments[0].equals(physical.getAutoCommit())) {
+        // As with the driver, a transaction that BEGIN began goes on in manual mode.
+        if (arguments[0].equals(true) && !physical.getAutoCommit()) {
           commit();
-          forward(physical, method, arguments);
         }
+        forward(physical, method, arguments);
       }
       case "setTransactionIsolation" -> {
         forward(physical, method, arguments);
@@ -179,7 +233,15 @@ final class ConnectionFacade extends Facade {
 
   @Override
   void clearWarnings() throws SQLException {
-    endLoanIfOver();
+    resetting(
+        () -> {
+          endLoanIfOver();
+          return null;
+        });
+  }
+
+  private static String name(Object savepoint) throws SQLException {
+    return ((PSQLSavepoint) savepoint).getPGName();
   }
 
   private void commit() throws SQLException {
@@ -202,6 +264,7 @@ final class ConnectionFacade extends Facade {
     session.setReader(null);
     session.setPermittedRowsOnly(false);
     timeZoneIsOver = timeZone != null;
+    session.workFor(runner);
     session.transaction().rollback();
   }
 
@@ -213,14 +276,7 @@ final class ConnectionFacade extends Facade {
     if (given >= 2 && !arguments[from + 1].equals(ResultSet.CONCUR_READ_ONLY)) {
       throw unsupported("an updatable result set");
     }
-    // Not before now, since the next borrower often asks for the same one.
-    if (timeZoneIsOver) {
-      session
-          .transaction()
-          .beforeItBegins(() -> Queries.run(physical, "RESET TimeZone; DISCARD PLANS"));
-      timeZone = null;
-      timeZoneIsOver = false;
-    }
+    resetTimeZoneIfOver();
     return new StatementFacade(
         session,
         physical,
@@ -229,6 +285,18 @@ final class ConnectionFacade extends Facade {
         keys,
         given >= 2 ? (Integer) arguments[from] : ResultSet.TYPE_FORWARD_ONLY,
         given == 3 ? (Integer) arguments[from + 2] : physical.getHoldability());
+  }
+
+  /** Call before a borrower begins anything. */
+  private void resetTimeZoneIfOver() throws SQLException {
+    // Not before now, since the next borrower often asks for the same one.
+    if (timeZoneIsOver) {
+      session
+          .transaction()
+          .beforeItBegins(() -> Queries.run(physical, "RESET TimeZone; DISCARD PLANS"));
+      timeZone = null;
+      timeZoneIsOver = false;
+    }
   }
 
   private void noteIsolation(int level) {
@@ -242,9 +310,12 @@ final class ConnectionFacade extends Facade {
     // They differ after a rollback, which undoes the setting.
     String atServer = physical.unwrap(PGConnection.class).getParameterStatus("TimeZone");
     if (!name.equals(atServer) || !name.equals(timeZone)) {
+
       // Prepared statements hold their literals as the earlier time zone read them.
       Queries.run(physical, "SELECT set_config('TimeZone', ?, false); DISCARD PLANS", name);
       timeZone = name;
+      String literal = "'" + physical.unwrap(PGConnection.class).escapeLiteral(name) + "'";
+      session.transaction().noteControl("SET TimeZone = " + literal);
     }
   }
 }

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Keeps a commit in flight, and bounds it by the lease, if it writes to tables with purposes. */
-final class Deadline {
+public final class Deadline {
   private Deadline() {}
 
   interface Commit<T> {
@@ -63,7 +63,8 @@ final class Deadline {
     return transfer;
   }
 
-  private static boolean isOutcomeUnknown(SQLException e) {
+  /** Whether a commit that ends in this error may have taken effect. */
+  public static boolean isOutcomeUnknown(SQLException e) {
     String state = String.valueOf(e.getSQLState());
     return state.startsWith("08")
         || state.startsWith("57P")

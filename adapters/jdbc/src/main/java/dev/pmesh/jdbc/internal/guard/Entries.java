@@ -66,6 +66,7 @@ record Entries(Parameters first, List<ArrayType> types, List<Object[]> arrays) {
           // In quotes, as a bare bit or char would mean a length of one.
           String cast = "::" + (type.startsWith("\"") ? type : Sql.quote(type));
           if (!TYPE.matcher(type).matches()
+              || (type.startsWith("\"") && !isEnum(runner, type))
               || !cast.equals(casts.computeIfAbsent(number, n -> cast))) {
             throw new SQLException("a parameter has no one type", "42P08");
           }
@@ -73,6 +74,15 @@ record Entries(Parameters first, List<ArrayType> types, List<Object[]> arrays) {
       }
     }
     return casts;
+  }
+
+  /**
+   * Of a schema's own types, only these are sure to take a value alike in a cast and as a
+   * parameter. A cast to a domain cuts a value to that one's length, where a write would fail.
+   */
+  private static boolean isEnum(Runner runner, String type) throws SQLException {
+    Sql kind = Sql.of("SELECT typtype FROM pg_type WHERE oid = ?::text::regtype", -1);
+    return Runner.text(runner.run(kind, new Parameters(), type).getResultSet()).equals("e");
   }
 
   /** The guard's own parameters: those given, and then the arrays. */

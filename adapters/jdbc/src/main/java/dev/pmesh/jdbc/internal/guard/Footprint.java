@@ -7,6 +7,7 @@ import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -28,6 +29,9 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
   private final Supplier<Sql> probe;
   private final Supplier<Sql> highWaterProbe;
   private volatile @Nullable Origins origins;
+  private volatile @Nullable Pair lastPair;
+
+  private record Pair(Sql statement, Sql withProbe) {}
 
   /**
    * What one version of the policy says about a footprint.
@@ -82,7 +86,7 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
   }
 
   /** An expression that lists one label for each input, as {@link RowLabels} reads it. */
-  static Sql labelList(String stamp, List<Sql> labels) {
+  private static Sql labelList(String stamp, List<Sql> labels) {
     Sql.Builder list = Sql.builder().add("coalesce(" + stampCheck(stamp) + ", ");
     // Concatenation is cheaper for a few, but its cost grows with the square.
     if (!labels.isEmpty() && labels.size() <= FEW) {
@@ -98,8 +102,11 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
     return inputs;
   }
 
-  /** Whether the inputs' ranges hold for these values. */
+  /** Whether the inputs' ranges hold for these values, and fit into a probe. */
   boolean rangesHold(Parameters parameters, Runner runner) throws SQLException {
+    if (keys.length > 0 && probe().parameters().size() > Limits.PARAMETERS) {
+      return false;
+    }
     for (KeyRange.Parameter key : keys) {
       if (!parameters.fits(key, runner)) {
         return false;
@@ -130,6 +137,16 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
   /** A query for the labels of all rows that matter. Run it after the statement. */
   Sql probe() {
     return probe.get();
+  }
+
+  /** A statement and then the probe, in a text that is kept, since the driver hashes it. */
+  Sql after(Sql statement) {
+    Pair pair = lastPair;
+    if (pair == null || !pair.statement.equals(statement)) {
+      pair = new Pair(statement, Sql.concat(statement, "; ", probe()));
+      lastPair = pair;
+    }
+    return pair.withProbe;
   }
 
   /** A query for each table's id and high-water label, whatever the ranges. */

@@ -3,6 +3,10 @@ package dev.pmesh.jdbc.internal.guard;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Verdict;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Sql;
 import java.util.Collection;
@@ -36,25 +40,48 @@ record Input(
     if (range == null) {
       return Sql.of("(SELECT high_water FROM pmesh.tables WHERE id = " + table.id() + ")");
     }
-    String present = "SELECT r." + StoredLabel.COLUMN + " l";
+    Tombstones tombstones = new Tombstones(table);
     if (range.isSingleRow(table.relation())) {
-      // A row has taken in the tombstone of its key.
-      Tombstones tombstones = new Tombstones(table);
-      String label = tombstones.slotIsWholeKey() ? "label" : "string_agg(DISTINCT label, ',')";
+      // A tombstone that a whole slot shares is older than any row that has the key now.
+      String buried = tombstones.slotIsWholeKey() ? "label" : "string_agg(DISTINCT label, ',')";
       return Sql.concat(
-          "coalesce((" + present, rows(), "), (SELECT " + label, tombstones.in(range), "), '-')");
+          "(coalesce((SELECT r." + StoredLabel.COLUMN + " || ',' || ",
+          tombstones.labelOf("r"),
+          rows(),
+          "), (SELECT " + buried,
+          tombstones.in(range),
+          "), '-') || ',' || " + floor() + ")");
     }
-    return Sql.builder()
-        .add("(SELECT coalesce(string_agg(DISTINCT l, ','), '-') FROM (" + present)
-        .add(rows())
-        .add(" UNION ALL ")
-        .add(buried())
-        .add(") k)")
-        .build();
+    return Sql.concat(
+        "((SELECT coalesce(string_agg(DISTINCT l, ','), '-') FROM (SELECT r.",
+        StoredLabel.COLUMN + " l",
+        rows(),
+        " UNION ALL ",
+        buried(),
+        ") k) || ',' || " + floor() + ")");
+  }
+
+  /**
+   * An expression for the table's floor. The guard's copy is not enough: a transaction that already
+   * has its locks keeps its plans, and so does not notice that the stamp has changed.
+   */
+  String floor() {
+    return "(SELECT floor FROM pmesh.tables WHERE id = " + table.id() + ")";
+  }
+
+  /** What every read of a row with some label carries. */
+  Label held(Policy policy, Label row) {
+    return row.join(table.source(policy).orElse(Label.PUBLIC)).join(table.floor().label());
+  }
+
+  /** Whether a row of the table may have some label. Nothing is audited. */
+  boolean mayHold(Policy policy, Label row) {
+    Destination destination = store.under(policy);
+    return destination.carrier() || destination.check(held(policy, row)) == Verdict.ALLOW;
   }
 
   /** A query for the labels of the tombstones in range. */
-  Sql buried() {
+  private Sql buried() {
     return Sql.concat("SELECT label", new Tombstones(table).in(range));
   }
 }

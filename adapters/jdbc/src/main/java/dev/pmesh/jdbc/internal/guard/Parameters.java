@@ -1,18 +1,15 @@
 package dev.pmesh.jdbc.internal.guard;
 
-import com.google.common.io.ByteStreams;
-import com.google.common.io.CharStreams;
 import com.google.common.primitives.Longs;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.KeyType;
-import java.io.IOException;
+import dev.pmesh.sql.Limits;
 import java.io.InputStream;
 import java.io.Reader;
 import java.lang.reflect.Method;
-import java.nio.charset.StandardCharsets;
 import java.sql.Array;
 import java.sql.Blob;
 import java.sql.Clob;
@@ -28,7 +25,7 @@ import org.postgresql.util.PGobject;
 
 /** The caller's parameters, kept so that they can be bound to several statements. */
 final class Parameters {
-  private static final int MAX_PARAMETERS = 65_535;
+  private static final long BYTES_PER_VALUE = 32;
 
   private @Nullable Value[] values;
 
@@ -68,7 +65,7 @@ final class Parameters {
   /** Records a call of one of {@link PreparedStatement}'s setters. */
   void set(Method setter, Object[] arguments) throws SQLException {
     int number = (Integer) arguments[0];
-    if (number < 1 || number > MAX_PARAMETERS) {
+    if (number < 1 || number > Limits.PARAMETERS) {
       throw new SQLException("there is no parameter " + number, "22023");
     }
     if (number > values.length) {
@@ -138,6 +135,29 @@ final class Parameters {
   @Nullable Object plain(int number) {
     Value value = find(number);
     return value == null ? null : value.plain;
+  }
+
+  /** No less than the driver sends for some of them, if they are of a key's type. */
+  long bytes(List<Integer> numbers) {
+    long bytes = 0;
+    for (int number : numbers) {
+      Value value = find(number);
+      bytes += bytes(value == null ? null : value.given);
+    }
+    return bytes;
+  }
+
+  private static long bytes(@Nullable Object value) {
+    if (value instanceof byte[] binary) {
+      return BYTES_PER_VALUE + 2L * binary.length;
+    } else if (value instanceof Object[] elements) {
+      return Arrays.stream(elements).mapToLong(Parameters::bytes).sum();
+    } else if (value != null && value.getClass().isArray()) {
+      return BYTES_PER_VALUE * java.lang.reflect.Array.getLength(value);
+    } else if (value == null || value instanceof Long || value instanceof Integer) {
+      return BYTES_PER_VALUE;
+    }
+    return BYTES_PER_VALUE + 3L * String.valueOf(value.toString()).length();
   }
 
   /** The types that values name themselves, which may be any in the database. */
@@ -216,36 +236,19 @@ final class Parameters {
       throw Facade.unsupported("a large object");
     }
     if (value instanceof InputStream || value instanceof Reader) {
-      return drain(name, arguments);
+      Object read = Streams.read(name, arguments);
+      return (statement, position) -> statement.setObject(position, read);
     }
     // The driver reads a value at once, so callers reuse theirs between a batch's entries.
     for (int i = 1; i < arguments.length; i++) {
       arguments[i] = Snapshots.of(arguments[i]);
     }
+    if (name.equals("setObject") && arguments.length > 2) {
+      arguments[1] = Snapshots.textIfUnknown(arguments[1]);
+    }
     return (statement, position) -> {
       arguments[0] = position;
       Facade.forward(statement, setter, arguments);
     };
-  }
-
-  private static Binder drain(String setter, Object[] arguments) throws SQLException {
-    boolean sized = arguments.length > 2 && !setter.equals("setObject");
-    long length = sized ? ((Number) arguments[2]).longValue() : Long.MAX_VALUE;
-    try {
-      String text;
-      if (arguments[1] instanceof InputStream stream) {
-        byte[] bytes = ByteStreams.limit(stream, length).readAllBytes();
-        if (setter.equals("setBinaryStream") || setter.equals("setObject")) {
-          return (statement, position) -> statement.setBytes(position, bytes);
-        }
-        text = new String(bytes, StandardCharsets.UTF_8);
-      } else {
-        text = CharStreams.toString((Reader) arguments[1]);
-      }
-      String cut = text.substring(0, (int) Math.min(length, text.length()));
-      return (statement, position) -> statement.setString(position, cut);
-    } catch (IOException e) {
-      throw new SQLException("cannot read parameter " + arguments[0], "58030", e);
-    }
   }
 }

@@ -141,6 +141,10 @@ final class PermittedRows {
       String columns = "SELECT DISTINCT " + i + ", had, label";
       queries.add(Sql.concat(columns, new Tombstones(input.table()).in(input.range())));
       queries.add(Sql.of(columns + ChoiceLabels.stored(input.table())));
+      queries.add(Sql.of("SELECT " + i + ", '-', " + input.floor()));
+      if (!input.table().relation().primaryKey().isEmpty()) {
+        queries.add(missedTombstones(i, input));
+      }
     }
     if (queries.isEmpty()) {
       return;
@@ -154,6 +158,18 @@ final class PermittedRows {
         labels.add(found.getInt(1), last);
       }
     }
+  }
+
+  /** A row that has not taken in its key's tombstone is there because of what that stands for. */
+  private static Sql missedTombstones(int index, Input input) {
+    String own = "r." + StoredLabel.COLUMN;
+    return Sql.concat(
+        "SELECT DISTINCT " + index + ", own, buried FROM (SELECT " + own + " own, ",
+        new Tombstones(input.table()).labelOf("r"),
+        " buried",
+        input.rows(),
+        " OFFSET 0) k WHERE NOT pmesh.never_deleted(" + input.table().id() + ")",
+        " AND NOT pmesh.covers(own || ',-', buried)");
   }
 
   /**

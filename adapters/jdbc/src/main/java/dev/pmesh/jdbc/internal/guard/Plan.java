@@ -2,7 +2,6 @@ package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Limits;
-import dev.pmesh.sql.Sql;
 
 /** A statement, analysed and ready to run. */
 sealed interface Plan permits ReadPlan, WritePlan {
@@ -13,11 +12,6 @@ sealed interface Plan permits ReadPlan, WritePlan {
   /** Whether its result is the same whatever the tables hold. */
   default boolean isBlind() {
     return false;
-  }
-
-  /** A statement and then its probe, which the driver sends in one round trip. */
-  default Sql thenProbe(Sql statement) {
-    return Sql.builder().add(statement).add("; ").add(footprint().probe()).build();
   }
 
   /** The most columns that the caller sees. The guard adds none to a query about the schema. */

@@ -2,7 +2,6 @@ package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
-import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.KeyRange;
@@ -18,26 +17,22 @@ import org.jspecify.annotations.Nullable;
 /** Any statement that changes no rows of an enrolled table. */
 final class ReadPlan implements Plan {
   private static final int UNKNOWN = -1;
-  private static final int MAX_MISSES = 8;
+
   private static final long MAX_KEYS = Integer.MAX_VALUE;
 
   private final Analysis analysis;
   private final Footprint footprint;
   private final Supplier<Sql> bare;
   private final Supplier<Sql> streamed;
-  private final Supplier<Sql> probed;
+
   private final Supplier<Sql> thenHighWater;
-  private final Supplier<Sql> labelled;
+
   private final boolean ranged;
-  private final Supplier<Sql> withTombstoneQuery;
 
   /** The distinct ranges, if each result row stands for one key of them; else none. */
   private final List<KeyRange> ranges;
 
-  /** A mere hint, so races on it do no harm. */
-  private int misses;
-
-  /** Another: the last version of the policy that did not cover the high-water labels. */
+  /** A mere hint: the last version of the policy that did not cover the high-water labels. */
   private volatile long uncovered = -1;
 
   ReadPlan(Analysis analysis, Footprint footprint, String stamp) {
@@ -46,19 +41,10 @@ final class ReadPlan implements Plan {
     this.bare = Suppliers.memoize(() -> analysis.render(Rewrite.NONE));
     this.streamed =
         Suppliers.memoize(() -> Sql.builder().add("/* " + stamp + " */ ").add(bare()).build());
-    this.probed = Suppliers.memoize(() -> thenProbe(bare()));
+
     this.thenHighWater =
         Suppliers.memoize(() -> Sql.concat(bare(), "; ", footprint.highWaterProbe()));
     this.ranged = footprint.inputs().stream().anyMatch(input -> input.range() != null);
-    this.labelled = Suppliers.memoize(() -> analysis.render(labelColumn(stamp)));
-    this.withTombstoneQuery =
-        Suppliers.memoize(
-            () ->
-                Sql.builder()
-                    .add(labelled())
-                    .add("; ")
-                    .add(footprint.inputs().get(0).buried())
-                    .build());
     boolean keyed =
         analysis.keyJoined() && analysis.scans().stream().allMatch(ReadPlan::hasCountableKeys);
     this.ranges =
@@ -92,10 +78,6 @@ final class ReadPlan implements Plan {
     return streamed.get();
   }
 
-  Sql probed() {
-    return probed.get();
-  }
-
   Sql thenHighWater() {
     return thenHighWater.get();
   }
@@ -109,22 +91,7 @@ final class ReadPlan implements Plan {
     uncovered = policy.version();
   }
 
-  /** The query with one more column, which lists the labels of the rows behind each result row. */
-  Sql labelled() {
-    return labelled.get();
-  }
-
-  /**
-   * For a {@linkplain Analysis#lookup lookup}: that query, and then one for its key's tombstone.
-   */
-  Sql withTombstoneQuery() {
-    return withTombstoneQuery.get();
-  }
-
-  /**
-   * The number of result rows which proves that no row in range is absent or was filtered out, so
-   * that the rows' own labels are all that matter. Negative if there is no such number.
-   */
+  /** The most rows that it can give, from the number of its keys. Negative if that is unknown. */
   long keys(Parameters parameters) {
     if (analysis.lookup()) {
       return 1;
@@ -145,29 +112,6 @@ final class ReadPlan implements Plan {
 
   boolean isKeyed() {
     return !ranges.isEmpty();
-  }
-
-  /** Whether most recent results had a row for each key. */
-  boolean isDense() {
-    return misses <= MAX_MISSES / 2;
-  }
-
-  void noteResult(boolean dense) {
-    int next = dense ? misses - 1 : misses + 1;
-    if (next >= 0 && next <= MAX_MISSES) {
-      misses = next;
-    }
-  }
-
-  private Rewrite labelColumn(String stamp) {
-    List<Sql> labels =
-        analysis.scans().stream().map(s -> Sql.of(s.alias() + "." + StoredLabel.COLUMN)).toList();
-    return new Rewrite() {
-      @Override
-      public List<Sql> appended() {
-        return List.of(Footprint.labelList(stamp, labels));
-      }
-    };
   }
 
   private static boolean hasCountableKeys(Scan scan) {

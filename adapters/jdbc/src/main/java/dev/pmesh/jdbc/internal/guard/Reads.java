@@ -14,9 +14,6 @@ import java.util.Map;
 /** Runs queries, and finds the labels of their rows in the cheapest way that is complete. */
 record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameters) {
 
-  /** Fewer labels of rows cost no more to carry in a result than a second query does. */
-  private static final int MANY_LABELS = 200;
-
   Outcome run() throws SQLException {
     Footprint footprint = plan.footprint();
     RowLabels labels = session.transaction().ownWrites(footprint);
@@ -25,35 +22,16 @@ record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameter
     boolean streamed =
         runner.streams() && !plan.analysis().locking() && (keys < 0 || keys > runner.fetchSize);
     ResultSet rows;
-    boolean carried = keys > 0 && !streamed && plan.isDense();
-    if ((!carried || keys * footprint.inputs().size() >= MANY_LABELS) && seemsCovered()) {
+    if (seemsCovered()) {
       rows = withoutRowLabels(streamed, labels);
-    } else if (carried) {
-      rows = runner.query(plan.labelled(), false, parameters).getResultSet();
-      boolean dense = labels.addLists(rows, plan.width() + 1) == keys;
-      plan.noteResult(dense);
-      if (!dense) {
-        labels.addList(runner.probe(footprint, parameters));
-      }
-    } else if (plan.analysis().lookup()) {
-      Statement both = runner.query(plan.withTombstoneQuery(), false, parameters);
-      rows = both.getResultSet();
-      boolean found = labels.addLists(rows, plan.width() + 1) == 1;
-      plan.noteResult(found);
-      // A row has taken in the tombstone of its key.
-      if (!found) {
-        labels.addAll(0, Runner.trailing(both), 1);
-      }
     } else if (streamed) {
       // The first portion fixes the query's snapshot, so the probe comes after all its rows.
       rows = runner.query(plan.streamed(), true, parameters).getResultSet();
       labels.addList(runner.probe(footprint, parameters));
     } else {
-      Statement both = runner.query(plan.probed(), false, parameters);
-      rows = both.getResultSet();
-      labels.addList(Runner.trailingProbe(both));
-      plan.noteResult(rows.last() && rows.getRow() == keys);
-      rows.beforeFirst();
+      Runner.Probed both = runner.probedQuery(plan.bare(), footprint, parameters);
+      rows = both.rows();
+      labels.addList(both.labels());
     }
     return Outcome.of(
         plan, rows, new Clearance(session.readers(), footprint, labels).deliver(), -1);

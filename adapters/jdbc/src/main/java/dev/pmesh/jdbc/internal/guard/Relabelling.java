@@ -6,11 +6,11 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.guard.Decision.Debt;
+import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
-import dev.pmesh.policy.Verdict;
 import dev.pmesh.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -18,11 +18,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 
 /** Gives the rows of a transaction the label of the {@link Decision} that ends it. */
 record Relabelling(Session session, List<Debt> debts) {
   private static final int TRIES = 5;
+
+  private static final String COVER =
+      "SELECT pmesh.raise(ARRAY[key], ARRAY[given], '{}', '{}')"
+          + " FROM pmesh.tables, CAST(? AS text) given"
+          + " WHERE id = ? AND NOT pmesh.covers(high_water, given)";
 
   private record Rise(Table table, Label label) {}
 
@@ -30,8 +36,8 @@ record Relabelling(Session session, List<Debt> debts) {
   void beforeCommit() throws SQLException {
     for (Debt debt : debts) {
       if (!debt.undone()) {
-        if (!isAllowed(debt)) {
-          check(debt);
+        for (Label row : outcomes(debt, session.own())) {
+          session.transaction().holdings().add(session.readers().gate(), debt.table(), row);
         }
         session.transaction().created(debt.table().store(), debt.label());
         if (debt.keys() == null) {
@@ -44,7 +50,12 @@ record Relabelling(Session session, List<Debt> debts) {
         }
       }
     }
-    for (Rise rise : apply(session.runner(), payable())) {
+    Map<Rise, StringJoiner> rises = payable(session.own());
+    // A rollback to a savepoint may have freed a table, for which a correction was waiting.
+    if (debts.stream().anyMatch(Debt::undone)) {
+      cover(session.runner(), session.access(), rises.keySet());
+    }
+    for (Rise rise : apply(session.runner(), rises)) {
       session.transaction().raiseFloorAtCommit(rise.table, rise.label);
     }
   }
@@ -54,7 +65,7 @@ record Relabelling(Session session, List<Debt> debts) {
   boolean afterRollback() throws SQLException {
     for (int tries = 1; ; tries++) {
       try {
-        Map<Rise, StringJoiner> rises = payable();
+        Map<Rise, StringJoiner> rises = payable(session.access());
         if (!rises.isEmpty()) {
           session.access().call(idle -> Queries.inTransaction(idle, () -> alone(idle, rises)));
         }
@@ -74,6 +85,7 @@ record Relabelling(Session session, List<Debt> debts) {
     Runner runner = new Runner(idle);
     runner.timeoutSeconds = session.runner().timeoutSeconds;
     Queries.run(idle, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE");
+    cover(runner, Access.on(idle), rises.keySet());
     for (Rise rise : apply(runner, rises)) {
       Queries.run(idle, Transaction.RAISE_FLOOR, rise.table.id(), StoredLabel.text(rise.label));
     }
@@ -81,14 +93,29 @@ record Relabelling(Session session, List<Debt> debts) {
   }
 
   /**
+   * Keeps corrections out until the transaction ends, and has the stored high-water labels cover
+   * the rises. The guard's copies may be from before a correction. The control plane's never fall.
+   */
+  private static void cover(Runner transaction, Access access, Set<Rise> rises)
+      throws SQLException {
+    for (Rise rise : rises) {
+      String table = rise.table.relation().sqlName();
+      transaction.runOwn(Sql.of("LOCK TABLE ONLY " + table + " IN ROW EXCLUSIVE MODE"));
+    }
+    for (Rise rise : rises) {
+      access.run(COVER, StoredLabel.text(rise.label), rise.table.id());
+    }
+  }
+
+  /**
    * The rows to raise, once the high-water labels cover them. What a table may not hold could not
    * have been committed there, so its absence says nothing.
    */
-  private Map<Rise, StringJoiner> payable() throws SQLException {
+  private Map<Rise, StringJoiner> payable(Access rows) throws SQLException {
     Map<Rise, StringJoiner> rises = new LinkedHashMap<>();
     for (Debt debt : debts) {
       Input table = debt.table();
-      if (debt.keys() != null && isAllowed(debt)) {
+      if (debt.keys() != null && isAllowed(debt, rows)) {
         check(debt);
         session.raiseHighWater(table.table(), debt.label());
         rises
@@ -100,9 +127,22 @@ record Relabelling(Session session, List<Debt> debts) {
     return rises;
   }
 
-  private boolean isAllowed(Debt debt) {
+  private boolean isAllowed(Debt debt, Access rows) throws SQLException {
     Policy policy = session.readers().gate().policy();
-    return debt.table().store().under(policy).check(debt.label()) == Verdict.ALLOW;
+    return outcomes(debt, rows).stream().allMatch(row -> debt.table().mayHold(policy, row));
+  }
+
+  /** The labels that the rows would have, as far as that matters to their table. */
+  private List<Label> outcomes(Debt debt, Access rows) throws SQLException {
+    List<Label> labels = new ArrayList<>(List.of(debt.label()));
+    Policy policy = session.readers().gate().policy();
+    if (debt.keys() != null && !debt.table().store().under(policy).carrier()) {
+      String query = new WrittenKeys(debt.table().table()).labels().text();
+      for (String row : rows.run(query, "[" + debt.keys() + "]")) {
+        labels.add(debt.label().join(StoredLabel.parse(row).label()));
+      }
+    }
+    return labels;
   }
 
   /** Blocks the flow into the table, or counts it. */

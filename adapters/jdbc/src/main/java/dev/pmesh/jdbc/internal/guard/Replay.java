@@ -43,11 +43,11 @@ final class Replay {
   }
 
   /**
-   * Call before each query, and before whatever begins a transaction. The wait stays outside that
-   * transaction, whose snapshot would otherwise be from before it.
+   * Call before each query. The wait stays outside a transaction that has yet to take its snapshot,
+   * which would otherwise be from before it. If that has begun, it is begun again afterwards.
    */
   void await(Access primary, Schema schema) throws SQLException {
-    transaction.beforeItBegins(() -> catchUp(primary, schema));
+    transaction.beforeItsSnapshot(() -> catchUp(primary, schema));
   }
 
   private boolean catchUp(Access primary, Schema schema) throws SQLException {

@@ -1,6 +1,8 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.jdbc.ResultWithheldException;
 import dev.pmesh.sql.Analysis;
 import java.lang.reflect.Method;
 import java.sql.ResultSet;
@@ -23,6 +25,9 @@ final class ResultFacade extends Facade {
   private final int width;
   private final boolean aboutTheSchema;
 
+  /** Whether these are the rows of a write that has been committed. */
+  private final boolean committed;
+
   /** Null for a query of no table that ran in no zone, whose result is anybody's. */
   private final @Nullable Author author;
 
@@ -38,6 +43,7 @@ final class ResultFacade extends Facade {
       Statement statement,
       Outcome.Rows rows,
       @Nullable Author author) {
+    this.committed = rows.plan() instanceof WritePlan && session.transaction().isUntouched();
     this.owner = owner;
     this.author = author;
     this.warning = owner.warning();
@@ -52,6 +58,17 @@ final class ResultFacade extends Facade {
 
   @Override
   @Nullable Object call(Object proxy, Method method, Object[] arguments) throws SQLException {
+    try {
+      return answer(method, arguments);
+    } catch (FlowException denied) {
+      if (committed) {
+        throw new ResultWithheldException(denied);
+      }
+      throw denied;
+    }
+  }
+
+  private @Nullable Object answer(Method method, Object[] arguments) throws SQLException {
     String name = method.getName();
     switch (name) {
       case "next",

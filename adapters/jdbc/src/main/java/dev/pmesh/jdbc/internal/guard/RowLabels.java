@@ -2,14 +2,12 @@ package dev.pmesh.jdbc.internal.guard;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.StoredLabel;
-import java.nio.charset.StandardCharsets;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
 
 /** For each input of a footprint, the joined label of the rows seen so far. */
 final class RowLabels {
-  private static final int MAX_SEEN = 16;
 
   private final StoredLabel[] labels;
 
@@ -37,32 +35,6 @@ final class RowLabels {
       from = Math.min(to + 1, list.length());
     }
     return this;
-  }
-
-  /** Adds the list in a column of each row, counts the rows, and rewinds them. */
-  int addLists(ResultSet rows, int column) throws SQLException {
-    // The rows mostly have a few lists between them, and the driver's bytes need no decoding.
-    byte[][] seen = new byte[MAX_SEEN][];
-    int distinct = 0;
-    int count = 0;
-    for (; rows.next(); count++) {
-      byte[] list = rows.getBytes(column);
-      if (!contains(seen, list)) {
-        seen[distinct++ % MAX_SEEN] = list;
-        addList(new String(list, StandardCharsets.UTF_8));
-      }
-    }
-    rows.beforeFirst();
-    return count;
-  }
-
-  private static boolean contains(byte[][] seen, byte[] list) {
-    for (int i = 0; i < seen.length && seen[i] != null; i++) {
-      if (Arrays.equals(seen[i], list)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Adds the label in a column of each row to one input, counts the rows, and rewinds them. */

@@ -3,6 +3,7 @@ package dev.pmesh.jdbc.internal.guard;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Queries.RowMapper;
+import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.Sql;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -11,6 +12,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,9 @@ import org.postgresql.jdbc.PreferQueryMode;
 /** Runs the driver's statements on behalf of one of the caller's, with that one's settings. */
 final class Runner {
   private static final Parameters NONE = new Parameters();
+
+  /** So much fits into a socket whose other end is not reading. */
+  private static final int UNREAD_BYTES = 32 << 10;
 
   private final Connection physical;
   private final List<Statement> open = new ArrayList<>(2);
@@ -45,6 +50,49 @@ final class Runner {
   PreparedStatement run(Sql sql, Parameters parameters, @Nullable Object... own)
       throws SQLException {
     return execute(buffered(sql), sql, parameters, own);
+  }
+
+  /**
+   * A statement's result, and the list of labels from the probe that followed it.
+   *
+   * @param result null if it gave only a count
+   */
+  record Probed(@Nullable ResultSet result, long count, String labels) {
+    ResultSet rows() {
+      return Objects.requireNonNull(result);
+    }
+  }
+
+  private interface Execution {
+    Statement run(Sql sql) throws SQLException;
+  }
+
+  /** As {@link #run}, and then a footprint's probe. */
+  Probed probed(Sql sql, Footprint footprint, Parameters parameters, Object... own)
+      throws SQLException {
+    return thenProbe(sql, footprint, parameters, all -> run(all, parameters, own));
+  }
+
+  /** As {@link #query}, and then a footprint's probe. */
+  Probed probedQuery(Sql sql, Footprint footprint, Parameters parameters) throws SQLException {
+    return thenProbe(sql, footprint, parameters, all -> query(all, false, parameters));
+  }
+
+  /**
+   * A small probe shares the statement's round trip. The driver sends both before it reads, so with
+   * a large one it would wait for the server while that waits to send the statement's rows.
+   */
+  private Probed thenProbe(Sql sql, Footprint footprint, Parameters parameters, Execution execution)
+      throws SQLException {
+    Sql probe = footprint.probe();
+    boolean together =
+        sql.parameters().size() + probe.parameters().size() <= Limits.PARAMETERS
+            && probe.text().length() + parameters.bytes(probe.parameters()) <= UNREAD_BYTES;
+    Statement statement = execution.run(together ? footprint.after(sql) : sql);
+    ResultSet rows = statement.getResultSet();
+    long count = statement.getLargeUpdateCount();
+    return new Probed(
+        rows, count, together ? text(trailing(statement)) : probe(footprint, parameters));
   }
 
   /** Runs one of the guard's statements, which the caller's timeout and cancellation also end. */
@@ -103,11 +151,7 @@ final class Runner {
     }
   }
 
-  /** The list of labels from a probe that followed a statement, whose own rows stay open. */
-  static String trailingProbe(Statement statement) throws SQLException {
-    return text(trailing(statement));
-  }
-
+  /** The result of a second statement. The first one's rows stay open. */
   static ResultSet trailing(Statement statement) throws SQLException {
     statement.getMoreResults(Statement.KEEP_CURRENT_RESULT);
     return statement.getResultSet();

@@ -82,6 +82,10 @@ final class Session {
     return transaction;
   }
 
+  boolean isOnStandby() {
+    return guard.isStandby();
+  }
+
   Database database() {
     return guard.database();
   }
@@ -121,9 +125,9 @@ final class Session {
     }
   }
 
-  /** Call before anything but a query that may begin a transaction. */
+  /** Call before anything but a query of tables that may give a transaction its snapshot. */
   void awaitReplayIfIdle() throws SQLException {
-    if (transaction.isUntouched()) {
+    if (replay != null && transaction.opening() != null) {
       awaitReplay(guard.plans());
     }
   }
@@ -176,9 +180,9 @@ final class Session {
 
   private Outcome control(ReadPlan plan) throws SQLException {
     boolean failed = transaction.hasFailed();
-    awaitReplayIfIdle();
     transaction.conflicts().noteControl(plan.bare().text());
     runner.runOwn(plan.bare());
+    transaction.noteControl(plan.bare().text());
     if (plan.analysis().kind() == Kind.SAVEPOINT) {
       transaction.decision().noteControl(plan.bare().text(), failed);
     }
@@ -248,6 +252,10 @@ final class Session {
         }
       } catch (SQLException e) {
         Stop stop = recover(e, plans);
+        // A standby's transaction that has yet to read anything has nothing to lose.
+        if (replay != null && transaction.isOnlyOpened() && tries < TRIES) {
+          continue;
+        }
         if (!repeatable) {
           transaction.fail();
           throw stop.giveUp();
@@ -266,7 +274,8 @@ final class Session {
     runner.unprepared = plan.analysis().readsClock();
     if (needsNoZone(plan) && parameters.holdNoZonesData()) {
       awaitReplayIfIdle();
-      ResultSet rows = runner.query(((ReadPlan) plan).probed(), false, parameters).getResultSet();
+      ResultSet rows =
+          runner.probedQuery(((ReadPlan) plan).bare(), plan.footprint(), parameters).rows();
       Footprint none = plan.footprint();
       return Outcome.of(plan, rows, new Clearance(readers, none, new RowLabels(none)), -1);
     }

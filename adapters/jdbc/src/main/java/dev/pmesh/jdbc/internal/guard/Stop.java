@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 enum Stop {
   STALE(Database.STALE, "the schema or the server changed"),
   LATE("PM002", "the lease on the policy ran out before the commit"),
-  ABOVE_CEILING("PM003", "a row's label was higher than expected"),
+
   INPUT_ROSE("PM004", "the label of an input rose meanwhile");
 
   private final String state;

@@ -8,7 +8,6 @@ import dev.pmesh.policy.Verdict;
 import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Sql;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -36,9 +35,9 @@ record TableCreation(
         .transaction()
         .atomically(
             () -> {
-              Statement both = runner.run(plan.thenProbe(statement(created)), parameters, text);
-              long count = both.getLargeUpdateCount();
-              Clearance after = clearance(Runner.trailingProbe(both));
+              Runner.Probed both =
+                  runner.probed(statement(created), plan.footprint(), parameters, text);
+              Clearance after = clearance(both.labels());
               if (!label.covers(after.check(gate.zone()))) {
                 throw Stop.INPUT_ROSE.exception();
               }
@@ -49,7 +48,7 @@ record TableCreation(
               session.database().highWater(plans.schema()).raise(session.own(), Map.of(key, label));
               session.transaction().created(table, label);
               after.deliver();
-              return Outcome.count(count);
+              return Outcome.count(both.count());
             });
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The SQL that leaves, takes in and finds a table's tombstones. They are filed by the first key
  * column, so that ranges find them, and then by a hash of the whole key.
  */
-record Tombstones(Table table) {
+public record Tombstones(Table table) {
   /** Leaves a tombstone for the row under an alias, and gives that row's last label. */
   Sql bury(String alias, Sql writer) {
     return bury(alias, Sql.of(label(alias)), writer);
@@ -36,14 +36,27 @@ record Tombstones(Table table) {
   }
 
   /** The label of a row that has just got its key, once it has taken in that key's tombstone. */
-  Sql revive(String alias, Sql ceiling) {
+  Sql revive(String alias) {
     return Sql.concat(
         "CASE WHEN pmesh.never_deleted(" + table.id() + ") THEN " + label(alias),
         " ELSE pmesh.revive(" + table.id() + ", ",
         place(alias),
-        ", " + alias + ".ctid, " + label(alias) + ", ",
-        ceiling,
-        ") END");
+        ", " + alias + ".ctid, " + label(alias) + ", NULL) END");
+  }
+
+  /**
+   * The label of the tombstone of the row under an alias, or the empty one. A row has mostly taken
+   * that in, but a rollback leaves its tombstones only after it has let a waiting insert go ahead.
+   */
+  Sql labelOf(String alias) {
+    return Sql.of(
+        "CASE WHEN pmesh.never_deleted(%d) THEN '-' ELSE coalesce((SELECT g.label FROM pmesh.tombstones g WHERE %s), '-') END"
+            .formatted(table.id(), isOf(alias)));
+  }
+
+  /** The condition that the tombstone {@code g} is that of the key of the row under an alias. */
+  public String isOf(String alias) {
+    return "(g.tbl, g.slot, g.key) = (" + table.id() + ", " + place(alias).text() + ")";
   }
 
   /** The slot and the hash of the row under an alias, with a comma between. */

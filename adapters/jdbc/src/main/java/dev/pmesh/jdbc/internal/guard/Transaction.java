@@ -11,10 +11,12 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
@@ -35,9 +37,11 @@ final class Transaction {
   private final BaseConnection driver;
   private final Conflicts conflicts;
   private final Decision decision = new Decision();
+  private final Holdings holdings = new Holdings();
   private final Map<Target, Label> labels = new HashMap<>();
   private final Map<Target, Input> tables = new HashMap<>();
   private final Map<Table, Label> floors = new HashMap<>();
+  private @Nullable List<String> opening = new ArrayList<>();
   private boolean guards;
   private boolean unconfirmed;
   private volatile boolean aborted;
@@ -55,6 +59,10 @@ final class Transaction {
 
   Decision decision() {
     return decision;
+  }
+
+  Holdings holdings() {
+    return holdings;
   }
 
   /** Whether it is for the caller to end it, and not for the guard. */
@@ -88,6 +96,8 @@ final class Transaction {
       tables.clear();
       floors.clear();
       decision.forget();
+      holdings.forget();
+      opening = new ArrayList<>();
       unconfirmed = false;
     }
   }
@@ -105,6 +115,41 @@ final class Transaction {
         physical.setAutoCommit(false);
       }
     }
+  }
+
+  /** On a standby, the statements that began it and set its savepoints, until it has a snapshot. */
+  @Nullable List<String> opening() {
+    return opening;
+  }
+
+  /** On a standby, whether it has begun and is in order, but has run no query. */
+  boolean isOnlyOpened() {
+    return opening != null && driver.getTransactionState() == TransactionState.OPEN;
+  }
+
+  /** Call after a statement that begins it or has to do with a savepoint. */
+  void noteControl(String statement) {
+    if (opening != null && session.isOnStandby()) {
+      opening.add(statement);
+    }
+  }
+
+  /** As {@link #beforeItBegins}, also if it has begun but has run no query. For standbys. */
+  void beforeItsSnapshot(Work<?> work) throws SQLException {
+    List<String> begun = opening;
+    if (begun == null || !isOnlyOpened()) {
+      beforeItBegins(work);
+    } else {
+      Queries.run(physical, "ROLLBACK");
+      try {
+        beforeItBegins(work);
+      } finally {
+        for (int i = 0; i < begun.size() && !physical.isClosed(); i++) {
+          Queries.run(physical, begun.get(i));
+        }
+      }
+    }
+    opening = isAbsent() ? new ArrayList<>() : null;
   }
 
   /** Call after a write that changed no row. */
@@ -211,6 +256,11 @@ final class Transaction {
       if (!debts.isEmpty()) {
         new Relabelling(session, debts).beforeCommit();
       }
+      if (tables.values().stream().anyMatch(written -> written.table().defers())) {
+        // These may wait for a lock, and nothing that waits may come after the last check.
+        session.runner().runOwn(Sql.of("SET CONSTRAINTS ALL IMMEDIATE"));
+      }
+      holdings.checkAgain(session.readers().gate());
       for (Map.Entry<Table, Label> floor : floors.entrySet()) {
         session.access().run(RAISE_FLOOR, floor.getKey().id(), StoredLabel.text(floor.getValue()));
       }
@@ -237,6 +287,7 @@ final class Transaction {
       throw e;
     } finally {
       decision.forget();
+      opening = new ArrayList<>();
     }
   }
 
@@ -263,6 +314,7 @@ final class Transaction {
 
   private void undo(List<Debt> debts) throws SQLException {
     decision.forget();
+    opening = new ArrayList<>();
     boolean broken = physical.isClosed();
     if (!isUntouched() && !broken) {
       Queries.run(physical, "ROLLBACK");

@@ -6,6 +6,7 @@ import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Verdict;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.KeyRange;
@@ -20,22 +21,19 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An INSERT, UPDATE or DELETE, rewritten to keep labels and tombstones in the same statement. It
- * takes three parameters of the guard's: the label to write, a deadline, and a ceiling on the
- * labels that it may meet.
+ * takes one parameter of the guard's: the label to write.
  */
 final class WritePlan implements Plan {
   /** The longest label that a batch's result has room for. */
   static final int BATCH_LABEL_LENGTH = 62;
 
   private static final Sql LABEL = Sql.of("?::text", -1);
-  private static final Sql DEADLINE = Sql.of("?::float8", -2);
+
   private static final Sql EXCLUDED = Sql.of("excluded." + StoredLabel.COLUMN);
-  private static final Sql CEILING = Sql.of("?::text", -3);
 
   private final Analysis analysis;
   private final Write write;
@@ -45,10 +43,11 @@ final class WritePlan implements Plan {
   private final int target;
   private final boolean rowLocal;
   private final boolean fixedCount;
+  private final boolean oneRow;
   private final boolean selfLabelled;
-  private final List<Supplier<Sql>> labelled;
+  private final Supplier<Sql> labelled;
   private final Supplier<Sql> batched;
-  private final Supplier<Sql> probed;
+  private final Supplier<Sql> counted;
   private final Supplier<Sql> tracked;
   private final Supplier<Sql> batchedAndTracked;
   private final Supplier<Combination> combination;
@@ -57,7 +56,16 @@ final class WritePlan implements Plan {
       new PerVersion<>() {
         @Override
         protected Label lookUp(Policy policy) throws SQLException {
-          return table().source(policy, write.columns());
+          Label sources = Label.PUBLIC;
+          for (String column : write.columns()) {
+            Label source = table().source(policy, List.of(column));
+            // A column that a tightening has closed must stay open to the write that empties it.
+            sources =
+                whole.store().under(policy).check(source) == Verdict.ALLOW
+                    ? sources.join(source)
+                    : sources;
+          }
+          return sources;
         }
       };
 
@@ -88,35 +96,28 @@ final class WritePlan implements Plan {
             && (!mayConflict || write.conflictOnKey());
     fixedCount = inserts && write.onConflict() != OnConflict.DO_NOTHING && !write.conflictFilter();
     KeyRange range = target < 0 ? null : footprint.inputs().get(target).range();
-    boolean oneRow = range != null && range.isSingleRow(write.table());
+    oneRow = range != null && range.isSingleRow(write.table());
     selfLabelled = rowLocal && !write.changesKey() && (fixedCount || oneRow);
-    labelled =
-        IntStream.range(0, 4)
-            .<Supplier<Sql>>mapToObj(
-                i -> Suppliers.memoize(() -> render(i >= 2, i % 2 == 1, "", Rewrite.NONE)))
-            .toList();
+    labelled = Suppliers.memoize(() -> render("", Rewrite.NONE));
     // The driver pipelines a batch only if its results have a fixed size, as this type has.
-    batched = Suppliers.memoize(() -> render(false, false, "::name", Rewrite.NONE));
+    batched = Suppliers.memoize(() -> render("::name", Rewrite.NONE));
     combination = Suppliers.memoize(() -> new Combination(this));
-    probed = Suppliers.memoize(() -> counted(labelled(false, false), ""));
+    counted = Suppliers.memoize(() -> counted(labelled(), ""));
     String keys = ", string_agg(" + WrittenKeys.COLUMN + ", ',')";
     tracked = Suppliers.memoize(() -> selfLabelled ? track(false) : counted(track(false), keys));
     batchedAndTracked = Suppliers.memoize(() -> track(true));
   }
 
   private Sql counted(Sql statement, String more) {
-    return thenProbe(
-        write.returning()
-            ? statement
-            : Sql.concat("WITH w AS (", statement, ") SELECT count(*)" + more + " FROM w"));
+    return write.returning()
+        ? statement
+        : Sql.concat("WITH w AS (", statement, ") SELECT count(*)" + more + " FROM w");
   }
 
   private Sql track(boolean batch) {
     WrittenKeys keys = new WrittenKeys(table());
     boolean moves = write.changesKey() || (updates() && keys.byPlace());
     return render(
-        false,
-        false,
         (batch ? "::name, " : ", ") + keys.returned(write.alias(), moves, batch),
         Rewrite.NONE,
         label -> moves ? keys.noteFormer(write.alias(), label) : label);
@@ -148,9 +149,13 @@ final class WritePlan implements Plan {
     return target;
   }
 
-  /** Refuses to write a column that the policy has yet to classify. */
-  void requireClassified(Policy policy) throws SQLException {
-    written.under(policy);
+  /**
+   * The sources of the columns that it gives values to, as far as the table may hold each.
+   *
+   * @throws SQLException if the policy has yet to classify one
+   */
+  Label writtenSources(Policy policy) throws SQLException {
+    return written.under(policy);
   }
 
   /** Whether each row's new content depends on no other row. */
@@ -163,17 +168,19 @@ final class WritePlan implements Plan {
     return selfLabelled;
   }
 
+  /** Whether it is known to write one row at most. */
+  boolean writesOneRow() {
+    return oneRow || write.flat();
+  }
+
   @Override
   public boolean isBlind() {
     return selfLabelled && fixedCount && !write.returning();
   }
 
-  /**
-   * Returns each written row's label, after the caller's columns. Only a statement that commits by
-   * itself needs a deadline or a ceiling, and the server pays for each even if it is null.
-   */
-  Sql labelled(boolean deadline, boolean ceiling) {
-    return labelled.get((deadline ? 2 : 0) + (ceiling ? 1 : 0)).get();
+  /** Returns each written row's label, after the caller's columns. */
+  Sql labelled() {
+    return labelled.get();
   }
 
   /** Like {@link #labelled}, with labels cut short one past {@link #BATCH_LABEL_LENGTH}. */
@@ -182,15 +189,15 @@ final class WritePlan implements Plan {
   }
 
   /**
-   * Like {@link #labelled} if it is self-labelled, else {@link #probed}, with {@link WrittenKeys}.
+   * Like {@link #labelled} if it is self-labelled, else {@link #counted}, with {@link WrittenKeys}.
    */
   Sql tracked() {
     return tracked.get();
   }
 
-  /** Gives the count, or the rows if the caller asked for any, and then the probe's result. */
-  Sql probed() {
-    return probed.get();
+  /** Gives the count, or the rows if the caller asked for any. */
+  Sql counted() {
+    return counted.get();
   }
 
   /** Whether an input's label has ever risen during a run, so that runs should list their keys. */
@@ -220,24 +227,23 @@ final class WritePlan implements Plan {
   }
 
   /** The statement, with the parameters and the entries that {@code source} gives. */
-  Sql render(boolean late, boolean capped, String cast, Rewrite source) {
-    return render(late, capped, cast, source, UnaryOperator.identity());
+  Sql render(String cast, Rewrite source) {
+    return render(cast, source, UnaryOperator.identity());
   }
 
-  private Sql render(
-      boolean late, boolean capped, String cast, Rewrite source, UnaryOperator<Sql> set) {
+  private Sql render(String cast, Rewrite source, UnaryOperator<Sql> set) {
     String own = write.alias() + "." + StoredLabel.COLUMN;
     Sql given = analysis.kind() == Kind.INSERT ? EXCLUDED : LABEL;
     String join = analysis.kind() == Kind.INSERT ? "pmesh.upserted(" : "pmesh.joined(";
     Sql raised = Sql.concat(join + own + ", ", given, ")");
     Sql buried = new Tombstones(table()).bury(write.alias(), given);
-    Sql label = deletes() ? buried : revived(own, capped ? CEILING : Sql.of("NULL"));
-    Sql result =
-        Sql.concat(
-            "coalesce(" + Footprint.stampCheck(stamp) + ", ",
-            stops(late, capped, own),
-            label,
-            ")" + cast);
+    Sql label = deletes() ? buried : revived(own);
+    if (selfLabelled && !isBlind()) {
+      // No probe follows, so this is all that a read of the row would find.
+      Sql tombstone = new Tombstones(table()).labelOf(write.alias());
+      label = Sql.concat(label, " || ',' || ", tombstone, " || ',' || " + whole.floor());
+    }
+    Sql result = Sql.concat("coalesce(" + Footprint.stampCheck(stamp) + ", ", label, ")" + cast);
     return analysis.render(
         new Rewrite() {
           @Override
@@ -269,20 +275,13 @@ final class WritePlan implements Plan {
         });
   }
 
-  /** Arguments for {@code coalesce}, each with its comma, that are null or stop the statement. */
-  static Sql stops(boolean late, boolean capped, String label) {
-    return Sql.concat(
-        late ? Sql.concat("pmesh.before(", DEADLINE, "), ") : "",
-        capped ? Sql.concat("pmesh.within(" + label + ", ", CEILING, "), ") : "");
-  }
-
   /** The row's label, after it has taken in the tombstone of a key that is new to it. */
-  private Sql revived(String own, Sql ceiling) {
+  private Sql revived(String own) {
     boolean keyless = write.table().primaryKey().isEmpty();
     if (keyless || (analysis.kind() == Kind.UPDATE && !write.changesKey())) {
       return Sql.of(own);
     }
-    Sql revived = new Tombstones(table()).revive(write.alias(), ceiling);
+    Sql revived = new Tombstones(table()).revive(write.alias());
     if (write.onConflict() != OnConflict.DO_UPDATE || write.changesKey()) {
       return revived;
     }

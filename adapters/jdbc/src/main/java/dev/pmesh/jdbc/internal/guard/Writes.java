@@ -2,50 +2,32 @@ package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.jdbc.StoredLabel;
-import dev.pmesh.jdbc.internal.guard.Footprint.Sources;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.sql.Sql;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.Map;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
-/** Runs writes, so that one that is blocked, or whose result is, changes nothing. */
+/**
+ * Runs writes, so that one that is blocked, or whose result is, changes nothing. Each runs in a
+ * transaction, and all its checks come before the commit.
+ */
 record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
-  static final Double NO_DEADLINE = Double.POSITIVE_INFINITY;
-  private static final String PUBLIC = StoredLabel.text(Label.PUBLIC);
-
-  /** Comparing against a longer one would cost more than the round trip that it saves. */
-  private static final int MAX_CEILING_LENGTH = 400;
-
-  /** A statement that stops itself at a deadline, and at a label above a ceiling. */
-  interface Capped {
-    Outcome run(Double deadline, @Nullable String ceiling) throws SQLException;
-  }
-
   Outcome run(Parameters parameters) throws SQLException {
     Transaction transaction = session.transaction();
     Label label = plan.isRowLocal() ? prepareRowLocal() : prepareCopy(parameters);
-    if (plan.isSelfLabelled() && transaction.isAbsent()) {
-      Outcome outcome =
-          autoCommitted(
-              label, (deadline, ceiling) -> selfLabelled(parameters, label, deadline, ceiling));
-      if (outcome != null) {
-        return outcome;
-      }
-    }
     leftovers().expect(label);
     return transaction.atomically(
         () -> {
           transaction.wrote(plan.whole(), label);
           Outcome outcome =
-              plan.isSelfLabelled()
-                  ? selfLabelled(parameters, label, NO_DEADLINE, null)
-                  : probed(parameters, label);
+              plan.isSelfLabelled() ? selfLabelled(parameters, label) : probed(parameters, label);
           if (outcome.count() == 0) {
             transaction.confirmAtCommit();
           }
@@ -58,11 +40,12 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     Gate gate = gate();
     Label sent = gate.send(plan.whole().store());
     Policy policy = gate.policy();
-    plan.requireClassified(policy);
+
     Label label = sent.join(influence).join(plan.footprint().sources(policy).columns());
-    if (plan.whole().store().under(policy).check(label) != Verdict.ALLOW) {
+    Label held = plan.whole().held(policy, label.join(plan.writtenSources(policy)));
+    if (plan.whole().store().under(policy).check(held) != Verdict.ALLOW) {
       session.requireFresh(plans);
-      gate.check(label, plan.whole().store(), plan.footprint().origin(), gate.zone().id());
+      gate.check(held, plan.whole().store(), plan.footprint().origin(), gate.zone().id());
     }
     if (!plan.isBlind()) {
       // Before the high-water label rises, which no rollback undoes.
@@ -93,78 +76,52 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     return label;
   }
 
-  /**
-   * Writes and commits in one round trip. That needs the result to be allowed whichever row it
-   * meets, so the statement stops itself at a label above those known to be. Null if it cannot.
-   */
-  @Nullable Outcome autoCommitted(Label label, Capped write) throws SQLException {
-    if (!plan.isBlind() && plan.table().isInDoubt()) {
-      return null;
-    }
-    Policy policy = gate().policy();
-    String ceiling = null;
-    boolean carried =
-        plan.whole().store().under(policy).carrier() && session.readers().areCarriers(policy);
-    if (!plan.isBlind() && !carried) {
-      ceiling = ceiling(policy);
-      if (ceiling == null) {
-        return null;
-      }
-    }
-    String limit = ceiling;
-    try {
-      return Deadline.within(
-          session, Map.of(plan.whole().store(), label), deadline -> write.run(deadline, limit));
-    } catch (SQLException e) {
-      if (Stop.of(e) != Stop.ABOVE_CEILING) {
-        throw e;
-      }
-      return null;
-    }
-  }
-
-  private @Nullable String ceiling(Policy policy) throws SQLException {
-    Sources sources = plan.footprint().sources(policy);
-    Label highWater = plan.table().highWater();
-    Label worst = highWater.join(sources.fixed().get(plan.target()));
-    String text = StoredLabel.text(highWater);
-    boolean usable =
-        text.length() <= MAX_CEILING_LENGTH
-            && Clearance.isWhole(plan.table().floor(), sources, plan.target())
-            && plan.whole().store().under(policy).check(worst) == Verdict.ALLOW
-            && session.readers().allow(policy, worst);
-    return usable
-        ? text + ",-," + PUBLIC + (sources.sourced().get(plan.target()) ? ",*" : "")
-        : null;
-  }
-
-  private Outcome selfLabelled(
-      Parameters parameters, Label label, Double deadline, @Nullable String ceiling)
-      throws SQLException {
-    String text = StoredLabel.text(label);
+  /** Runs a {@linkplain WritePlan#isSelfLabelled self-labelled} write, in a transaction. */
+  Outcome selfLabelled(Parameters parameters, Label label) throws SQLException {
     boolean tracked = session.transaction().isCallers();
-    Sql sql = tracked ? plan.tracked() : plan.labelled(!deadline.isInfinite(), ceiling != null);
-    ResultSet rows = runner.run(sql, parameters, text, deadline, ceiling).getResultSet();
+    Sql sql = tracked ? plan.tracked() : plan.labelled();
+    ResultSet rows = runner.run(sql, parameters, StoredLabel.text(label)).getResultSet();
+    Set<String> written = new HashSet<>();
+    int count = 0;
+    for (; rows.next(); count++) {
+      written.add(rows.getString(plan.width() + 1));
+    }
+    rows.beforeFirst();
+    Label held = label;
+    Outcome outcome = Outcome.count(count);
     if (plan.isBlind()) {
-      if (tracked) {
-        leaveToCaller(label, keys(rows));
+      requireSuitable(written);
+    } else {
+      RowLabels labels = new RowLabels(plan.footprint());
+      written.forEach(row -> labels.add(plan.target(), StoredLabel.parse(row)));
+      plan.table().covered(labels.get(plan.target()).label());
+      if (count == 0) {
+        labels.addList(runner.probe(plan.footprint(), parameters));
       }
-      return Outcome.count(rows.last() ? rows.getRow() : 0);
-    }
-    RowLabels labels = new RowLabels(plan.footprint());
-    int count = labels.addAll(plan.target(), rows, plan.width() + 1);
-    plan.table().covered(labels.get(plan.target()).label());
-    if (count == 0) {
-      labels.addList(probeAndConfirm(parameters));
-    }
-    Clearance clearance = clearance(labels).deliver();
-    if (count == 0) {
-      leftovers().label(labels, parameters);
+      outcome = Outcome.of(plan, rows, clearance(labels).deliver(), count);
+      requireSuitable(written);
+      if (count == 0) {
+        leftovers().label(labels, parameters);
+      } else if (count == 1) {
+        held = label.join(labels.get(plan.target()).label());
+      }
     }
     if (tracked) {
-      leaveToCaller(count == 1 ? label.join(labels.get(plan.target()).label()) : label, keys(rows));
+      leaveToCaller(held, keys(rows));
     }
-    return Outcome.of(plan, rows, clearance, count);
+    return outcome;
+  }
+
+  /** Blocks the write unless the table may hold each of these labels, which its rows now have. */
+  void requireSuitable(Collection<String> written) throws SQLException {
+    for (String row : written) {
+      requireSuitable(StoredLabel.parse(row).label());
+    }
+  }
+
+  private void requireSuitable(Label row) throws SQLException {
+    Label label = row.join(plan.writtenSources(gate().policy()));
+    session.transaction().holdings().add(gate(), plan.whole(), label);
   }
 
   /**
@@ -175,8 +132,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
    */
   void leaveToCaller(Label held, @Nullable String keys) {
     if (keys == null || !keys.isEmpty()) {
-      Label source = plan.table().source(gate().policy()).orElse(Label.PUBLIC);
-      Label covered = held.join(source).join(plan.table().floor().label());
+      Label covered = plan.whole().held(gate().policy(), held);
       session.transaction().decision().wrote(plan.whole(), covered, gate().zone(), keys);
     }
   }
@@ -190,21 +146,14 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     return keys.toString();
   }
 
-  /** The labels of the rows that a write left alone. If it has committed, that is confirmed too. */
-  private String probeAndConfirm(Parameters parameters) throws SQLException {
-    return session.transaction().isAbsent()
-        ? Runner.trailingProbe(runner.run(plan.thenProbe(Sql.of(Transaction.CONFIRM)), parameters))
-        : runner.probe(plan.footprint(), parameters);
-  }
-
   private Outcome probed(Parameters parameters, Label label) throws SQLException {
     String text = StoredLabel.text(label);
     boolean tracked = session.transaction().isCallers();
     boolean listed = tracked || plan.hasRisingInputs();
-    Statement both = runner.run(listed ? plan.tracked() : plan.probed(), parameters, text);
-    ResultSet rows = both.getResultSet();
-    RowLabels labels =
-        session.transaction().ownWrites(plan.footprint()).addList(Runner.trailingProbe(both));
+    Runner.Probed both =
+        runner.probed(listed ? plan.tracked() : plan.counted(), plan.footprint(), parameters, text);
+    ResultSet rows = both.rows();
+    RowLabels labels = session.transaction().ownWrites(plan.footprint()).addList(both.labels());
     Label read = plan.isRowLocal() ? label : clearance(labels).check(gate().zone());
     if (!label.covers(read) && !(listed && plan.canCatchUp())) {
       plan.noteRisingInputs();
@@ -218,6 +167,9 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
         !listed || count == 0 ? "" : plan.write().returning() ? keys(rows) : rows.getString(2);
     Label held = label.covers(read) ? label : catchUp(label.join(read), labels, keys);
     Clearance clearance = clearance(labels).deliver();
+    if (count > 0) {
+      requireSuitable(plan.target() < 0 ? held : held.join(labels.get(plan.target()).label()));
+    }
     leftovers().label(labels, parameters);
     if (tracked) {
       leaveToCaller(held, keys);

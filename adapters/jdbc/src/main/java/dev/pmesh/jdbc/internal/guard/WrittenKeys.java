@@ -47,27 +47,23 @@ record WrittenKeys(Table table) {
     return Sql.concat("CASE WHEN " + note + " IS NOT NULL THEN ", value, " END");
   }
 
+  /** A query for the labels of the rows that the guard's first parameter lists. */
+  Sql labels() {
+    return Sql.concat(
+        "SELECT DISTINCT r." + StoredLabel.COLUMN + " FROM " + table.relation().sqlName() + " r, ",
+        listed(-1),
+        " WHERE " + match());
+  }
+
   /**
    * Joins the guard's first parameter into the rows that its second one lists, and into the
    * tombstones of those that are absent.
    */
   Sql raise() {
-    List<String> values = new ArrayList<>();
-    List<String> matches = new ArrayList<>();
-    for (Column column : columns()) {
-      String name = Sql.quote(column.name());
-      values.add("(e ->> " + values.size() + ")::" + column.type() + " AS " + name);
-      matches.add("r." + name + " = k." + name);
-    }
     Sql label = Sql.of("?::text", -1);
-    Sql keys =
-        Sql.of(
-            " FROM (SELECT DISTINCT "
-                + String.join(", ", values)
-                + " FROM json_array_elements(?::json) e) k WHERE ",
-            -2);
+    Sql keys = Sql.concat(" FROM ", listed(-2), " WHERE ");
     String rows = table.relation().sqlName() + " r";
-    String match = String.join(" AND ", matches);
+    String match = match();
     String own = "r." + StoredLabel.COLUMN;
     Sql present =
         Sql.concat(
@@ -87,6 +83,24 @@ record WrittenKeys(Table table) {
             ")",
             keys,
             "NOT EXISTS (SELECT FROM " + rows + " WHERE " + match + ")");
+  }
+
+  /** The keys in a parameter, as {@code k}. */
+  private Sql listed(int parameter) {
+    List<String> values = new ArrayList<>();
+    for (Column column : columns()) {
+      values.add(
+          "(e ->> " + values.size() + ")::" + column.type() + " AS " + Sql.quote(column.name()));
+    }
+    return Sql.of(
+        "(SELECT DISTINCT " + String.join(", ", values) + " FROM json_array_elements(?::json) e) k",
+        parameter);
+  }
+
+  private String match() {
+    return columns().stream()
+        .map(column -> "r.%1$s = k.%1$s".formatted(Sql.quote(column.name())))
+        .collect(Collectors.joining(" AND "));
   }
 
   private String of(String alias) {

@@ -1,0 +1,42 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * The whole labels of the rows that a transaction has written. A rule may forbid two categories
+ * only together, so it is not enough that a table may hold what each writer brought.
+ */
+final class Holdings {
+  private final Set<Row> rows = new HashSet<>();
+
+  private record Row(Input table, Label label) {}
+
+  /** Blocks the write unless the table may hold a row with this label. */
+  void add(Gate gate, Input table, Label label) {
+    Row row = new Row(table, label);
+    check(gate, row);
+    rows.add(row);
+  }
+
+  /** Call just before the commit, as the policy may have changed. */
+  void checkAgain(Gate gate) {
+    rows.forEach(row -> check(gate, row));
+  }
+
+  void forget() {
+    rows.clear();
+  }
+
+  private static void check(Gate gate, Row row) {
+    Policy policy = gate.policy();
+    if (!row.table.mayHold(policy, row.label)) {
+      String zone = Zone.find().map(Zone::id).orElse("");
+      gate.check(row.table.held(policy, row.label), row.table.store(), gate.self().name(), zone);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Scope;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ads may hold clicks, and may hold locations, but no row of theirs may come to have both. */
+class CombinationsTest extends OnDatabase {
+  private static final String POLICY =
+      "combinations:\n  - {all_of: [clicks, location], deny: [ads]}\n" + Site.POLICY;
+  private static final String UPSERT =
+      "INSERT INTO ads_picks VALUES (?, 'new') ON CONFLICT (id) DO UPDATE SET body = excluded.body";
+  private static final String ROWS = "SELECT id, body FROM ads_picks ORDER BY id";
+
+  @BeforeEach
+  void fill() throws SQLException {
+    site.mesh.apply(POLICY);
+    site.write("INSERT INTO ads_picks VALUES (1, 'Oslo')", "location");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void upsertIsCheckedWithTheRowThatItMeets(boolean autoCommit) throws SQLException {
+    Connection app = site.connection("app");
+    app.setAutoCommit(autoCommit);
+    for (List<Integer> keys : List.of(List.of(1), List.of(2, 1), List.of(2, 2, 1))) {
+      assertBlocked(() -> site.batch("app", UPSERT, keys, "clicks"));
+      site.write("ROLLBACK");
+    }
+    assertBlocked(() -> site.write(UPSERT.replace("?", "1"), "clicks"));
+    site.write("ROLLBACK");
+    site.batch("app", UPSERT, List.of(2, 3), "clicks");
+    site.write("COMMIT");
+    assertThat(site.admin(ROWS)).containsExactly("1|Oslo", "2|new", "3|new");
+    // Each row is judged by itself.
+    assertThat(site.batch("app", UPSERT, List.of(1, 2))).containsExactly(1, 1);
+    site.write("COMMIT");
+  }
+
+  @Test
+  void insertIsCheckedWithTheTombstoneThatItTakesIn() throws SQLException {
+    site.write("DELETE FROM ads_picks WHERE id = 1");
+    assertBlocked(() -> site.write("INSERT INTO ads_picks VALUES (1)", "clicks"));
+    site.write("INSERT INTO ads_picks VALUES (2)", "clicks");
+    assertThat(site.admin(ROWS)).containsExactly("2|null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ads_picks", "ads_picks.body"})
+  void insertIsCheckedWithTheSources(String source) throws SQLException {
+    site.mesh.apply(POLICY + "  " + source + ": [location]\n");
+    assertBlocked(() -> site.write("INSERT INTO ads_picks VALUES (2, 'Rome')", "clicks"));
+    site.write("INSERT INTO ads_picks VALUES (3, 'Rome')", "profile");
+    assertThat(site.admin(ROWS)).containsExactly("1|Oslo", "3|Rome");
+  }
+
+  @Test
+  void columnThatATighteningClosedCanStillBeEmptied() throws SQLException {
+    site.write("INSERT INTO ads_picks VALUES (2, 'Rome')");
+    site.mesh.apply(POLICY + "  ads_picks.body: [religion]\n");
+    assertThat(site.write("UPDATE ads_picks SET body = NULL WHERE id = 2").rows())
+        .containsExactly("1");
+  }
+
+  @Test
+  void commitIsCheckedWithTheRowsThatItRaises() throws SQLException {
+    Connection app = site.connection("app");
+    app.setAutoCommit(false);
+    try (Scope scope = site.enter("app")) {
+      Site.run(app, UPSERT, 1);
+      scope.zone().join(site.mesh.label("clicks"), "a click");
+      assertBlocked(app::commit);
+    }
+    assertThat(site.ask("ads", "SELECT body FROM ads_picks WHERE id = 1").rows())
+        .containsExactly("Oslo");
+  }
+
+  @Test
+  void commitIsCheckedAgainstARuleThatCameAfterTheWrite() throws SQLException {
+    site.mesh.apply(Site.POLICY);
+    site.connection("app").setAutoCommit(false);
+    site.write(UPSERT.replace("?", "1"), "clicks");
+    site.mesh.apply(POLICY);
+    assertBlocked(() -> site.write("COMMIT"));
+    assertThat(site.admin(ROWS)).containsExactly("1|Oslo");
+  }
+}

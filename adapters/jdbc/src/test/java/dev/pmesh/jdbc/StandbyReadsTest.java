@@ -1,0 +1,118 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.protocol.tls.Role;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A standby's transaction sees what the same one on the primary would, however it begins. */
+class StandbyReadsTest {
+  private static Server server;
+  private static PostgresNode standby;
+  private static Site site;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    server = new Server();
+    PostgresNode primary = server.node("a");
+    standby = server.node("b");
+    primary.standbyNames(List.of("b"));
+    primary.create();
+    server.start(primary);
+    standby.cloneFrom(primary.address());
+    server.start(standby);
+    site = new Site(server, "pmesh", Duration.ofMinutes(1));
+    site.write("INSERT INTO notes (id) VALUES (1)");
+  }
+
+  @AfterAll
+  static void stop() throws SQLException, IOException {
+    try (Server closing = server;
+        Site open = site) {}
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"begin", "savepoint", "time zone"})
+  void snapshotIsTakenAfterTheWait(String start) throws Exception {
+    try (Connection reader = connect();
+        Connection replay = standby.admin()) {
+      Savepoint savepoint = null;
+      try (Scope zone = site.enter("app")) {
+        Site.run(reader, "SELECT count(*) FROM notes");
+        if (start.equals("begin")) {
+          Site.run(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+        } else {
+          reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+          reader.setAutoCommit(false);
+          savepoint = reader.setSavepoint();
+        }
+        if (start.equals("time zone")) {
+          reader.unwrap(GuardedConnection.class).setTimeZone("Asia/Tokyo");
+        }
+      }
+      Site.run(replay, "SELECT pg_wal_replay_pause()");
+      Future<List<String>> read;
+      try {
+        Site.patiently()
+            .until(
+                () ->
+                    Site.run(replay, "SELECT pg_get_wal_replay_pause_state()").contains("paused"));
+        site.write("UPDATE notes SET body = '" + start + "' WHERE id = 1");
+        String began = Site.run(replay, "SELECT now()").get(0);
+        read = site.inBackground(() -> body(reader));
+        String polls =
+            "SELECT 1 FROM pg_stat_activity WHERE query LIKE '%replay_lsn%' AND pid <> pg_backend_pid() AND query_start > ?::timestamptz";
+        Site.patiently().until(() -> !Site.run(replay, polls, began).isEmpty());
+      } finally {
+        Site.run(replay, "SELECT pg_wal_replay_resume()");
+      }
+      assertThat(read.get()).containsExactly(start);
+      site.write("UPDATE notes SET body = 'later' WHERE id = 1");
+      assertThat(body(reader)).as("the transaction keeps its level").containsExactly(start);
+      if (start.equals("time zone")) {
+        assertThat(Site.run(reader, "SELECT timestamptz '2020-01-01 00:00Z'::text"))
+            .containsExactly("2020-01-01 09:00:00+09");
+      }
+      if (savepoint != null) {
+        reader.rollback(savepoint);
+      }
+    }
+  }
+
+  @Test
+  void savepointMayComeFirstAfterAChangeOfTheSchema() throws SQLException {
+    try (Connection reader = connect()) {
+      List<String> before = body(reader);
+      site.admin("CREATE INDEX ON members (city)");
+      reader.setAutoCommit(false);
+      Savepoint savepoint = reader.setSavepoint();
+      assertThat(body(reader)).isEqualTo(before);
+      reader.rollback(savepoint);
+    }
+  }
+
+  private static List<String> body(Connection reader) throws SQLException {
+    try (Scope zone = site.enter("app")) {
+      return Site.run(reader, "SELECT body FROM notes WHERE id = 1");
+    }
+  }
+
+  private static Connection connect() throws SQLException {
+    return site.source("app")
+        .standby(Postgres.standby(standby.address(), server.credentials(Role.SERVICE, "app")))
+        .getConnection();
+  }
+}
