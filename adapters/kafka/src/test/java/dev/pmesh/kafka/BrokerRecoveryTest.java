@@ -165,6 +165,28 @@ class BrokerRecoveryTest {
   }
 
   @Test
+  void aSecondStartOfARunningBrokerLeavesItsJournalWhole() throws Exception {
+    create("twice");
+    List<Path> said = new ArrayList<>();
+    for (int node = 0; node < 3; node++) {
+      said.add(dir.resolve("second-" + node + ".log"));
+      ProcessBuilder second = new ProcessBuilder(kafka.broker(node).launch().command());
+      second.redirectErrorStream(true).redirectOutput(said.get(node).toFile());
+      assertThat(second.start().waitFor()).isEqualTo(1);
+    }
+    write("twice");
+
+    IntStream.range(0, 3).forEach(i -> kafka.broker(i).kill());
+    for (int node = 0; node < 3; node++) {
+      emptySegments(node, "twice"); // As after a power cut.
+    }
+    startAll();
+
+    assertNothingLost();
+    assertThat(said).allSatisfy(log -> assertThat(log).content().contains("is running already"));
+  }
+
+  @Test
   @Tag(FIVE_NODES)
   void aLargerClusterComesBackWholeWithAnEmptyDisk() throws Exception {
     write("wide");

@@ -1,11 +1,16 @@
 package dev.pmesh.local.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.pmesh.local.kafka.StatusPort.Stage;
 import dev.pmesh.local.kafka.StatusPort.Status;
 import dev.pmesh.local.kafka.commit.GroupCommit;
 import dev.pmesh.protocol.tls.Credentials;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
@@ -13,6 +18,7 @@ import java.util.UUID;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.metadata.storage.Formatter;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,10 +26,14 @@ import org.slf4j.LoggerFactory;
 public final class BrokerMain {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerMain.class);
 
+  /** Open until the process ends, as a shutdown hook still writes the journal. */
+  private static @Nullable FileChannel folderLock;
+
   private BrokerMain() {}
 
   public static void main(String[] args) {
     try {
+      lock(Path.of(args[2]));
       run(
           new KafkaCluster(args[0], Arrays.stream(args).skip(4).map(BrokerAddress::parse).toList()),
           Integer.parseInt(args[1]),
@@ -33,6 +43,15 @@ public final class BrokerMain {
       LOG.error("The broker could not start", e);
       // A half-started broker has threads that would keep the process alive.
       System.exit(1);
+    }
+  }
+
+  /** A start rewrites the journal, which would void that of a broker that still has the folder. */
+  private static void lock(Path folder) throws IOException {
+    folderLock =
+        FileChannel.open(Files.createDirectories(folder).resolve("broker.lock"), CREATE, WRITE);
+    if (folderLock.tryLock() == null) {
+      throw new IOException("the broker of " + folder + " is running already");
     }
   }
 
