@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Attempt implements AutoCloseable {
   /** Writes to one keyed state, which nobody else sees until the call has succeeded. */
   interface Draft {
-    /** Sends the writes to the changelog, as outputs of the call. */
-    void send();
+    /** Stores the writes in the open transaction that commits the call's input. */
+    void send(GuardedProducer<?, ?> transaction);
 
     void end(Outcome outcome);
   }
@@ -28,6 +29,8 @@ final class Attempt implements AutoCloseable {
     UNKNOWN
   }
 
+  private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   final Zone zone;
   final @Nullable GuardedProducer<?, ?> transactions;
 
@@ -36,6 +39,11 @@ final class Attempt implements AutoCloseable {
 
   private List<Draft> drafts = List.of();
   private List<Output> failed = List.of();
+
+  /** The application's own transactions that hold outputs of the call, and have not ended. */
+  private List<Uncommitted> open = List.of();
+
+  private boolean aborted;
   private int pending;
   private boolean returned;
   private Outcome outcome = Outcome.UNDONE;
@@ -84,6 +92,25 @@ final class Attempt implements AutoCloseable {
     }
   }
 
+  /** An output has gone into a transaction that is not the consumer's. */
+  synchronized void sendsIn(Uncommitted transaction) {
+    open = plus(open, transaction);
+  }
+
+  /**
+   * @param lost whether it was aborted by other code than this call's
+   */
+  synchronized void ended(Uncommitted transaction, boolean lost) {
+    open.remove(transaction);
+    aborted |= lost;
+    notifyAll();
+  }
+
+  /** Whether outputs wait for a commit, which it may take a later call to make. */
+  synchronized boolean awaitsCommit() {
+    return !open.isEmpty();
+  }
+
   private static <T> List<T> plus(List<T> list, T item) {
     List<T> longer = list.isEmpty() ? new ArrayList<>() : list;
     longer.add(item);
@@ -91,12 +118,12 @@ final class Attempt implements AutoCloseable {
   }
 
   private synchronized boolean isAnswered() {
-    return pending == 0;
+    return pending == 0 && (open.isEmpty() || failure() != null);
   }
 
   /** Whether all that was sent is stored. */
   synchronized boolean isConfirmed() {
-    return pending == 0 && failure() == null;
+    return pending == 0 && open.isEmpty() && failure() == null;
   }
 
   /** The first send that failed without the handler having taken that from its future. */
@@ -107,6 +134,11 @@ final class Attempt implements AutoCloseable {
         return failure;
       }
     }
+    if (aborted || (!open.isEmpty() && open.stream().anyMatch(Uncommitted::isOverdue))) {
+      return new KafkaException(
+          "the handler sent in a transaction that was aborted or not committed in time."
+              + " Commit it within the call, or give its producer to the consumer's transactions()");
+    }
     return null;
   }
 
@@ -114,8 +146,9 @@ final class Attempt implements AutoCloseable {
   synchronized void awaitAnswers(Duration limit) {
     long deadline = System.nanoTime() + limit.toNanos();
     try {
-      while (pending > 0 && deadline - System.nanoTime() > 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+      while (!isAnswered() && deadline - System.nanoTime() > 0) {
+        // Nobody tells when a transaction becomes overdue.
+        TimeUnit.NANOSECONDS.timedWait(this, Math.min(deadline - System.nanoTime(), LOOK_NANOS));
       }
     } catch (InterruptedException e) {
       throw new InterruptException(e);

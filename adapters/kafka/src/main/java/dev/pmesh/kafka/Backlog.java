@@ -12,9 +12,14 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -157,6 +162,34 @@ final class Backlog {
     screen();
   }
 
+  /** Stops a partition at an offset that its log no longer has, after the records before that. */
+  void stopWhereLogWentBack(Lane lane, long offset) {
+    Optional<Integer> epoch =
+        waiting(lane.partition)
+            .reduce((earlier, later) -> later)
+            .map(last -> last.raw.leaderEpoch())
+            .orElse(lane.epoch);
+    var place =
+        new ConsumerRecord<byte[], byte[]>(
+            lane.topic.name,
+            lane.partition.partition(),
+            offset,
+            ConsumerRecord.NO_TIMESTAMP,
+            TimestampType.NO_TIMESTAMP_TYPE,
+            0,
+            0,
+            null,
+            null,
+            new RecordHeaders(),
+            epoch);
+    Fetched missing = new Fetched(lane, place, System.nanoTime());
+    missing.stops = true;
+    missing.fault = Positions.GONE_BACK;
+    lane.stoppedBare = false;
+    lanes.stop(lane, offset);
+    add(missing);
+  }
+
   private Denial reject(Fetched record, String fault) {
     if (!record.stops && !labels.skips(record.raw)) {
       record.stops = true;
@@ -193,7 +226,7 @@ final class Backlog {
       Fetched record = screened.element();
       BlockedRecord blocked = record.denial == null ? null : settle(record, record.denial);
       screened.remove();
-      record.lane.done = record.raw.offset() + (record.stops ? 0 : 1);
+      record.lane.doneUpTo(record.at(record.stops ? 0 : 1));
       if (blocked == null) {
         permitted--;
       } else {
@@ -216,18 +249,24 @@ final class Backlog {
     }
   }
 
-  /** The oldest offset of a partition that is not done, or the fallback if that is older. */
-  long oldest(TopicPartition partition, long fallback) {
+  private Stream<Fetched> waiting(TopicPartition partition) {
     return Stream.concat(screened.stream(), fresh.stream())
-        .filter(record -> record.lane.partition.equals(partition))
-        .mapToLong(record -> record.raw.offset())
-        .reduce(fallback, Math::min);
+        .filter(record -> record.lane.partition.equals(partition));
+  }
+
+  /** The oldest position of a partition that is not done, or the fallback if that is older. */
+  OffsetAndMetadata oldest(TopicPartition partition, OffsetAndMetadata fallback) {
+    return waiting(partition)
+        .findFirst()
+        .filter(record -> record.raw.offset() < fallback.offset())
+        .map(record -> record.at(0))
+        .orElse(fallback);
   }
 
   /** Reads a record's partition again, from its oldest record that is not done. */
   void fetchAgain(Fetched record) {
     TopicPartition partition = record.lane.partition;
-    lanes.seek(partition, oldest(partition, record.raw.offset()));
+    lanes.seek(partition, oldest(partition, record.at(0)));
     drop(List.of(partition));
     lanes.resume();
   }

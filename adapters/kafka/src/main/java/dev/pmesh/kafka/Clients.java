@@ -59,6 +59,8 @@ record Clients(Credentials credentials, String bootstrap, BrokerTls.Proof proof)
       settings.remove(ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG);
     }
     settings.putAll(overrides);
+    // Positions decides instead.
+    settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     return consumer(settings);
   }
 
@@ -87,6 +89,10 @@ record Clients(Credentials credentials, String bootstrap, BrokerTls.Proof proof)
     Map<String, Object> settings = KafkaSettings.client(credentials, bootstrap);
     settings.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, 15_000);
     return Admin.create(proven(settings));
+  }
+
+  boolean sharesBrokersWith(Clients other) {
+    return bootstrap.equals(other.bootstrap);
   }
 
   Map<String, Object> proven(Map<String, Object> settings) {

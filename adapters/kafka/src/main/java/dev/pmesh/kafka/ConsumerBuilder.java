@@ -133,16 +133,18 @@ public final class ConsumerBuilder<K, V> {
     }
     Map<String, Object> chosen = new HashMap<>(settings);
     chosen.putAll(fetching);
+    var start = Positions.startOf(chosen);
     Lanes lanes = new Lanes(kafka, group, chosen, transactions);
     LabelReader labels = kafka.labelReader();
     Backlog backlog = new Backlog(kafka.gate(), labels, lanes, onBlocked, onStopped);
     Parking parking =
-        deadLetterTopic == null ? null : new Parking(kafka, retryTopic, retries, deadLetterTopic);
+        deadLetterTopic == null ? null : new Parking(lanes, retryTopic, retries, deadLetterTopic);
     Delivery<K, V> delivery =
         new Delivery<>(kafka.gate(), backlog, lanes, batching, keys, values, handler, parking);
     List<String> all =
         Stream.concat(topics.stream(), Stream.ofNullable(retryTopic)).distinct().toList();
+    Positions positions = new Positions(lanes, backlog, start);
     return new GuardedConsumer(
-        group, new PollLoop(all, lanes, labels, backlog, delivery, partitions));
+        group, new PollLoop(all, lanes, labels, backlog, delivery, positions, partitions));
   }
 }

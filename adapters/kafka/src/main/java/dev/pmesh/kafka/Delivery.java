@@ -172,18 +172,19 @@ final class Delivery<K, V> implements AutoCloseable {
   /** Whether the batch is done with. */
   private boolean run(Label joined) {
     Zone zone = gate.open(joined, batch.get(0).lane.topic.name, null);
+    Attempt attempt = new Attempt(zone, lanes.transactions, parking != null);
     try (Scope scope = zone.bind();
-        Attempt attempt = new Attempt(zone, lanes.transactions, parking != null)) {
+        attempt) {
       return lanes.transactions == null
           ? runPlainly(attempt)
-          : runInTransaction(attempt, lanes.transactions);
+          : Transaction.run(lanes, lanes.transactions, attempt, batch, this::handOver);
     } catch (Transaction.Failed notTheRecordsFault) {
-      if (notTheRecordsFault.overdue && batch.size() > 1) {
-        singles = batch.size();
+      if (notTheRecordsFault.overdue) {
+        makeRoomInTime();
       }
       throw notTheRecordsFault;
     } catch (Exception failure) {
-      return failed(zone, failure);
+      return failed(attempt, failure);
     } catch (Error fatal) {
       throw new HandlerDied(batch.get(0).reference(), fatal);
     } finally {
@@ -191,19 +192,15 @@ final class Delivery<K, V> implements AutoCloseable {
     }
   }
 
-  private boolean runInTransaction(Attempt attempt, GuardedProducer<?, ?> producer)
-      throws Exception {
-    Transaction transaction = new Transaction(lanes, producer, attempt);
-    try {
-      if (!handOver()) {
-        return false;
-      }
-      transaction.commit(batch);
-      return true;
-    } catch (Exception failure) {
-      throw transaction.blame(failure);
-    } finally {
-      transaction.abortIfOpen();
+  /** Once may have been a pause. A single record that is overdue twice needs the time. */
+  private void makeRoomInTime() {
+    Fetched first = batch.get(0);
+    if (batch.size() > 1) {
+      singles = batch.size();
+    } else if (first.lane.overdueAt != first.raw.offset()) {
+      first.lane.overdueAt = first.raw.offset();
+    } else if (lanes.transactions != null) {
+      lanes.transactions.allowLongTransactions();
     }
   }
 
@@ -222,7 +219,7 @@ final class Delivery<K, V> implements AutoCloseable {
     if (drafts.isEmpty() && attempt.isConfirmed()) {
       return true;
     }
-    if (drafts.isEmpty() && attempt.failure() == null && !isWary() && !lanes.unconfirmed.isFull()) {
+    if (drafts.isEmpty() && attempt.failure() == null && mayGoOnBefore(attempt)) {
       lanes.unconfirmed.add(attempt, batch);
       return true;
     }
@@ -233,10 +230,12 @@ final class Delivery<K, V> implements AutoCloseable {
       }
     }
     attempt.confirm();
-    drafts.forEach(Attempt.Draft::send);
-    attempt.confirm();
-    attempt.endsAs(Attempt.Outcome.STANDS);
-    return true;
+    return drafts.isEmpty()
+        || Transaction.run(lanes, lanes.stateWriter(), attempt, batch, () -> true);
+  }
+
+  private boolean mayGoOnBefore(Attempt unconfirmed) {
+    return unconfirmed.awaitsCommit() || !(isWary() || lanes.unconfirmed.isFull());
   }
 
   private boolean isWary() {
@@ -264,7 +263,7 @@ final class Delivery<K, V> implements AutoCloseable {
    * A block is audited, so it ends a single record. The others of a batch may be allowed. This runs
    * outside the zone, so that what it reports stays readable in the log.
    */
-  private boolean failed(Zone zone, Exception failure) {
+  private boolean failed(Attempt attempt, Exception failure) {
     FlowException outcome = FlowException.behind(failure);
     if (outcome instanceof RefusedException) {
       throw outcome;
@@ -282,6 +281,17 @@ final class Delivery<K, V> implements AutoCloseable {
       singles = batch.size();
       return false;
     }
+    try {
+      // However the call ends, its input is done only after what it has sent.
+      attempt.confirm();
+    } catch (Output.Lost lost) {
+      if (!Output.isUnsendable(lost)) {
+        throw lost;
+      }
+      if (outcome != null) {
+        return failed(attempt, lost);
+      }
+    }
     if (outcome != null) {
       return true;
     }
@@ -293,13 +303,14 @@ final class Delivery<K, V> implements AutoCloseable {
       first.lane.unsendableAt = first.raw.offset();
       return false;
     }
-    try (Scope scope = zone.bind()) {
+    try (Scope scope = attempt.zone.bind()) {
       parking.park(first, failure);
     }
     return true;
   }
 
-  private ConsumerRecord<K, V> deserialize(ConsumerRecord<byte[], byte[]> raw) {
+  private ConsumerRecord<K, V> deserialize(ConsumerRecord<byte[], byte[]> fetched) {
+    ConsumerRecord<byte[], byte[]> raw = parking == null ? fetched : parking.lendable(fetched);
     String topic = raw.topic();
     // A copy, or a header that one call adds would reach the next under a lower label.
     Headers headers = new RecordHeaders(raw.headers());

@@ -4,25 +4,20 @@ import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.kafka.admin.Calls;
+import dev.pmesh.kafka.Changelog.Change;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Bytes;
 import org.jspecify.annotations.Nullable;
 
@@ -41,13 +36,10 @@ final class Entries implements AutoCloseable {
     static final Entry NONE = new Entry(Label.PUBLIC, null);
   }
 
-  private record Write(Zone zone, Entry entry) {}
-
   private final Gate gate;
   private final Topic topic;
-  private final int partition;
+  private final Clients clients;
   private final Changelog changelog;
-  private final GuardedProducer<byte[], byte[]> producer;
   private final Map<Bytes, Entry> stored = new HashMap<>();
 
   /** Fair, so that a timer has its turn between two calls of a busy handler. */
@@ -56,27 +48,17 @@ final class Entries implements AutoCloseable {
   private final Condition noDraft = lock.newCondition();
   private @Nullable Draft draft;
 
-  /** Whether the changelog may have a transaction's writes that are not here. */
-  private boolean behind;
-
   Entries(GuardedKafka kafka, TopicPartition log) {
     this.gate = kafka.gate();
     this.topic = kafka.topic(log.topic());
-    this.partition = log.partition();
-    this.changelog = new Changelog(kafka, log);
-    catchUp();
-    ByteArraySerializer bytes = new ByteArraySerializer();
-    this.producer = kafka.producer(bytes, bytes, Map.of(ProducerConfig.LINGER_MS_CONFIG, 0));
+    this.clients = kafka.clients();
+    this.changelog = new Changelog(kafka, log, this::store);
   }
 
-  private void catchUp() {
-    changelog.catchUp((record, label) -> store(Bytes.wrap(record.key()), label, record.value()));
-    behind = false;
-  }
-
-  /** Joined, not replaced: the last write may be a late one from the partition's former owner. */
-  private void store(Bytes key, Label label, byte @Nullable [] value) {
-    stored.put(key, new Entry(stored.getOrDefault(key, Entry.NONE).label.join(label), value));
+  /** Joined, not replaced: not every writer of a changelog has seen the key's earlier records. */
+  private void store(Bytes key, Entry entry) {
+    Label label = stored.getOrDefault(key, Entry.NONE).label.join(entry.label);
+    stored.put(key, new Entry(label, entry.value));
   }
 
   /**
@@ -92,9 +74,7 @@ final class Entries implements AutoCloseable {
       while (draft != null && !draft.isOpenTo(attempt) && (writes || isRunning(attempt))) {
         patience = awaitDraft(patience);
       }
-      if (behind) {
-        catchUp();
-      }
+      changelog.requireCurrent();
       return new View(attempt);
     } catch (RuntimeException | Error e) {
       lock.unlock();
@@ -129,13 +109,13 @@ final class Entries implements AutoCloseable {
       this.attempt = attempt;
     }
 
-    private Map<Bytes, Write> own() {
+    private Map<Bytes, Change> own() {
       return draft != null && draft.attempt == attempt ? draft.writes : Map.of();
     }
 
     Entry get(Bytes key) {
-      Write write = own().get(key);
-      return write != null ? write.entry : stored.getOrDefault(key, Entry.NONE);
+      Change write = own().get(key);
+      return write != null ? write.entry() : stored.getOrDefault(key, Entry.NONE);
     }
 
     Set<Bytes> keys() {
@@ -146,16 +126,20 @@ final class Entries implements AutoCloseable {
 
     /** The zone must have the key's label already. */
     void put(Zone zone, Bytes key, byte @Nullable [] value) {
-      Label label = zone.label();
+      Change write = new Change(zone, key, new Entry(zone.label(), value));
+      // A write that cannot be made fails now, where a handler can catch that.
+      requireTaken(zone, write.entry().label);
+      if (attempt != null && attempt.isRunning() && attempt.transactions != null) {
+        requireSameBrokers(attempt.transactions);
+      }
       if (draft == null && attempt != null) {
         Draft first = new Draft(attempt);
         draft = attempt.enlist(first) ? first : null;
       }
       if (draft == null) {
-        Calls.await(append(producer, zone, key, new Entry(label, value)));
-        store(key, label, value);
+        changelog.commit(List.of(write));
       } else {
-        draft.put(key, new Write(zone, new Entry(label, value)));
+        draft.writes.put(key, write);
       }
     }
 
@@ -165,20 +149,28 @@ final class Entries implements AutoCloseable {
     }
   }
 
-  private Future<RecordMetadata> append(
-      GuardedProducer<?, ?> through, Zone zone, Bytes key, Entry entry) {
-    var record = new ProducerRecord<>(topic.name, partition, key.get(), entry.value);
-    Future<RecordMetadata> sent = through.sendBytes(zone, entry.label, record);
-    if (through == producer) {
-      // The label rises first, since a send that fails may still have reached the changelog.
-      store(key, entry.label, stored.getOrDefault(key, Entry.NONE).value);
+  private void requireSameBrokers(GuardedProducer<?, ?> transactions) {
+    if (!transactions.usesBrokersOf(clients)) {
+      throw new IllegalStateException(
+          topic.name
+              + " cannot join the transaction: open the state and the producer from one GuardedKafka");
     }
-    return sent;
+  }
+
+  /** Counts no flow for a write that is allowed, since its send will. */
+  private void requireTaken(Zone zone, Label label) {
+    Policy policy = gate.policy();
+    if (!topic.under(policy).takes(label)) {
+      Denial.requireNone(topic.tryWrite(gate, policy, zone, label));
+    }
   }
 
   private final class Draft implements Attempt.Draft {
     private final Attempt attempt;
-    private final Map<Bytes, Write> writes = new LinkedHashMap<>();
+    private final Map<Bytes, Change> writes = new LinkedHashMap<>();
+
+    /** What went into the call's transaction. */
+    private List<Change> sent = List.of();
 
     Draft(Attempt attempt) {
       this.attempt = attempt;
@@ -188,57 +180,39 @@ final class Entries implements AutoCloseable {
       return caller == attempt && attempt.isRunning();
     }
 
-    /** A write that cannot be made fails now, where the handler can catch that. */
-    void put(Bytes key, Write write) {
-      if (attempt.transactions != null && !attempt.transactions.sharesBrokersWith(producer)) {
-        throw new IllegalStateException(
-            topic.name
-                + " cannot join the transaction: open the state and the producer from one GuardedKafka");
-      }
-      requireTaken(write.zone, write.entry.label);
-      writes.put(key, write);
-    }
-
-    /** Counts no flow for a write that is allowed, since its send will. */
-    private void requireTaken(Zone zone, Label label) {
-      Policy policy = gate.policy();
-      if (!topic.under(policy).takes(label)) {
-        Denial.requireNone(topic.tryWrite(gate, policy, zone, label));
-      }
-    }
-
-    private Entry decided(Write write) {
-      Entry entry = write.entry;
-      return attempt.decides
-          ? new Entry(attempt.zone.decides(write.zone, entry.label), entry.value)
-          : entry;
+    private Change decided(Change write) {
+      Entry entry = write.entry();
+      Label label = attempt.decides ? attempt.zone.decides(write.zone(), entry.label) : entry.label;
+      requireTaken(attempt.zone, label);
+      return new Change(write.zone(), write.key(), new Entry(label, entry.value));
     }
 
     @Override
-    public void send() {
-      GuardedProducer<?, ?> through = Objects.requireNonNullElse(attempt.transactions, producer);
+    public void send(GuardedProducer<?, ?> transaction) {
+      List<Change> changes;
       lock.lock();
       try {
-        // All or none.
-        writes.values().forEach(write -> requireTaken(attempt.zone, decided(write).label));
-        writes.forEach(
-            (key, write) -> {
-              // The attempt or the commit has the outcome.
-              Future<RecordMetadata> unused = append(through, write.zone, key, decided(write));
-            });
+        changes = writes.values().stream().map(this::decided).toList();
+        if (!transaction.usesBrokersOf(clients)) {
+          changelog.commit(changes);
+          return;
+        }
       } finally {
         lock.unlock();
       }
+      // Without the lock, so that readers need not wait for the brokers. Writers wait for the
+      // draft.
+      sent = changes;
+      changelog.send(transaction, changes);
     }
 
     @Override
     public void end(Attempt.Outcome outcome) {
       lock.lock();
       try {
-        if (outcome == Attempt.Outcome.STANDS) {
-          writes.forEach((key, write) -> store(key, decided(write).label, write.entry.value));
+        if (!sent.isEmpty()) {
+          changelog.ended(outcome, sent);
         }
-        behind |= outcome == Attempt.Outcome.UNKNOWN;
         draft = null;
         noDraft.signalAll();
       } finally {
@@ -249,6 +223,11 @@ final class Entries implements AutoCloseable {
 
   @Override
   public void close() {
-    producer.close();
+    lock.lock();
+    try {
+      changelog.close();
+    } finally {
+      lock.unlock();
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.pmesh.kafka;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.policy.Label;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** A record between the poll and its handler. */
@@ -30,6 +31,11 @@ final class Fetched {
     this.lane = lane;
     this.raw = raw;
     this.arrivedNanos = arrivedNanos;
+  }
+
+  /** The position of this record, or with 1 of the next, and the epoch that proves it. */
+  OffsetAndMetadata at(int ahead) {
+    return new OffsetAndMetadata(raw.offset() + ahead, raw.leaderEpoch(), "");
   }
 
   String reference() {

@@ -5,8 +5,11 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.protocol.tls.Credentials;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serializer;
@@ -14,6 +17,7 @@ import org.apache.kafka.common.serialization.Serializer;
 /** Makes a service's producers, consumers and keyed state for one Kafka cluster. */
 public final class GuardedKafka {
   private static final int MAX_TOPICS_KEPT = 10_000;
+  private static final int OWN_WAIT_MILLIS = 15_000;
 
   private final Gate gate;
   private final Clients clients;
@@ -55,6 +59,23 @@ public final class GuardedKafka {
     return new GuardedProducer<>(this, () -> clients.producer(settings), settings, keys, values);
   }
 
+  /**
+   * A producer for the adapter's own transactions. Its waits are short, as a consumer shares them.
+   */
+  GuardedProducer<byte[], byte[]> ownProducer(String transactionalId, Map<String, ?> overrides) {
+    Map<String, Object> settings = new HashMap<>(overrides);
+    settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
+    settings.put(ProducerConfig.LINGER_MS_CONFIG, 0);
+    settings.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, OWN_WAIT_MILLIS);
+    settings.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, OWN_WAIT_MILLIS);
+    return producer(new ByteArraySerializer(), new ByteArraySerializer(), settings);
+  }
+
+  /** One that no rival can have. */
+  static String newTransactionalId() {
+    return "pmesh/" + UUID.randomUUID();
+  }
+
   /** Begins to describe a member of a consumer group. The deserializers must be configured. */
   public <K, V> ConsumerBuilder<K, V> consumer(
       String group, Deserializer<K> keys, Deserializer<V> values) {
@@ -63,7 +84,8 @@ public final class GuardedKafka {
 
   /**
    * Rebuilds keyed state from one partition of a changelog topic, and has the brokers keep that
-   * topic's records for ever.
+   * topic's records for ever. Opened on a consumer's thread, as in {@link
+   * PartitionListener#assigned}, it ends the writes of the partition's former owner.
    *
    * @throws dev.pmesh.enforcer.RefusedException if the partition has lost records
    * @throws StoppedPartitionException if a record's label is missing or damaged

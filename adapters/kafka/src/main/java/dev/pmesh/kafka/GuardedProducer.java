@@ -9,12 +9,14 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.kafka.admin.Probe;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -45,7 +47,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
   private final GuardedKafka kafka;
   private final Gate gate;
   private final Supplier<Producer<byte[], byte[]>> clients;
-  private final Map<String, ?> settings;
+  private final Map<String, Object> settings;
   private final Serializer<K> keys;
   private final Serializer<V> values;
   private final Interceptors interceptors;
@@ -55,12 +57,13 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
   /** Whether a commit has aborted the transaction, so that the caller's abort has nothing to do. */
   private volatile boolean abortedInCommit;
 
+  private volatile boolean initialised;
   private boolean closed;
 
   GuardedProducer(
       GuardedKafka kafka,
       Supplier<Producer<byte[], byte[]>> clients,
-      Map<String, ?> settings,
+      Map<String, Object> settings,
       Serializer<K> keys,
       Serializer<V> values) {
     this.kafka = kafka;
@@ -112,6 +115,20 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
 
   private @Nullable Denial trySend(
       Zone zone, Label label, ProducerRecord<byte[], byte[]> record, Output output) {
+    Denial denial = trySeal(zone, label, record);
+    if (denial == null) {
+      Uncommitted transaction = uncommitted;
+      if (transaction != null) {
+        Attempt attempt = Attempt.of(zone);
+        Attempt waiting = attempt == null || attempt.transactions == this ? null : attempt;
+        transaction.add(waiting, zone, label, kafka.topic(record.topic()), record, output);
+      }
+      output.send(wire, record, transaction != null);
+    }
+    return denial;
+  }
+
+  private @Nullable Denial trySeal(Zone zone, Label label, ProducerRecord<byte[], byte[]> record) {
     Policy policy;
     try {
       policy = gate.policy();
@@ -122,20 +139,31 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
     Denial denial = topic.tryWrite(gate, policy, zone, label);
     if (denial == null) {
       LabelHeader.add(record, topic, label, policy);
-      Uncommitted transaction = uncommitted;
-      if (transaction != null) {
-        transaction.add(zone, label, topic, record, output);
-      }
-      output.send(wire, record, transaction != null);
     }
     return denial;
   }
 
-  /** Sends what a zone wrote when it had this label. */
-  Future<RecordMetadata> sendBytes(Zone zone, Label label, ProducerRecord<byte[], byte[]> record) {
-    Output output = new Output(zone, null);
-    Denial.requireNone(trySend(zone, label, record, output));
-    return output;
+  /**
+   * Sends in the open transaction, under a label that the commit does not raise. Call {@link
+   * #decide} first if the transaction has other records.
+   */
+  Future<RecordMetadata> sendDecided(
+      Zone zone, Label label, ProducerRecord<byte[], byte[]> record) {
+    Denial.requireNone(trySeal(zone, label, record));
+    return wire.send(record);
+  }
+
+  /** The first half of a commit: gives the records the label that the current zone has by now. */
+  void decide() {
+    Uncommitted transaction = uncommitted;
+    if (transaction != null) {
+      transaction.carryDecision(wire);
+    }
+  }
+
+  /** See {@link Probe#ends}. */
+  long probe(TopicPartition partition, Runnable meanwhile) {
+    return Objects.requireNonNull(Probe.ends(wire, List.of(partition), meanwhile).get(partition));
   }
 
   /**
@@ -167,8 +195,8 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
         new ProducerRecord<>(topic, record.partition(), record.timestamp(), key, value, headers));
   }
 
-  boolean sharesBrokersWith(GuardedProducer<?, ?> other) {
-    return kafka.clients().bootstrap().equals(other.kafka.clients().bootstrap());
+  boolean usesBrokersOf(Clients other) {
+    return kafka.clients().sharesBrokersWith(other);
   }
 
   String transactionalId() {
@@ -176,12 +204,23 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
   }
 
   Duration transactionTimeout() {
-    String name = ProducerConfig.TRANSACTION_TIMEOUT_CONFIG;
-    Object millis = settings.get(name);
-    if (millis == null) {
-      millis = ProducerConfig.configDef().defaultValues().get(name);
-    }
+    Object millis =
+        settings.getOrDefault(
+            ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, KafkaSettings.TRANSACTION_MILLIS);
     return Duration.ofMillis(Long.parseLong(String.valueOf(millis).trim()));
+  }
+
+  /** Gives the next client Kafka's own, longer timeout, unless the application has chosen one. */
+  void allowLongTransactions() {
+    String name = ProducerConfig.TRANSACTION_TIMEOUT_CONFIG;
+    settings.putIfAbsent(name, ProducerConfig.configDef().defaultValues().get(name));
+  }
+
+  /** For the adapter's own producers, which ask nothing of the brokers until they are needed. */
+  void initTransactionsOnce() {
+    if (!initialised) {
+      initTransactions();
+    }
   }
 
   /**
@@ -194,7 +233,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
       }
       wire.close(Duration.ZERO);
       wire = clients.get();
-      uncommitted = null;
+      endTransaction(false);
     }
     initTransactions();
   }
@@ -202,12 +241,13 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
   @Override
   public void initTransactions() {
     wire.initTransactions();
+    initialised = true;
   }
 
   @Override
   public void beginTransaction() {
     wire.beginTransaction();
-    uncommitted = new Uncommitted(gate);
+    uncommitted = new Uncommitted(gate, transactionTimeout());
     abortedInCommit = false;
   }
 
@@ -233,18 +273,23 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
    */
   @Override
   public void commitTransaction() {
-    Uncommitted transaction = uncommitted;
-    if (transaction != null) {
-      try {
-        transaction.carryDecision(wire);
-      } catch (FlowException denied) {
-        abortTransaction();
-        abortedInCommit = true;
-        throw denied;
-      }
+    try {
+      decide();
+    } catch (FlowException denied) {
+      abortTransaction();
+      abortedInCommit = true;
+      throw denied;
     }
     wire.commitTransaction();
+    endTransaction(true);
+  }
+
+  private void endTransaction(boolean committed) {
+    Uncommitted transaction = uncommitted;
     uncommitted = null;
+    if (transaction != null) {
+      transaction.ended(committed);
+    }
   }
 
   @Override
@@ -253,7 +298,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
       wire.abortTransaction();
     }
     abortedInCommit = false;
-    uncommitted = null;
+    endTransaction(false);
   }
 
   /** Always throws, since the brokers would get the metric's value with no label. */
@@ -302,6 +347,8 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
         values;
         interceptors) {
       wire.close(timeout);
+    } finally {
+      endTransaction(false);
     }
   }
 }

@@ -13,6 +13,9 @@ import org.apache.kafka.common.config.SslConfigs;
  * a client: with a service's certificate, brokers take it for a plain peer.
  */
 public final class KafkaSettings {
+  /** Readers wait so long behind the open transaction of a producer that has died. */
+  static final int TRANSACTION_MILLIS = 10_000;
+
   private KafkaSettings() {}
 
   /** Mutual TLS with brokers that hold a store's certificate, and a quick return after failover. */
@@ -37,6 +40,7 @@ public final class KafkaSettings {
     Map<String, Object> settings = client(credentials, bootstrap);
     settings.put(ProducerConfig.ACKS_CONFIG, "all");
     settings.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
+    settings.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, TRANSACTION_MILLIS);
     // These also pace the search for a partition's new leader, while a request waits for its send.
     settings.put(ProducerConfig.RETRY_BACKOFF_MS_CONFIG, 20);
     settings.put(ProducerConfig.RETRY_BACKOFF_MAX_MS_CONFIG, 100);

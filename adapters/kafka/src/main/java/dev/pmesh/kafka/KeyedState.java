@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * label only rises, and outlives the key's removal. Reading or writing a key joins its label to the
  * current zone, so a join or a count has the labels of all that went into it.
  *
- * <p>What a consumer's handler writes takes effect when its call has succeeded, in the consumer's
- * transaction if there is one. Until then other writers and handlers wait.
+ * <p>What a consumer's handler writes takes effect when its call has succeeded, in one transaction
+ * with its input's offset. Until then other writers and handlers wait.
  */
 public final class KeyedState<K, V> implements AutoCloseable {
   private final Gate gate;
@@ -55,6 +55,8 @@ public final class KeyedState<K, V> implements AutoCloseable {
   /**
    * Stores a value under the current zone's label. Outside a handler, it returns when the changelog
    * has both.
+   *
+   * @throws dev.pmesh.enforcer.RefusedException if the partition has had another writer meanwhile
    */
   public void put(K key, V value) {
     Zone zone = gate.zone();
@@ -77,8 +79,8 @@ public final class KeyedState<K, V> implements AutoCloseable {
   /**
    * Visits each entry in a zone of its own, for a timer that emits them. An entry that is blocked,
    * or whose action is, is audited and passed over. The caller can keep what the actions saw, so
-   * its zone gains all their labels, and each entry's zone starts from that. Entries with fewer
-   * categories come first.
+   * its zone gains all their labels and those of removed keys, and each entry's zone starts from
+   * that. Entries with fewer categories come first.
    */
   public void forEach(BiConsumer<K, V> action) {
     Zone caller = gate.zone();
@@ -87,10 +89,11 @@ public final class KeyedState<K, V> implements AutoCloseable {
         Entry entry = view.get(key);
         Zone zone = caller.subZone();
         try (Scope scope = zone.bind()) {
+          // A removal is touched as well, since the caller learns of it by the key's absence.
+          touch(zone, entry);
+          caller.join(zone.label(), topic.name);
           byte[] value = entry.value();
           if (value != null) {
-            touch(zone, entry);
-            caller.join(zone.label(), topic.name);
             action.accept(
                 keys.deserializer().deserialize(topic.name, key.get().clone()), value(value));
           }

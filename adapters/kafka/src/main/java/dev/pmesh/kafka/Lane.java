@@ -1,10 +1,14 @@
 package dev.pmesh.kafka;
 
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /** One partition that a consumer holds, and how far it has got there. */
 final class Lane {
   static final long NONE = -1;
+  private static final long LOG_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   final TopicPartition partition;
   final Topic topic;
@@ -12,6 +16,20 @@ final class Lane {
 
   /** Every record before this offset has been handled or audited. */
   long done = NONE;
+
+  /**
+   * The leader epoch of the last record that is done, or a later one. With it, Kafka's client knows
+   * a leader that is out of date, and a log that has gone back.
+   */
+  Optional<Integer> epoch = Optional.empty();
+
+  /** Whether the listener has yet to take the partition. */
+  boolean heldBack;
+
+  /** Whether the partition is left alone until {@link #restsUntilNanos}. */
+  boolean resting;
+
+  long restsUntilNanos;
 
   /** Up to this offset, an output has failed before, so the consumer waits for each call's. */
   long waryThrough = NONE;
@@ -28,10 +46,37 @@ final class Lane {
   /** The last record of which Kafka has turned down an output. */
   long unsendableAt = NONE;
 
+  /** The last record whose transaction took too long. */
+  long overdueAt = NONE;
+
+  private long loggedNanos = System.nanoTime() - LOG_GAP_NANOS;
+
   Lane(TopicPartition partition, Topic topic) {
     this.partition = partition;
     this.topic = topic;
     this.name = partition.toString();
+  }
+
+  OffsetAndMetadata at(long offset) {
+    return new OffsetAndMetadata(offset, epoch, "");
+  }
+
+  void doneUpTo(OffsetAndMetadata position) {
+    done = position.offset();
+    epoch = position.leaderEpoch();
+  }
+
+  boolean fetches() {
+    return !stopped() && !heldBack && !resting;
+  }
+
+  /** Keeps a trouble that lasts from flooding the log. */
+  boolean isTimeToLog() {
+    boolean due = System.nanoTime() - loggedNanos >= LOG_GAP_NANOS;
+    if (due) {
+      loggedNanos = System.nanoTime();
+    }
+    return due;
   }
 
   boolean stopped() {

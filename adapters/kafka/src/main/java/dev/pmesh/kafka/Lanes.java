@@ -2,11 +2,11 @@ package dev.pmesh.kafka;
 
 import com.google.common.collect.Maps;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -22,9 +22,11 @@ import org.slf4j.LoggerFactory;
  * these stop at the first record that is neither handled nor audited, or whose outputs are not yet
  * stored.
  */
-final class Lanes {
+final class Lanes implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Lanes.class);
   private static final Duration COMMIT_LIMIT = Duration.ofSeconds(10);
+  private static final Duration OFFSETS_LIMIT = Duration.ofSeconds(5);
+  private static final Duration REST = Duration.ofMillis(500);
 
   final @Nullable GuardedProducer<?, ?> transactions;
   final GuardedKafka kafka;
@@ -33,6 +35,7 @@ final class Lanes {
   private final Map<String, Object> settings;
   private final Map<TopicPartition, Lane> held = new HashMap<>();
   private Consumer<byte[], byte[]> consumer;
+  private @Nullable GuardedProducer<?, ?> stateWriter;
   private boolean committing;
   private volatile boolean closing;
 
@@ -50,6 +53,24 @@ final class Lanes {
 
   Consumer<byte[], byte[]> consumer() {
     return consumer;
+  }
+
+  /**
+   * The producer that commits keyed state with its input, where the application gave none. Call it
+   * before each such transaction.
+   */
+  GuardedProducer<?, ?> stateWriter() {
+    try {
+      if (committing) {
+        commitNow(); // Waits for the one under way, which could else move the offsets back.
+      }
+      if (stateWriter == null) {
+        stateWriter = kafka.ownProducer(GuardedKafka.newTransactionalId(), Map.of());
+      }
+      return stateWriter;
+    } catch (KafkaException e) {
+      throw Transaction.Failed.forNow(e);
+    }
   }
 
   /** May be called from any thread. */
@@ -97,9 +118,52 @@ final class Lanes {
     consumer.seek(lane.partition, offset);
   }
 
-  /** Fetches from every partition that is not stopped. */
+  void holdBack(Collection<TopicPartition> partitions) {
+    partitions.forEach(partition -> of(partition).heldBack = true);
+    consumer.pause(partitions);
+  }
+
+  /**
+   * Returns when no former owner of these partitions can commit any more. The group turns down its
+   * new offsets, and Kafka answers only once the transactions with earlier ones have ended.
+   */
+  void awaitFormerOwners(Set<TopicPartition> partitions) {
+    consumer
+        .committed(partitions, OFFSETS_LIMIT)
+        .forEach(
+            (partition, committed) -> {
+              if (committed != null && of(partition).done == Lane.NONE) {
+                of(partition).epoch = committed.leaderEpoch();
+              }
+            });
+  }
+
+  void admit(Collection<TopicPartition> partitions) {
+    partitions.forEach(partition -> of(partition).heldBack = false);
+    resume();
+  }
+
+  /** Leaves a partition alone for a moment, while the others go on. */
+  void rest(Lane lane) {
+    lane.resting = true;
+    lane.restsUntilNanos = System.nanoTime() + REST.toNanos();
+    consumer.pause(List.of(lane.partition));
+  }
+
+  void wakeRested() {
+    for (Lane lane : held.values()) {
+      if (lane.resting && System.nanoTime() - lane.restsUntilNanos >= 0) {
+        lane.resting = false;
+        if (lane.fetches()) {
+          consumer.resume(List.of(lane.partition));
+        }
+      }
+    }
+  }
+
+  /** Fetches from every partition that has no reason of its own to wait. */
   void resume() {
-    consumer.resume(consumer.paused().stream().filter(p -> !of(p).stopped()).toList());
+    consumer.resume(consumer.paused().stream().filter(p -> of(p).fetches()).toList());
   }
 
   void pause() {
@@ -119,7 +183,7 @@ final class Lanes {
     if (offsets.isEmpty()) {
       return;
     }
-    if (transactions != null) {
+    if (transactions != null || stateWriter != null) {
       // One that arrived after the next transaction would move its offsets back.
       consumer.commitSync(offsets, COMMIT_LIMIT);
     } else {
@@ -158,44 +222,57 @@ final class Lanes {
     for (Lane lane : held.values()) {
       if (lane.done != Lane.NONE) {
         long safe = Math.min(lane.done, waiting.getOrDefault(lane.partition, lane.done));
-        offsets.put(lane.partition, new OffsetAndMetadata(safe));
+        offsets.put(lane.partition, lane.at(safe));
       }
     }
     return offsets;
   }
 
   /** Where each partition's first record at or after a time is, if the consumer is past it. */
-  Map<TopicPartition, Long> passedSince(Instant time) {
-    Map<TopicPartition, Long> passed = new HashMap<>();
+  Map<TopicPartition, OffsetAndMetadata> passedSince(long millis) {
+    Map<TopicPartition, OffsetAndMetadata> passed = new HashMap<>();
     consumer
-        .offsetsForTimes(Maps.toMap(consumer.assignment(), p -> Math.max(0, time.toEpochMilli())))
+        .offsetsForTimes(Maps.toMap(consumer.assignment(), p -> millis))
         .forEach(
             (partition, found) -> {
               if (found != null && found.offset() < consumer.position(partition)) {
-                passed.put(partition, found.offset());
+                passed.put(
+                    partition, new OffsetAndMetadata(found.offset(), found.leaderEpoch(), ""));
               }
             });
     return passed;
   }
 
   /** The group's offsets that lie beyond what is done. Kafka waits for those in a transaction. */
-  Map<TopicPartition, Long> committedAhead() {
-    Map<TopicPartition, Long> ahead = new HashMap<>();
+  Map<TopicPartition, OffsetAndMetadata> committedAhead() {
+    Map<TopicPartition, OffsetAndMetadata> ahead = new HashMap<>();
     consumer
         .committed(consumer.assignment(), COMMIT_LIMIT)
         .forEach(
             (partition, committed) -> {
               if (committed != null && committed.offset() > of(partition).done) {
-                ahead.put(partition, committed.offset());
+                ahead.put(partition, committed);
               }
             });
     return ahead;
   }
 
-  void seek(TopicPartition partition, long offset) {
+  void seek(TopicPartition partition, OffsetAndMetadata position) {
     Lane lane = of(partition);
-    lane.done = offset;
+    lane.doneUpTo(position);
     lane.stoppedAt = Lane.NONE;
-    consumer.seek(partition, offset);
+    consumer.seek(partition, position);
+  }
+
+  /** Closing Kafka's consumer revokes its partitions, which commits. */
+  @Override
+  public void close() {
+    try {
+      consumer.close();
+    } finally {
+      if (stateWriter != null) {
+        stateWriter.close(Duration.ZERO);
+      }
+    }
   }
 }

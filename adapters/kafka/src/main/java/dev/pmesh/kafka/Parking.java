@@ -4,8 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import dev.pmesh.enforcer.Zone;
 import dev.pmesh.kafka.admin.Calls;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -13,6 +18,7 @@ import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +28,7 @@ final class Parking implements AutoCloseable {
   static final String ERROR = "pmesh.error";
   static final String ORIGIN = "pmesh.origin";
   static final String OMITTED = "pmesh.omitted";
+  static final String TIMESTAMP = "pmesh.timestamp";
   private static final int MAX_ERROR_CHARS = 1000;
 
   /**
@@ -36,16 +43,46 @@ final class Parking implements AutoCloseable {
           ProducerConfig.LINGER_MS_CONFIG,
           0);
 
+  private final Lanes lanes;
   private final GuardedProducer<byte[], byte[]> producer;
   private final @Nullable String retryTopic;
   private final int retries;
   private final String deadLetterTopic;
 
-  Parking(GuardedKafka kafka, @Nullable String retryTopic, int retries, String deadLetterTopic) {
-    this.producer = kafka.producer(new ByteArraySerializer(), new ByteArraySerializer(), SETTINGS);
+  Parking(Lanes lanes, @Nullable String retryTopic, int retries, String deadLetterTopic) {
+    this.lanes = lanes;
+    this.producer =
+        lanes.transactions == null
+            ? lanes.kafka.producer(new ByteArraySerializer(), new ByteArraySerializer(), SETTINGS)
+            : lanes.kafka.ownProducer(GuardedKafka.newTransactionalId(), SETTINGS);
     this.retryTopic = retryTopic;
     this.retries = retries;
     this.deadLetterTopic = deadLetterTopic;
+  }
+
+  /**
+   * A copy for the application, so that what is parked is what arrived. A retry has its first
+   * timestamp again, which the record itself cannot keep, or it might expire at once.
+   */
+  ConsumerRecord<byte[], byte[]> lendable(ConsumerRecord<byte[], byte[]> raw) {
+    Headers headers = new RecordHeaders();
+    raw.headers().forEach(header -> headers.add(header.key(), copy(header.value())));
+    return new ConsumerRecord<>(
+        raw.topic(),
+        raw.partition(),
+        raw.offset(),
+        noted(raw, TIMESTAMP).map(Longs::tryParse).orElse(raw.timestamp()),
+        raw.timestampType(),
+        raw.serializedKeySize(),
+        raw.serializedValueSize(),
+        copy(raw.key()),
+        copy(raw.value()),
+        headers,
+        raw.leaderEpoch());
+  }
+
+  private static byte @Nullable [] copy(byte @Nullable [] part) {
+    return part == null ? null : part.clone();
   }
 
   /**
@@ -53,7 +90,7 @@ final class Parking implements AutoCloseable {
    * like any other; if it is blocked the record stays where it is, and is not lost.
    */
   void park(Fetched record, Exception failure) {
-    int failures = failures(record.raw.headers()) + 1;
+    int failures = noted(record.raw, FAILURES).map(Ints::tryParse).orElse(0) + 1;
     String topic = retryTopic != null && failures <= retries ? retryTopic : deadLetterTopic;
     ConsumerRecord<byte[], byte[]> raw = record.raw;
     try {
@@ -76,19 +113,32 @@ final class Parking implements AutoCloseable {
     Headers headers = copy.headers();
     set(headers, FAILURES, Integer.toString(failures));
     set(headers, ERROR, Ascii.truncate(failure.toString(), MAX_ERROR_CHARS, "..."));
-    if (headers.lastHeader(ORIGIN) == null) {
-      set(headers, ORIGIN, record.reference());
+    set(headers, ORIGIN, noted(record.raw, ORIGIN).orElseGet(record::reference));
+    set(headers, TIMESTAMP, noted(record.raw, TIMESTAMP).orElse("" + record.raw.timestamp()));
+    if (lanes.transactions == null) {
+      Calls.await(producer.send(copy));
+      return;
     }
-    Calls.await(producer.send(copy));
+    // With the input's offset, or a crash would leave both the letter and the input to be handled.
+    Attempt letter = new Attempt(Zone.current(), producer, true);
+    letter.close();
+    Transaction.run(
+        lanes,
+        producer,
+        letter,
+        List.of(record),
+        () -> {
+          Calls.await(producer.send(copy));
+          return true;
+        });
   }
 
-  private static int failures(Headers headers) {
-    Header header = headers.lastHeader(FAILURES);
-    Integer count =
-        header == null || header.value() == null
-            ? null
-            : Ints.tryParse(new String(header.value(), UTF_8));
-    return count == null ? 0 : count;
+  /** What an earlier lap noted. On another topic, such a header came with a forwarded record. */
+  private Optional<String> noted(ConsumerRecord<byte[], byte[]> raw, String name) {
+    return Optional.ofNullable(
+            raw.topic().equals(retryTopic) ? raw.headers().lastHeader(name) : null)
+        .map(Header::value)
+        .map(value -> new String(value, UTF_8));
   }
 
   /** Replaces the header, so that a record does not grow as it circles. */
@@ -98,6 +148,6 @@ final class Parking implements AutoCloseable {
 
   @Override
   public void close() {
-    producer.close();
+    producer.close(Duration.ZERO);
   }
 }

@@ -3,16 +3,16 @@ package dev.pmesh.kafka;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.Comparators;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.kafka.admin.Probe;
 import dev.pmesh.kafka.admin.TopicDecisions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,10 +21,17 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.FencedInstanceIdException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.UnreleasedInstanceIdException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,28 +44,29 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
   private static final long LONGEST_PAUSE_NANOS = MILLISECONDS.toNanos(500);
   private static final long ASK_ADMIN_NANOS = SECONDS.toNanos(1);
   private static final long LONGEST_TURN_NANOS = SECONDS.toNanos(1);
+  private static final long LEAVING_NANOS = SECONDS.toNanos(10);
   private static final long LOG_GAP_NANOS = SECONDS.toNanos(10);
 
-  private record Rewind(Instant time, CompletableFuture<Void> done) {}
+  private record Rewind(long millis, CompletableFuture<Void> done) {}
 
   private final List<String> topics;
   private final Lanes lanes;
   private final LabelReader labels;
   private final Backlog backlog;
   private final Delivery<?, ?> delivery;
-  private final PartitionListener listener;
+  private final Announcer announcer;
+  private final Positions positions;
+  private final Membership membership;
   private final Queue<Rewind> rewinds = new ConcurrentLinkedQueue<>();
-  private final Set<TopicPartition> announced = new HashSet<>();
-  private final Set<TopicPartition> unannounced = new HashSet<>();
   private boolean fenced;
 
   /** What broke the transactions' client, until it is known that no rival has its id. */
   private Transaction.@Nullable Failed broken;
 
-  /** Whether a transaction may have committed offsets beyond those that count as done here. */
-  private boolean unsettled;
+  /** The producer whose transaction may have committed more than counts as done here. */
+  private @Nullable GuardedProducer<?, ?> unsettled;
 
-  /** Whether the group has given the present client its share, which may be empty. */
+  /** Whether the client has its share, which may be empty, and is not waiting for a new one. */
   private boolean joined;
 
   /** Zero unless the last round failed. */
@@ -77,21 +85,24 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
       LabelReader labels,
       Backlog backlog,
       Delivery<?, ?> delivery,
+      Positions positions,
       PartitionListener listener) {
     this.topics = topics;
     this.lanes = lanes;
     this.labels = labels;
     this.backlog = backlog;
     this.delivery = delivery;
-    this.listener = listener;
+    this.positions = positions;
+    this.announcer = new Announcer(lanes, listener);
+    this.membership = new Membership(lanes.kafka.clients(), lanes.consumer().groupMetadata());
   }
 
   void run() {
     lanes.consumer().subscribe(topics, this);
     while (!lanes.isClosing()) {
       try {
-        if (unsettled) {
-          settle();
+        if (unsettled != null) {
+          settle(unsettled);
         }
         if (fenced) {
           rejoin();
@@ -103,32 +114,50 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
       } catch (InterruptException fatal) {
         throw fatal;
       } catch (Transaction.Failed e) {
-        if (e.fatal && unsettled) {
+        if (e.fatal && unsettled != null) {
           throw e;
         }
         if (e.fatal) {
-          unsettled = true;
-          broken = e;
+          unsettled = e.producer;
+          // No rival has the id of a producer that the adapter made.
+          broken = e.producer == lanes.transactions ? e : null;
         }
         backOff(e);
       } catch (RuntimeException e) {
         backOff(e);
       }
     }
+    commitBeforeLeaving();
+  }
+
+  /**
+   * In a rebalance Kafka turns commits down, and closing would then give the partitions up as lost.
+   */
+  private void commitBeforeLeaving() {
+    long deadline = System.nanoTime() + LEAVING_NANOS;
+    while (!fenced && unsettled == null && deadline - System.nanoTime() > 0) {
+      try {
+        lanes.commitNow();
+        return;
+      } catch (RebalanceInProgressException e) {
+        lanes.pause();
+        fetch(Duration.ofMillis(50));
+      } catch (KafkaException leftToTheRevocation) {
+        return;
+      }
+    }
   }
 
   /** Starts again from the committed offsets, so what was not committed comes once more. */
   private void rejoin() {
-    joined = false;
-    onPartitionsLost(Sets.union(announced, unannounced));
+    onPartitionsLost(announcer.held());
     lanes.replaceFenced();
     lanes.consumer().subscribe(topics, this);
     fenced = false;
   }
 
   /** Has Kafka end the transaction, and passes over its records if it committed. */
-  private void settle() {
-    GuardedProducer<?, ?> producer = Objects.requireNonNull(lanes.transactions);
+  private void settle(GuardedProducer<?, ?> producer) {
     if (broken != null && !Fencing.leavesIdFree(broken, producer, lanes.kafka.clients())) {
       throw broken;
     }
@@ -137,10 +166,10 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     if (!fenced) {
       readOnFrom(lanes.committedAhead());
     }
-    unsettled = false;
+    unsettled = null;
   }
 
-  private void readOnFrom(Map<TopicPartition, Long> offsets) {
+  private void readOnFrom(Map<TopicPartition, OffsetAndMetadata> offsets) {
     offsets.forEach(lanes::seek);
     backlog.drop(offsets.keySet());
     lanes.resume();
@@ -161,8 +190,12 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
       call.first()
           .keySet()
           .forEach(at -> lanes.of(at).waryThrough = call.last().getOrDefault(at, Lane.NONE));
-      Map<TopicPartition, Long> oldest = lanes.unconfirmed.oldest();
-      oldest.replaceAll((at, offset) -> Math.min(offset, lanes.of(at).done));
+      Map<TopicPartition, OffsetAndMetadata> oldest = new HashMap<>();
+      lanes
+          .unconfirmed
+          .oldest()
+          .forEach(
+              (at, offset) -> oldest.put(at, lanes.of(at).at(Math.min(offset, lanes.of(at).done))));
       readOnFrom(oldest);
       lanes.unconfirmed.drop(oldest.keySet());
     }
@@ -172,11 +205,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     repeatFailedCall();
     poll();
     lanes.commit();
-    if (!unannounced.isEmpty()) {
-      listener.assigned(Set.copyOf(unannounced));
-      announced.addAll(unannounced);
-      unannounced.clear();
-    }
+    announcer.announce();
     if (joined) {
       serveRewinds();
     }
@@ -189,6 +218,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
       lanes.resume();
     }
     pauseNanos = 0;
+    lanes.wakeRested();
     restartDecidedLanes();
   }
 
@@ -219,15 +249,29 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     }
     // Kafka waits whole milliseconds, and rounding down would spin through the last one.
     Duration wait = Duration.ofMillis((waitNanos + 999_999) / 1_000_000);
-    ConsumerRecords<byte[], byte[]> records = lanes.consumer().poll(wait);
+    ConsumerRecords<byte[], byte[]> records = fetch(wait);
+    membership.renew(lanes.consumer().groupMetadata());
     labels.forget();
     long now = System.nanoTime();
     for (TopicPartition partition : records.partitions()) {
       Lane lane = lanes.of(partition);
       for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
-        backlog.add(new Fetched(lane, record, now));
+        if (!Probe.is(record)) {
+          backlog.add(new Fetched(lane, record, now));
+        }
       }
     }
+  }
+
+  private ConsumerRecords<byte[], byte[]> fetch(Duration wait) {
+    try {
+      return lanes.consumer().poll(wait);
+    } catch (NoOffsetForPartitionException missing) {
+      positions.begin(missing);
+    } catch (OffsetOutOfRangeException outside) {
+      positions.recover(outside);
+    }
+    return ConsumerRecords.empty();
   }
 
   private void backOff(RuntimeException cause) {
@@ -261,31 +305,37 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
   }
 
   CompletableFuture<Void> rewind(Instant time) {
-    Rewind rewind = new Rewind(time, new CompletableFuture<>());
+    Instant last = Instant.ofEpochMilli(Long.MAX_VALUE);
+    long millis = Comparators.min(Comparators.max(time, Instant.EPOCH), last).toEpochMilli();
+    Rewind rewind = new Rewind(millis, new CompletableFuture<>());
     rewinds.add(rewind);
     return rewind.done();
   }
 
   private void serveRewinds() {
     for (Rewind rewind = rewinds.peek(); rewind != null; rewind = rewinds.peek()) {
-      Map<TopicPartition, Long> passed = lanes.passedSince(rewind.time());
-      // Never forwards: records that were polled and not handled may lie before that time.
-      passed.replaceAll(backlog::oldest);
-      readOnFrom(passed);
-      lanes.commitNow();
-      rewinds.remove().done().complete(null);
+      try {
+        Map<TopicPartition, OffsetAndMetadata> passed = lanes.passedSince(rewind.millis());
+        // Never forwards: records that were polled and not handled may lie before that time.
+        passed.replaceAll(backlog::oldest);
+        readOnFrom(passed);
+        lanes.commitNow();
+        rewinds.remove().done().complete(null);
+      } catch (AuthorizationException | UnsupportedVersionException lasting) {
+        rewinds.remove().done().completeExceptionally(lasting);
+      }
     }
   }
 
   @Override
   public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
     joined = true;
-    unannounced.addAll(partitions);
+    announcer.gained(partitions);
   }
 
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-    if (!fenced && !unsettled) {
+    if (!fenced && unsettled == null) {
       lanes.commitIfPossible();
     }
     onPartitionsLost(partitions);
@@ -294,26 +344,22 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
   /** Records that are held for a partition that has gone are the new owner's to handle. */
   @Override
   public void onPartitionsLost(Collection<TopicPartition> partitions) {
+    joined = false;
     Set<TopicPartition> gone = Set.copyOf(partitions);
     backlog.drop(gone);
     lanes.release(gone);
-    unannounced.removeAll(gone);
-    List<TopicPartition> known = gone.stream().filter(announced::contains).toList();
-    if (announced.removeAll(gone)) {
-      listener.revoked(known);
-    }
+    announcer.lost(gone);
   }
 
   void stop() {
     lanes.beginClosing();
   }
 
-  /** Closing Kafka's consumer revokes its partitions, which commits. */
   @Override
   public void close() {
     try (labels;
         delivery) {
-      lanes.consumer().close();
+      lanes.close();
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.pmesh.kafka;
 
 import com.google.common.base.Throwables;
+import dev.pmesh.enforcer.Work;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.apache.kafka.common.errors.InvalidTxnStateException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.apache.kafka.common.errors.TransactionAbortedException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,38 +40,78 @@ final class Transaction {
     /** Whether it took longer than {@code transaction.timeout.ms}, after which Kafka aborts it. */
     final boolean overdue;
 
-    private Failed(Throwable cause, boolean fatal, boolean overdue) {
+    /** Null if there is none to start again. */
+    final transient @Nullable GuardedProducer<?, ?> producer;
+
+    private Failed(
+        Throwable cause, @Nullable GuardedProducer<?, ?> producer, boolean fatal, boolean overdue) {
       super("the transaction failed: " + cause, cause);
+      this.producer = producer;
       this.fatal = fatal;
       this.overdue = overdue;
     }
 
+    static Failed forNow(RuntimeException cause) {
+      return new Failed(cause, null, false, false);
+    }
+
     static Failed forGood(RuntimeException cause) {
-      return new Failed(cause, true, false);
+      return new Failed(cause, null, true, false);
     }
   }
 
-  Transaction(Lanes lanes, GuardedProducer<?, ?> producer, Attempt attempt) {
+  private Transaction(Lanes lanes, GuardedProducer<?, ?> producer, Attempt attempt) {
     this.lanes = lanes;
     this.producer = producer;
     this.attempt = attempt;
     try {
+      if (producer != lanes.transactions) {
+        producer.initTransactionsOnce();
+      }
       producer.beginTransaction();
     } catch (KafkaException | IllegalStateException e) {
-      throw Failed.forGood(e);
+      throw new Failed(e, producer, true, false);
     }
   }
 
-  void commit(List<Fetched> batch) {
+  /**
+   * Commits the work, the call's keyed state and the batch's offsets, unless the work gives false.
+   *
+   * @throws Failed if Kafka is to blame for a failure
+   */
+  static <E extends Exception> boolean run(
+      Lanes lanes,
+      GuardedProducer<?, ?> producer,
+      Attempt attempt,
+      List<Fetched> batch,
+      Work<Boolean, E> work)
+      throws E {
+    Transaction transaction = new Transaction(lanes, producer, attempt);
+    try {
+      if (!work.run()) {
+        return false;
+      }
+      transaction.commit(batch);
+      return true;
+    } catch (Exception failure) {
+      transaction.throwIfKafkasFault(failure);
+      throw failure;
+    } finally {
+      transaction.abortIfOpen();
+    }
+  }
+
+  private void commit(List<Fetched> batch) {
     committing = true;
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    for (Fetched record : batch) {
-      offsets.put(record.lane.partition, new OffsetAndMetadata(record.raw.offset() + 1));
-    }
-    attempt.returned().forEach(Attempt.Draft::send);
-    producer.sendOffsetsToTransaction(offsets, lanes.consumer().groupMetadata());
+    batch.forEach(record -> offsets.put(record.lane.partition, record.at(1)));
+    List<Attempt.Draft> drafts = attempt.returned();
     // The handler may have used other producers as well.
     attempt.confirm();
+    // This may make the transaction again, and a changelog has to know its records' offsets.
+    producer.decide();
+    drafts.forEach(draft -> draft.send(producer));
+    producer.sendOffsetsToTransaction(offsets, lanes.consumer().groupMetadata());
     insist(producer::commitTransaction);
     open = false;
     attempt.endsAs(Attempt.Outcome.STANDS);
@@ -91,13 +133,12 @@ final class Transaction {
     }
   }
 
-  /** The failure of a call as it is, or a {@link Failed} if Kafka is to blame for it. */
-  Exception blame(Exception failure) {
+  private void throwIfKafkasFault(Exception failure) {
     if (Output.isUnsendable(failure)) {
-      return failure;
+      return;
     }
     if (committing && failure instanceof KafkaException) {
-      return failed(failure, false);
+      throw failed(failure, false);
     }
     for (Throwable cause : Throwables.getCausalChain(failure)) {
       if (cause instanceof ApplicationRecoverableException
@@ -105,13 +146,12 @@ final class Transaction {
           || cause instanceof TransactionAbortableException
           || cause instanceof TransactionAbortedException) {
         // Without the handler's own exception, whose message may quote a record.
-        return failed(cause, false);
+        throw failed(cause, false);
       }
     }
-    return failure;
   }
 
-  void abortIfOpen() {
+  private void abortIfOpen() {
     if (open) {
       open = false;
       try {
@@ -125,6 +165,6 @@ final class Transaction {
 
   private Failed failed(Throwable cause, boolean fatal) {
     Duration age = Duration.ofNanos(System.nanoTime() - beganNanos);
-    return new Failed(cause, fatal, age.compareTo(producer.transactionTimeout()) >= 0);
+    return new Failed(cause, producer, fatal, age.compareTo(producer.transactionTimeout()) >= 0);
   }
 }

@@ -6,8 +6,10 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,16 +45,44 @@ final class Uncommitted {
   private final Set<Write> writes = new LinkedHashSet<>();
   private final List<Copy> copies = new ArrayList<>();
   private final List<Consumer<Producer<byte[], byte[]>>> offsets = new ArrayList<>();
+  private final Set<Attempt> heldBack = new HashSet<>();
+  private final Duration timeout;
+  private volatile long deadlineNanos;
   private long bytes;
   private boolean closed;
   private boolean decided;
 
-  Uncommitted(Gate gate) {
+  Uncommitted(Gate gate, Duration timeout) {
     this.gate = gate;
+    this.timeout = timeout;
+  }
+
+  /** Keeps a call's input from being done until this transaction has committed. */
+  private void holdBack(Attempt attempt) {
+    if (heldBack.isEmpty()) {
+      deadlineNanos = System.nanoTime() + timeout.toNanos();
+    }
+    if (heldBack.add(attempt)) {
+      attempt.sendsIn(this);
+    }
+  }
+
+  /** Whether the brokers will have aborted it. Only a call that it holds back may ask. */
+  boolean isOverdue() {
+    return System.nanoTime() - deadlineNanos > 0;
+  }
+
+  /** A call that aborts its own sends has given them up. Other calls have lost theirs. */
+  synchronized void ended(boolean committed) {
+    closed = true;
+    Attempt ender = Zone.find().map(Attempt::of).orElse(null);
+    heldBack.forEach(attempt -> attempt.ended(this, !committed && attempt != ender));
+    heldBack.clear();
   }
 
   /** Call before the record is sent. */
   synchronized void add(
+      @Nullable Attempt waiting,
       Zone zone,
       Label label,
       Topic topic,
@@ -60,6 +90,9 @@ final class Uncommitted {
       Future<RecordMetadata> stored) {
     if (closed) {
       throw new IllegalStateException("the transaction is being committed");
+    }
+    if (waiting != null) {
+      holdBack(waiting);
     }
     Write write = new Write(zone, label, topic);
     writes.add(write);

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.kafka.admin.Calls;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -14,7 +13,6 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -33,15 +31,7 @@ class FailedOutputTest extends KafkaScenario {
     return record.value().equals("grow") ? HUGE : record.value();
   }
 
-  private String topicOfAtMost(int bytes) {
-    String name = broker.name("small");
-    var topic = new NewTopic(name, 1, (short) 1).configs(Map.of("max.message.bytes", "" + bytes));
-    Calls.await(broker.brokers.admin().createTopics(List.of(topic)).all());
-    broker.brokers.createTopics(Map.of(name, 1));
-    return name;
-  }
-
-  private static String noise(int bytes) {
+  static String noise(int bytes) {
     byte[] random = new byte[bytes];
     new Random(1).nextBytes(random);
     return Base64.getEncoder().encodeToString(random);
@@ -98,7 +88,7 @@ class FailedOutputTest extends KafkaScenario {
   @Test
   void anInputWhoseOutputTheBrokerRejectsIsParked() {
     String dead = broker.topic("dead", 1);
-    String small = topicOfAtMost(1000);
+    String small = broker.topicOfAtMost(1000);
     var producer = closing(kafka("worker").producer(WRITE, WRITE, Map.of("batch.size", 0)));
     List.of("a", "grow", "b").forEach(this::emit);
     closing(
@@ -139,7 +129,7 @@ class FailedOutputTest extends KafkaScenario {
 
   @Test
   void aRecordNearTheLimitIsParkedWholeAndOneOverItAsAPointer() {
-    String dead = topicOfAtMost(100_000);
+    String dead = broker.topicOfAtMost(100_000);
     String text = "x".repeat((1 << 20) - 150);
     emit(text);
     emit(noise(200_000), RELIGION);

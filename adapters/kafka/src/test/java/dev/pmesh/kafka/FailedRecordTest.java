@@ -24,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retry topics, dead letters and transactions. */
 class FailedRecordTest extends KafkaScenario {
+  private static final long HOUR_AGO = System.currentTimeMillis() - 3_600_000;
+
   private final List<String> seen = new CopyOnWriteArrayList<>();
 
   @Test
@@ -44,7 +46,7 @@ class FailedRecordTest extends KafkaScenario {
     assertThat(seen).hasSize(101).containsOnly("faith [religion]");
 
     List<ConsumerRecord<String, String>> laps = broker.readRaw(retry);
-    assertThat(laps).hasSize(100).allMatch(lap -> lap.headers().toArray().length == 4);
+    assertThat(laps).hasSize(100).allMatch(lap -> lap.headers().toArray().length == 5);
     assertThat(laps.get(99).headers().lastHeader(LabelHeader.NAME))
         .isEqualTo(laps.get(0).headers().lastHeader(LabelHeader.NAME));
   }
@@ -96,7 +98,7 @@ class FailedRecordTest extends KafkaScenario {
   }
 
   @Test
-  void aChangedRecordIsParkedUnderTheRaisedLabelAndItsNeighbourStaysPublic() {
+  void aChangedRecordIsParkedAsItArrivedAndItsNeighbourStaysPublic() {
     String dead = broker.topic("dead", 1);
     emit("bad");
     emit("good");
@@ -114,7 +116,47 @@ class FailedRecordTest extends KafkaScenario {
                   seen.add(labelled(first));
                 }));
     expect(seen, "good []");
-    expect(watch("matchmaking", dead), "qqq [religion]");
+    expect(watch("matchmaking", dead), "bad [religion]");
+  }
+
+  @Test
+  void aRetryHasTheBytesAndTheTimeThatArrived() {
+    emit(new ProducerRecord<>(events, 0, HOUR_AGO, "key", "amount=100"));
+    closing(
+        bytesConsumer()
+            .retries(broker.topic("retry", 1), 2)
+            .deadLetters(broker.topic("dead", 1))
+            .start(
+                record -> {
+                  seen.add(new String(record.value(), UTF_8) + " at " + record.timestamp());
+                  record.value()[7]++;
+                  throw new IllegalStateException("again");
+                }));
+    String arrived = "amount=100 at " + HOUR_AGO;
+    expect(seen, arrived, arrived, arrived);
+  }
+
+  @Test
+  void headersThatAnEarlierStageForwardedUseUpNoRetry() {
+    String dead = broker.topic("dead", 1);
+    var forwarded = new ProducerRecord<>(events, "key", "click");
+    forwarded.headers().add(Parking.FAILURES, "7".getBytes(UTF_8));
+    forwarded.headers().add(Parking.ORIGIN, "earlier-0@3".getBytes(UTF_8));
+    emit(forwarded);
+    closing(
+        consumer("worker", events)
+            .retries(broker.topic("retry", 1), 2)
+            .deadLetters(dead)
+            .start(
+                record -> {
+                  seen.add(record.value());
+                  throw new IllegalStateException("again");
+                }));
+    expect(watch("ads", dead), "click []");
+    assertThat(seen).hasSize(3);
+    assertThat(broker.readRaw(dead).get(0).headers().lastHeader(Parking.ORIGIN).value())
+        .asString(UTF_8)
+        .isEqualTo(events + "-0@0");
   }
 
   private ConsumerBuilder<byte[], byte[]> bytesConsumer() {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -93,6 +94,53 @@ class HandlerStateTest extends KafkaScenario {
                 }));
     awaitCommitted(2);
     expectCount("1 [religion]");
+  }
+
+  @Test
+  void aParkedRecordLeavesNoneOfItsWrites() {
+    var histories = new TopicPartition(broker.topic("log", 1), 0);
+    var history = closing(kafka("worker").state(histories, Serdes.String(), Serdes.String()));
+    List.of("click", "grow", "click").forEach(this::emit);
+    closing(
+        counter(false)
+            .deadLetters(broker.topic("dead", 1))
+            .start(
+                record -> {
+                  if (record.offset() < 2) {
+                    count();
+                  }
+                  history.put("key", record.value().equals("grow") ? "x".repeat(2 << 20) : "x");
+                }));
+    awaitCommitted(3);
+    expectCount("1 []");
+  }
+
+  @Test
+  void withoutTransactionsAWriteIsCommittedWithItsInput() {
+    List.of("a", "b", "c").forEach(this::emit);
+    List<Long> committedAtEachCall = new CopyOnWriteArrayList<>();
+    closing(
+        counter(false)
+            .start(
+                record -> {
+                  committedAtEachCall.add(broker.stable(group("worker", events), events));
+                  count();
+                }));
+    expectCount("3 []");
+    assertThat(committedAtEachCall).containsExactly(0L, 1L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHandlerWhoseStateIsOutOfDateCountsFromTheNewValue(boolean inTransactions) {
+    var other = open();
+    try (Scope scope = zone("worker", RELIGION)) {
+      other.put("key", 7);
+    }
+    emit("click");
+    closing(counter(inTransactions).start(record -> count()));
+    awaitCommitted(1);
+    expectCount("8 [religion]");
   }
 
   @Test

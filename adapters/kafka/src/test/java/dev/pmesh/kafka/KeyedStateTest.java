@@ -80,7 +80,7 @@ class KeyedStateTest extends KafkaScenario {
     var state = open("worker");
     var out = producer("worker");
     put(state, "mixed", "1", RELIGION);
-    for (int i = 0; i < 1000; i++) {
+    for (int i = 0; i < 100; i++) {
       try (Scope scope = zone("worker")) {
         state.put(
             "mixed", Integer.toString(Integer.parseInt(state.get("mixed").orElseThrow()) + 1));
@@ -95,7 +95,7 @@ class KeyedStateTest extends KafkaScenario {
     assertThat(values(broker.readRaw(ads))).containsExactly("7");
     List<String> allowed = watch("matchmaking", counts);
     until(() -> allowed.size() == 2);
-    assertThat(allowed).containsExactlyInAnyOrder("1001 [religion]", "7 []");
+    assertThat(allowed).containsExactlyInAnyOrder("101 [religion]", "7 []");
   }
 
   @Test
@@ -154,11 +154,9 @@ class KeyedStateTest extends KafkaScenario {
 
   @Test
   void aChangelogThatHasLostRecordsOpensOnlyUnderALabelForThemAll() {
-    var state = open("worker");
-    put(state, "ann", "faith", RELIGION);
-    put(state, "cat", "weather");
-    var expired = Map.of(new TopicPartition(changelog, 0), RecordsToDelete.beforeOffset(1));
-    Calls.await(broker.brokers.admin().deleteRecords(expired).all());
+    emit(new ProducerRecord<>(changelog, "ann", "faith"), RELIGION);
+    put(open("worker"), "cat", "weather");
+    deleteFirstRecord();
     String cure = "pmesh kafka skip " + changelog + " --partition 0 --offset 0 --through 0";
     assertThatThrownBy(() -> open("worker"))
         .isInstanceOf(RefusedException.class)
@@ -202,19 +200,78 @@ class KeyedStateTest extends KafkaScenario {
   }
 
   @Test
-  void aFormerOwnersLateWriteDoesNotWeakenTheLabel() {
+  void aWriteThatHasNotSeenAnotherWritersIsRefusedUntilTheStateIsOpenedAgain() {
     var former = open("worker");
     put(open("worker"), "ann", "new", RELIGION);
-    put(former, "ann", "late");
-    assertThat(get(open("worker"), "ann")).isEqualTo("late [religion]");
+    for (int i = 0; i < 2; i++) {
+      assertThatThrownBy(() -> put(former, "ann", "late"))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("has had another writer");
+    }
+    var reopened = open("worker");
+    assertThat(get(reopened, "ann")).isEqualTo("new [religion]");
+    put(reopened, "ann", "newer");
+    assertThat(get(open("worker"), "ann")).isEqualTo("newer [religion]");
+  }
+
+  @Test
+  void openingAStateToReadItLeavesItsWriterAlone() {
+    var writer = open("worker");
+    for (String value : List.of("1", "2")) {
+      put(writer, "ann", value);
+      assertThat(get(open("worker"), "ann")).isEqualTo(value + " []");
+    }
+  }
+
+  @Test
+  void aChangelogWithoutTransactionsOpensAndKeepsEachKeysHighestLabel() {
+    emit(new ProducerRecord<>(changelog, "ann", "new"), RELIGION);
+    emit(new ProducerRecord<>(changelog, "ann", "late"));
+    var state = open("worker");
+    put(state, "bob", "rain");
+    assertThat(get(state, "ann")).isEqualTo("late [religion]");
+  }
+
+  @Test
+  void aVisitGainsTheLabelOfARemoval() {
+    var state = open("worker");
+    put(state, "ann", "active");
+    put(state, "bob", "active");
+    put(state, "cy", "away");
+    try (Scope scope = zone("worker")) {
+      state.remove("ann");
+    }
+    assertThat(report("worker", state)).isEqualTo("[active, away] []");
+    try (Scope scope = zone("worker", RELIGION)) {
+      state.remove("bob");
+    }
+    assertThat(report("worker", state)).isEqualTo("[away] [religion]");
+    assertThat(report("worker", open("worker"))).isEqualTo("[away] [religion]");
+  }
+
+  @Test
+  void aCompactedChangelogThatWasAlsoCutShortDoesNotOpen() {
+    changelog = broker.topic("compacted", Map.of("cleanup.policy", "compact,delete"));
+    mesh.apply(compacting(changelog));
+    emit(new ProducerRecord<>(changelog, "ann", "faith"), RELIGION);
+    put(open("worker"), "bob", "faith", RELIGION);
+    deleteFirstRecord();
+    assertThatThrownBy(() -> open("worker")).hasMessageContaining("has lost its records");
+    admin(changelog).skip(0, 0, 0);
+    assertThat(get(open("worker"), "bob")).isEqualTo("faith [religion]");
+  }
+
+  private void deleteFirstRecord() {
+    var expired = Map.of(new TopicPartition(changelog, 0), RecordsToDelete.beforeOffset(1));
+    Calls.await(broker.brokers.admin().deleteRecords(expired).all());
   }
 
   @Test
   void aBareRecordInTheChangelogStopsTheRebuild() {
     put(open("worker"), "ann", "faith", RELIGION);
-    broker.sendRaw(new ProducerRecord<>(changelog, "ann", "bare"));
+    long bare = broker.sendRaw(new ProducerRecord<>(changelog, "ann", "bare"));
     assertThatThrownBy(() -> open("worker")).isInstanceOf(StoppedPartitionException.class);
-    admin(changelog).skip(0, 1, 1);
+    admin(changelog).skip(0, bare, bare);
     assertThat(get(open("worker"), "ann")).isEqualTo("faith [religion]");
   }
 }

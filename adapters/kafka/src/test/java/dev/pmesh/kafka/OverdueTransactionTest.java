@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pmesh.kafka.admin.Calls;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -41,9 +43,13 @@ class OverdueTransactionTest extends KafkaScenario {
     Calls.await(producer.send(new ProducerRecord<>(out, value)));
   }
 
+  private TransactionDescription described() {
+    return Calls.await(
+        broker.brokers.admin().describeTransactions(List.of(events)).description(events));
+  }
+
   private TransactionState state() {
-    var described = broker.brokers.admin().describeTransactions(List.of(events));
-    return Calls.await(described.description(events)).state();
+    return described().state();
   }
 
   @ParameterizedTest
@@ -55,6 +61,26 @@ class OverdueTransactionTest extends KafkaScenario {
     assertThat(consumer.ended()).isNotDone();
     expect(watch("matchmaking", out), "faith [religion]", "b []");
     assertThat(broker.readRaw(dead)).isEmpty();
+  }
+
+  @Test
+  void aTransactionTimesOutAfterTenSecondsUnlessARecordNeedsLonger() {
+    producer = transactional(Map.of());
+    List<Long> timeouts = new CopyOnWriteArrayList<>();
+    emit("slow");
+    closing(
+        consumer("worker", events)
+            .transactions(producer)
+            .start(
+                record -> {
+                  send(record.value());
+                  timeouts.add(described().transactionTimeoutMs());
+                  if (described().transactionTimeoutMs() < 60_000) {
+                    until(() -> state() == TransactionState.COMPLETE_ABORT);
+                  }
+                }));
+    expect(watch("ads", out), "slow []");
+    assertThat(timeouts).containsExactly(10_000L, 10_000L, 60_000L);
   }
 
   @Test

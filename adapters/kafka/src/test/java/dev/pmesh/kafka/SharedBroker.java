@@ -20,12 +20,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -103,6 +107,29 @@ final class SharedBroker implements AutoCloseable {
     return name;
   }
 
+  String topicOfAtMost(int bytes) {
+    return topic("small", Map.of("max.message.bytes", "" + bytes));
+  }
+
+  String topic(String kind, Map<String, String> settings) {
+    String name = name(kind);
+    var topic = new NewTopic(name, 1, (short) 1).configs(settings);
+    Calls.await(brokers.admin().createTopics(List.of(topic)).all());
+    brokers.createTopics(Map.of(name, 1));
+    return name;
+  }
+
+  int partitionsHeld(String group) {
+    var described = brokers.admin().describeConsumerGroups(List.of(group)).describedGroups();
+    try {
+      return Calls.await(described.get(group)).members().stream()
+          .mapToInt(member -> member.assignment().topicPartitions().size())
+          .sum();
+    } catch (GroupIdNotFoundException changingItsProtocol) {
+      return 0;
+    }
+  }
+
   /** Sends as a faulty client would: past the adapter, which only an operator can. */
   long sendRaw(ProducerRecord<String, String> record) {
     return sendRaw(credentials(Role.OPERATOR, "test"), record);
@@ -134,10 +161,27 @@ final class SharedBroker implements AutoCloseable {
 
   /** A group's committed offset in a topic's first partition, or 0. */
   long committed(String group, String topic) {
-    OffsetAndMetadata offset =
-        Calls.await(brokers.admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
-            .get(new TopicPartition(topic, 0));
-    return offset == null ? 0 : offset.offset();
+    return committed(group, topic, false);
+  }
+
+  /** As {@link #committed}, once no transaction has a later one. */
+  long stable(String group, String topic) {
+    return committed(group, topic, true);
+  }
+
+  private long committed(String group, String topic, boolean stable) {
+    var options = new ListConsumerGroupOffsetsOptions().requireStable(stable);
+    TopicPartition first = new TopicPartition(topic, 0);
+    var wanted = Map.of(group, new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(first)));
+    while (true) {
+      var found = brokers.admin().listConsumerGroupOffsets(wanted, options);
+      // Kafka leaves out a partition that is unstable, and gives null for one with no offset.
+      var offsets = Calls.await(found.partitionsToOffsetAndMetadata());
+      if (!stable || offsets.containsKey(first)) {
+        OffsetAndMetadata offset = offsets.get(first);
+        return offset == null ? 0 : offset.offset();
+      }
+    }
   }
 
   @Override

@@ -5,6 +5,7 @@ import static dev.pmesh.kafka.admin.Calls.await;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.pmesh.kafka.KafkaSettings;
+import dev.pmesh.kafka.SilentBrokers;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.tls.Credentials;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -21,11 +23,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -33,6 +39,7 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** An operator's connection to one Kafka cluster. Calls throw Kafka's unchecked exceptions. */
 public final class Brokers implements AutoCloseable {
@@ -41,14 +48,18 @@ public final class Brokers implements AutoCloseable {
   /** The controller takes at most 10,000 records in one request. */
   private static final int ACLS_A_CALL = 2000;
 
+  private final Credentials operator;
+  private final String bootstrap;
   private final Admin admin;
 
-  private Brokers(Admin admin) {
-    this.admin = admin;
+  private Brokers(Credentials operator, String bootstrap) {
+    this.operator = operator;
+    this.bootstrap = bootstrap;
+    this.admin = Admin.create(KafkaSettings.client(operator, bootstrap));
   }
 
   public static Brokers connect(Credentials operator, String bootstrap) {
-    return new Brokers(Admin.create(KafkaSettings.client(operator, bootstrap)));
+    return new Brokers(operator, bootstrap);
   }
 
   /** Kafka's own client, for what this class does not do. */
@@ -99,6 +110,44 @@ public final class Brokers implements AutoCloseable {
             .flatMap(Brokers::partitions)
             .collect(Collectors.toMap(Function.identity(), partition -> OffsetSpec.latest()));
     return Maps.transformValues(await(admin.listOffsets(all).all()), ListOffsetsResultInfo::offset);
+  }
+
+  /**
+   * Each partition's offset past all that was let in before the last change of the ACLs. {@link
+   * #ends} leaves out what is still being copied, and believes a leader that is cut off.
+   */
+  Map<TopicPartition, Long> settledEnds(String topic) {
+    // A broker shows a batch of changes before it has applied all of it. The second wait is for a
+    // later batch.
+    awaitNewMetadata();
+    awaitNewMetadata();
+    Map<String, Object> settings = KafkaSettings.producer(operator, bootstrap);
+    settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "pmesh/" + UUID.randomUUID());
+    // It holds up readers only if the command is killed, and must outlast a broker's failure.
+    settings.remove(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG);
+    var bytes = new ByteArraySerializer();
+    try (var producer = SilentBrokers.leftBy(new KafkaProducer<>(settings, bytes, bytes))) {
+      producer.initTransactions();
+      return Probe.ends(producer, ends(List.of(topic)).keySet(), () -> {});
+    }
+  }
+
+  /** Waits until each broker has the controllers' next record, of which they write two a second. */
+  private void awaitNewMetadata() {
+    long next = await(admin.describeMetadataQuorum().quorumInfo()).highWatermark();
+    until(
+        "every broker to catch up with the controllers",
+        SPREAD,
+        () ->
+            await(admin.describeCluster().nodes()).stream()
+                .allMatch(broker -> metadataOffset(broker) >= next));
+  }
+
+  private long metadataOffset(Node broker) {
+    var options = new DescribeFeaturesOptions().nodeId(broker.id()).timeoutMs(3000);
+    return await(admin.describeFeatures(options).featureMetadata())
+        .finalizedFeaturesEpoch()
+        .orElse(-1L);
   }
 
   private static Stream<TopicPartition> partitions(TopicDescription topic) {

@@ -71,18 +71,23 @@ public final class TopicAdmin {
   public List<Long> cutOver() {
     brokers.change(
         List.of(), brokers.acls().stream().filter(acl -> Acls.isPlainWriter(acl, topic)).toList());
+    requireAdopting(TopicDecisions.read(registry, Calls.topicId(brokers.admin(), topic)));
     List<Long> ends =
-        brokers.ends(List.of(topic)).entrySet().stream()
+        brokers.settledEnds(topic).entrySet().stream()
             .sorted(Map.Entry.comparingByKey(Comparator.comparingInt(TopicPartition::partition)))
             .map(Map.Entry::getValue)
             .toList();
     decide(
         "require labels from offsets " + ends,
         now -> {
-          require(now.phase() == Phase.ADOPTING, topic + " is not being adopted");
+          requireAdopting(now);
           return new TopicDecisions(Phase.CUT_OVER, ends, now.skips());
         });
     return ends;
+  }
+
+  private void requireAdopting(TopicDecisions now) {
+    require(now.phase() == Phase.ADOPTING, topic + " is not being adopted");
   }
 
   private void decide(String words, UnaryOperator<TopicDecisions> change) {

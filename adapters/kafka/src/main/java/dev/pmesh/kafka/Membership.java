@@ -1,0 +1,34 @@
+package dev.pmesh.kafka;
+
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** A consumer's place in its group. Keyed state that is opened on its thread belongs to it. */
+final class Membership {
+  private static final ThreadLocal<Membership> OF_THREAD = new ThreadLocal<>();
+
+  private final Clients clients;
+  private volatile ConsumerGroupMetadata place;
+
+  Membership(Clients clients, ConsumerGroupMetadata place) {
+    this.clients = clients;
+    this.place = place;
+  }
+
+  /** That of the consumer whose thread this is, if it reads from these brokers. */
+  static @Nullable Membership ofThread(Clients clients) {
+    Membership found = OF_THREAD.get();
+    return found != null && found.clients.sharesBrokersWith(clients) ? found : null;
+  }
+
+  /** Call on the consumer's thread, after each poll. */
+  void renew(ConsumerGroupMetadata now) {
+    place = now;
+    OF_THREAD.set(this);
+  }
+
+  /** As of the last poll. The group's coordinator turns it down once the partitions have moved. */
+  ConsumerGroupMetadata place() {
+    return place;
+  }
+}

@@ -1,0 +1,145 @@
+package dev.pmesh.kafka;
+
+import static dev.pmesh.kafka.SharedBroker.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.kafka.admin.Calls;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** However a call ends, and whatever it sent through, its input is committed with that or later. */
+@SuppressWarnings("FutureReturnValueIgnored")
+class InputLastTest extends KafkaScenario {
+  private static final Map<String, Object> PATIENT = Map.of("transaction.timeout.ms", 200_000);
+
+  private final List<String> seen = new CopyOnWriteArrayList<>();
+  private final String out = broker.topic("out", 1);
+
+  private long committed() {
+    return broker.committed(group("worker", events), events);
+  }
+
+  @Test
+  void aRetryIsCommittedTogetherWithItsInput() {
+    String retry = broker.topic("retry", 1);
+    var producer = transactional(Map.of());
+    emit("a");
+    emit("b");
+    closing(
+        consumer("worker", events)
+            .transactions(producer)
+            .retries(retry, 1)
+            .deadLetters(broker.topic("dead", 1))
+            .start(
+                record -> {
+                  if (record.value().equals("b")) {
+                    // What a restart would go on from, if the process died here.
+                    seen.add("from " + broker.stable(group("worker", events), events));
+                  }
+                  producer.send(new ProducerRecord<>(out, record.value()));
+                  if (record.value().equals("a") && !record.topic().equals(retry)) {
+                    throw new IllegalStateException("later");
+                  }
+                }));
+    expect(watch("ads", out), "b []", "a []");
+    assertThat(seen).containsExactly("from 1");
+  }
+
+  @Test
+  void aLetterThatIsTooLargeForItsTransactionIsParkedAsAPointer() {
+    String dead = broker.topicOfAtMost(1000);
+    emit(FailedOutputTest.noise(2000));
+    closing(
+        consumer("worker", events)
+            .transactions(transactional(Map.of()))
+            .deadLetters(dead)
+            .start(
+                record -> {
+                  throw new IllegalStateException("cannot parse it");
+                }));
+    awaitCommitted(1);
+    expect(watch("ads", dead), " []");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"blocked", "parked"})
+  void aCallThatThrowsIsDoneOnlyOnceItsOtherSendsAreStored(String end) {
+    String ads = broker.topic("ads", 1);
+    var stuck = kafka("worker").producer(WRITE, WRITE, Map.of("linger.ms", 100_000));
+    var sound = producer("worker");
+    var producer = transactional(PATIENT);
+    emit("faith", RELIGION);
+    closing(
+        consumer("worker", events)
+            .transactions(producer)
+            .deadLetters(broker.topic("dead", 1))
+            .start(
+                record -> {
+                  (seen.isEmpty() ? stuck : sound).send(new ProducerRecord<>(out, "receipt"));
+                  seen.add(record.value());
+                  if (end.equals("blocked")) {
+                    producer.send(new ProducerRecord<>(ads, record.value()));
+                  }
+                  throw new IllegalStateException("a bug");
+                }));
+    try {
+      expect(seen, "faith");
+      forAWhile(() -> committed() == 0);
+    } finally {
+      stuck.close(Duration.ZERO);
+    }
+    awaitCommitted(1);
+    assertThat(values(broker.readRaw(out))).containsExactly("receipt");
+  }
+
+  @Test
+  void inputsWaitForTheApplicationsOwnTransactionAndComeAgainIfItIsAborted() {
+    var producer = transactional(PATIENT);
+    producer.beginTransaction();
+    emit("a");
+    emit("b");
+    closing(
+        consumer("worker", events)
+            .start(
+                record -> {
+                  synchronized (producer) {
+                    Calls.await(producer.send(new ProducerRecord<>(out, record.value())));
+                  }
+                  seen.add(record.value());
+                }));
+    expect(seen, "a", "b");
+    forAWhile(() -> committed() == 0);
+
+    synchronized (producer) {
+      producer.abortTransaction();
+      producer.beginTransaction();
+    }
+    expect(seen, "a", "b", "a", "b");
+    producer.commitTransaction();
+    awaitCommitted(2);
+    expect(watch("ads", out), "a []", "b []");
+  }
+
+  @Test
+  void aCallThatAbortsItsOwnTransactionIsDone() {
+    var producer = transactional(Map.of());
+    emit("a");
+    closing(
+        consumer("worker", events)
+            .start(
+                record -> {
+                  seen.add(record.value());
+                  producer.beginTransaction();
+                  producer.send(new ProducerRecord<>(out, record.value()));
+                  producer.abortTransaction();
+                }));
+    awaitCommitted(1);
+    assertThat(seen).containsExactly("a");
+  }
+}
