@@ -40,6 +40,7 @@ final class Attempts extends CallCredentials implements BooleanSupplier {
   private @Nullable Label announced;
   private @Nullable Thread starting;
   private boolean connected;
+  private boolean finished;
   private volatile @Nullable PlainExit exit;
   private volatile @Nullable Denial denial;
 
@@ -87,6 +88,10 @@ final class Attempts extends CallCredentials implements BooleanSupplier {
   }
 
   private synchronized Status admit(Attributes transport, Metadata headers) {
+    // The application's credentials can take longer than the call, and nothing would end an exit.
+    if (finished) {
+      return Status.CANCELLED;
+    }
     Connection connection = Connection.of(transport);
     boolean plain = connection.role(transport) == Role.PLAIN;
     if (!connected && plain) {
@@ -157,6 +162,9 @@ final class Attempts extends CallCredentials implements BooleanSupplier {
 
   /** Ends the call's hand-over, if it has one, and gives the denial that ended the call. */
   @Nullable Denial finish(Status status) {
+    synchronized (this) {
+      finished = true;
+    }
     PlainExit plain = exit;
     if (plain == null) {
       return denial;

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -83,7 +84,24 @@ public final class EventLoop implements AutoCloseable {
 
   /** Puts a channel on one of the threads, whose calls on it then wake no other. */
   public NettyChannelBuilder carry(NettyChannelBuilder channel, int thread) {
-    return channel.eventLoopGroup(threads.get(thread)).channelType(socketType()).directExecutor();
+    EventLoopGroup loop = threads.get(thread);
+    return channel
+        .eventLoopGroup(loop)
+        .channelType(socketType())
+        .executor(callback -> runOn(loop.next(), callback));
+  }
+
+  /** A call that never reaches its socket, as after a block, is ended by another thread. */
+  private static void runOn(EventExecutor thread, Runnable callback) {
+    if (!thread.inEventLoop()) {
+      try {
+        thread.execute(callback);
+        return;
+      } catch (RejectedExecutionException closed) {
+        // The call must still end.
+      }
+    }
+    callback.run();
   }
 
   /** Runs tasks on the loop. Each is in the zone that handed it in, as on any pool. */

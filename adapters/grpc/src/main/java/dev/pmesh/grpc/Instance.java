@@ -7,13 +7,15 @@ import io.grpc.ClientStreamTracer;
 import io.grpc.LoadBalancer.PickResult;
 import io.grpc.LoadBalancer.Subchannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.Status;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** One connection of a channel, and what its calls tell of the instance at the other end. */
-final class Instance extends ClientStreamTracer.Factory {
+final class Instance {
   /** A new JVM loads classes and interprets, and is many times slower until it has compiled. */
   private static final double RAMP_NANOS = SECONDS.toNanos(30);
 
@@ -25,7 +27,7 @@ final class Instance extends ClientStreamTracer.Factory {
 
   private static final long SHUNNED_NANOS = MILLISECONDS.toNanos(500);
 
-  /** An instance with this many calls open that answers none for so long may be frozen. */
+  /** An instance with this many unary calls open that answers none for so long may be frozen. */
   private static final int SILENT_CALLS = 4;
 
   private static final long SILENT_NANOS = MILLISECONDS.toNanos(250);
@@ -36,7 +38,8 @@ final class Instance extends ClientStreamTracer.Factory {
   /** Or an instance that is to have nearly all calls would never count as behind its spares. */
   private static final double MOST_RATIO = 16;
 
-  private final PickResult pick;
+  private final PickResult forUnary;
+  private final PickResult forStream;
   private final double share;
   private final LongSupplier clock;
   private final long readyNanos;
@@ -44,38 +47,69 @@ final class Instance extends ClientStreamTracer.Factory {
   private volatile long heardNanos;
   private volatile long refusedNanos;
 
-  private final ClientStreamTracer tracer =
-      new ClientStreamTracer() {
-        @Override
-        public void streamClosed(Status status) {
-          open.decrementAndGet();
-          switch (status.getCode()) {
-            case UNAVAILABLE -> refusedNanos = clock.getAsLong();
-            case DEADLINE_EXCEEDED, CANCELLED -> {}
-            default -> heardNanos = clock.getAsLong();
-          }
-        }
-      };
+  /** What any call tells. A stream may rightly be open and quiet for hours, so it tells no more. */
+  private class Answers extends ClientStreamTracer {
+    @Override
+    public void inboundMessage(int number) {
+      heardNanos = clock.getAsLong();
+    }
+
+    @Override
+    public void streamClosed(Status status) {
+      switch (status.getCode()) {
+        case UNAVAILABLE -> refusedNanos = clock.getAsLong();
+        case DEADLINE_EXCEEDED, CANCELLED -> {}
+        default -> heardNanos = clock.getAsLong();
+      }
+    }
+  }
+
+  /** It is open once it is sent. gRPC reports no end of one that only waited for credentials. */
+  private final class UnaryCall extends Answers {
+    private boolean counted;
+    private boolean closed;
+
+    @Override
+    public synchronized void outboundHeaders() {
+      counted = !closed;
+      if (counted && open.getAndIncrement() == 0) {
+        heardNanos = clock.getAsLong();
+      }
+    }
+
+    @Override
+    public synchronized void streamClosed(Status status) {
+      closed = true;
+      if (counted) {
+        open.decrementAndGet();
+      }
+      super.streamClosed(status);
+    }
+  }
 
   Instance(Subchannel subchannel, double share, LongSupplier clock) {
-    this.pick = PickResult.withSubchannel(subchannel, this);
+    this.forUnary = traced(subchannel, UnaryCall::new);
+    this.forStream = traced(subchannel, Answers::new);
     this.share = Math.max(LEAST_SHARE, share);
     this.clock = clock;
     this.readyNanos = clock.getAsLong();
     this.refusedNanos = readyNanos - SHUNNED_NANOS;
   }
 
-  @Override
-  public ClientStreamTracer newClientStreamTracer(
-      ClientStreamTracer.StreamInfo info, Metadata headers) {
-    if (open.getAndIncrement() == 0) {
-      heardNanos = clock.getAsLong();
-    }
-    return tracer;
+  private static PickResult traced(Subchannel subchannel, Supplier<ClientStreamTracer> tracers) {
+    return PickResult.withSubchannel(
+        subchannel,
+        new ClientStreamTracer.Factory() {
+          @Override
+          public ClientStreamTracer newClientStreamTracer(
+              ClientStreamTracer.StreamInfo info, Metadata headers) {
+            return tracers.get();
+          }
+        });
   }
 
-  PickResult pick() {
-    return pick;
+  PickResult pick(MethodType type) {
+    return type == MethodType.UNARY ? forUnary : forStream;
   }
 
   double share() {

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -224,6 +225,54 @@ class ChannelsTest extends MeshFixture {
     Set<String> first = instancesReached(channel, Fleet.MAX_CONNECTIONS);
     first.forEach(index -> rig.servers().get(Integer.parseInt(index)).shutdownNow());
     assertThat(instancesReached(channel, 4)).doesNotContainAnyElementsOf(first);
+  }
+
+  /** To two instances, which answer calls with their numbers and leave streams open. */
+  private Channel toTwoInstances(List<String> watched) throws IOException {
+    List<String> addresses = new ArrayList<>();
+    for (String index : List.of("0", "1")) {
+      ServerServiceDefinition service =
+          ServerServiceDefinition.builder("test")
+              .addMethod(Rig.answering(request -> index).getMethods().iterator().next())
+              .addMethod(
+                  Rig.DOWNLOAD,
+                  ServerCalls.asyncServerStreamingCall((request, replies) -> watched.add(index)))
+              .build();
+      addresses.addAll(rig.serve(profiles, service));
+    }
+    Channel channel = rig.open(MeshGrpc.channelBuilder(ads, "profiles", addresses));
+    instancesReached(channel, 2);
+    return channel;
+  }
+
+  /** Each instance answers some of many calls, also after a time in which neither has. */
+  private void assertBothKeepTheirTurns(Channel channel) {
+    await().pollDelay(Duration.ofMillis(300)).until(() -> true);
+    assertThat(instancesReached(channel, 2)).hasSize(2);
+  }
+
+  @Test
+  void callsThatEndWhileTheyWaitForCredentialsCostNoInstanceItsTurns() throws Exception {
+    Channel channel = toTwoInstances(new ArrayList<>());
+    try (Scope scope = ads.enter("entry")) {
+      for (int i = 0; i < 20; i++) {
+        Rig.callWithLateCredentials(channel);
+      }
+    }
+    assertBothKeepTheirTurns(channel);
+  }
+
+  @Test
+  void openStreamsCostNoInstanceItsTurns() throws Exception {
+    List<String> watched = new CopyOnWriteArrayList<>();
+    Channel channel = toTwoInstances(watched);
+    try (Scope scope = ads.enter("entry")) {
+      for (int i = 0; i < 20; i++) {
+        download(channel);
+      }
+    }
+    await().atMost(PATIENCE).until(() -> watched.size() == 20);
+    assertBothKeepTheirTurns(channel);
   }
 
   private Set<String> instancesReached(Channel channel, int expected) {

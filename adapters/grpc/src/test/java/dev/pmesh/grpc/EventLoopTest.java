@@ -98,6 +98,24 @@ class EventLoopTest extends MeshFixture {
   }
 
   @Test
+  void aCallThatIsBlockedBeforeItIsSentEndsOnTheLoop() throws IOException {
+    Channel channel = connect(profiles, ads, Rig.answering(request -> request));
+    Rig.Inbox blocked =
+        new Rig.Inbox() {
+          @Override
+          public void onError(Throwable failure) {
+            answered.set(LOOP.currentThread() + 1);
+            super.onError(failure);
+          }
+        };
+    try (Scope scope = profiles.enter("entry", religion)) {
+      ClientCalls.asyncUnaryCall(channel.newCall(Rig.UNARY, CallOptions.DEFAULT), "faith", blocked);
+      assertThatThrownBy(blocked::join).isInstanceOf(BlockedException.class);
+    }
+    assertThat(answered).hasValue(1);
+  }
+
+  @Test
   void withoutALeaseTheLoopRefusesAndGoesOn() throws IOException {
     Channel channel = relayed();
     Rig.Inbox refused = new Rig.Inbox();

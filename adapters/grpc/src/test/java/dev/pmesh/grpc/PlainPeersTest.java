@@ -145,6 +145,21 @@ class PlainPeersTest extends MeshFixture {
   }
 
   @Test
+  void aCallThatEndsBeforeItsCredentialsComeLeavesNoHandOverOpen() throws Exception {
+    Channel channel = toPlainServer(profiles, "legacy");
+    try (Scope scope = profiles.enter("entry", religion)) {
+      assertThat(Rig.call(channel, "connected")).isEqualTo("connected");
+      Rig.callWithLateCredentials(channel);
+    }
+    // This would cut the connection, and record a block, for a hand-over that is still open.
+    forbidReligion();
+    try (Scope scope = profiles.enter("entry")) {
+      assertThat(Rig.call(channel, "public")).isEqualTo("public");
+    }
+    assertThat(mesh.audit()).isEmpty();
+  }
+
+  @Test
   void aPlainServerIsAnExitAndSoNeverACarrier() throws IOException {
     Channel banner = toPlainServer(profiles, "banner");
     try (Scope scope = profiles.enter("entry", religion)) {

@@ -2,13 +2,16 @@ package dev.pmesh.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterators;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -20,6 +23,7 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
@@ -119,6 +123,20 @@ class StreamsTest extends MeshFixture {
       feed.request(51);
       assertThatThrownBy(feed::join).isInstanceOf(BlockedException.class);
       assertThat(feed.messages).hasSize(49);
+    }
+  }
+
+  @Test
+  void aMessageThatABlockingStubHasFetchedIsCheckedAgainWhenItIsTaken() throws IOException {
+    try (Scope scope = matchmaking.enter("entry")) {
+      Iterator<String> feed =
+          ClientCalls.blockingServerStreamingCall(
+              rig.connect(matchmaking, profiles, feed()), Rig.DOWNLOAD, CallOptions.DEFAULT, "");
+      assertThat(Iterators.advance(feed, 49)).isEqualTo(49);
+      assertThat(feed.hasNext()).isTrue();
+      forbidReligion();
+      Throwable denial = catchThrowable(feed::next);
+      ExpectedFailure.of("K57", () -> assertThat(denial).isNotNull());
     }
   }
 

@@ -9,6 +9,7 @@ import com.google.common.collect.Multiset;
 import io.grpc.ClientStreamTracer;
 import io.grpc.LoadBalancer.Subchannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.Status;
 import io.grpc.util.ForwardingSubchannel;
 import java.util.Comparator;
@@ -40,6 +41,14 @@ class TurnsTest {
     return new Instance(unused, share, () -> now);
   }
 
+  private static ClientStreamTracer send(Instance to, MethodType type) {
+    var info = ClientStreamTracer.StreamInfo.newBuilder().build();
+    ClientStreamTracer call =
+        to.pick(type).getStreamTracerFactory().newClientStreamTracer(info, new Metadata());
+    call.outboundHeaders();
+    return call;
+  }
+
   private Multiset<Instance> call(
       List<Instance> ready, ToIntFunction<Instance> millis, Function<Instance, Status> status) {
     Turns turns = new Turns(ready, () -> now, random::nextDouble);
@@ -52,10 +61,8 @@ class TurnsTest {
       }
       Instance next = turns.next();
       taken.add(next);
-      var info = ClientStreamTracer.StreamInfo.newBuilder().build();
       long until = now + MILLISECONDS.toNanos(millis.applyAsInt(next));
-      open.add(
-          new Open(until, next.newClientStreamTracer(info, new Metadata()), status.apply(next)));
+      open.add(new Open(until, send(next, MethodType.UNARY), status.apply(next)));
     }
     return taken;
   }
