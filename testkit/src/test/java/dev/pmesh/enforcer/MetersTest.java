@@ -33,7 +33,7 @@ class MetersTest extends MeshFixture {
     request(
         () -> {
           readReligion();
-          both.counter("views", "page", "home").increment();
+          both.counter("views", "page", "home");
           Timer.builder("wait").publishPercentiles(0.5).register(both);
           new JvmMemoryMetrics().bindTo(both);
         });
