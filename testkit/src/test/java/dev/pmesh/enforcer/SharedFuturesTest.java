@@ -12,6 +12,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.SettableFuture;
+import dev.pmesh.enforcer.internal.carry.Upstream;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -199,6 +200,22 @@ class SharedFuturesTest extends MeshFixture {
               System.gc();
               return futures.stream().allMatch(future -> future.get() == null);
             });
+  }
+
+  @Test
+  void aRunningAllOfLetsGoOfFinishedJobsAndKeepsTheirLabel() throws Exception {
+    CompletableFuture<Void> outstanding = new CompletableFuture<>();
+    CompletableFuture<?> running = outstanding;
+    for (int i = 0; i < 100; i++) {
+      CompletableFuture<?> earlier = running;
+      running = new CompletableFuture<>();
+      outstanding = CompletableFuture.allOf(outstanding, running);
+      boolean secret = i == 1;
+      request(() -> List.of(secret ? readReligion() : "weather", earlier.complete(null)));
+    }
+    assertThat(Upstream.count(outstanding)).isEqualTo(2);
+    running.complete(null);
+    assertRaises(outstanding::join);
   }
 
   @Test

@@ -12,6 +12,8 @@ import io.reactivex.rxjava3.core.Flowable;
 import io.reactivex.rxjava3.core.Maybe;
 import io.reactivex.rxjava3.core.Observable;
 import io.reactivex.rxjava3.core.Single;
+import io.reactivex.rxjava3.processors.BehaviorProcessor;
+import io.reactivex.rxjava3.processors.MulticastProcessor;
 import io.reactivex.rxjava3.processors.PublishProcessor;
 import io.reactivex.rxjava3.subjects.BehaviorSubject;
 import io.reactivex.rxjava3.subjects.PublishSubject;
@@ -196,12 +198,17 @@ class SharedStreamsTest extends MeshFixture {
     var behavior = BehaviorSubject.create();
     var processor = PublishProcessor.create();
     var single = SingleSubject.create();
+    var offered = BehaviorProcessor.create();
+    var multicast = MulticastProcessor.create();
+    multicast.start();
     var unused =
         List.of(
             publish.subscribe(this::job),
             behavior.subscribe(this::job),
             processor.subscribe(this::job),
-            single.subscribe(this::job));
+            single.subscribe(this::job),
+            offered.subscribe(this::job),
+            multicast.subscribe(this::job));
     List<Consumer<Object>> sinks =
         List.of(
             item -> unicast.emitNext(item, Sinks.EmitFailureHandler.FAIL_FAST),
@@ -210,7 +217,10 @@ class SharedStreamsTest extends MeshFixture {
             publish::onNext,
             behavior::onNext,
             processor::onNext,
-            single::onSuccess);
+            single::onSuccess,
+            item -> assertThat(offered.offer(item)).isTrue(),
+            item -> assertThat(multicast.offer(item)).isTrue(),
+            item -> job(BehaviorSubject.createDefault(item).getValue()));
     for (Consumer<Object> sink : sinks) {
       request(
           () -> {

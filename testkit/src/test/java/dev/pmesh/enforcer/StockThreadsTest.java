@@ -9,9 +9,12 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.AbstractExecutionThreadService;
 import com.google.common.util.concurrent.AbstractIdleService;
+import com.google.common.util.concurrent.ExecutionSequencer;
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Service;
 import com.google.common.util.concurrent.ServiceManager;
+import com.google.common.util.concurrent.SettableFuture;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultEventExecutor;
 import java.lang.ref.Cleaner;
@@ -34,6 +37,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -202,6 +206,7 @@ class StockThreadsTest extends MeshFixture {
     spring.initialize();
     try {
       assertCarries(task -> ranked.execute(new Ranked(1, task)));
+      assertCarries(task -> Futures.immediateVoidFuture().addListener(new Ranked(1, task), ranked));
       assertCarries(spring);
       assertCarries(task -> spring.execute(new Ranked(1, task)));
     } finally {
@@ -229,6 +234,97 @@ class StockThreadsTest extends MeshFixture {
     assertThat(small.remove(removed)).isTrue();
     assertThat(small.shutdownNow()).containsExactly(kept);
     hold.countDown();
+  }
+
+  private record Job(String text) implements Runnable {
+    @Override
+    public void run() {}
+  }
+
+  /** Its one thread waits until the pool is shut down. */
+  private static ThreadPoolExecutor busyPool() {
+    var busy = new ThreadPoolExecutor(1, 1, 1, SECONDS, new LinkedBlockingQueue<>());
+    Future<?> unused = busy.submit(() -> new CountDownLatch(1).await(1, TimeUnit.MINUTES));
+    return busy;
+  }
+
+  @Test
+  void aPoolsQueueHoldsTheTasksThemselves() throws Exception {
+    ThreadPoolExecutor busy = busyPool();
+    BlockingQueue<Runnable> waiting = busy.getQueue();
+    assertDoesNotRaise(
+        () -> {
+          busy.execute(new Job("weather"));
+          assertThat(waiting.contains(new Job("weather"))).isTrue();
+          assertThat(waiting.peek()).isInstanceOf(Job.class);
+          assertThat(waiting.remove(new Job("weather"))).isTrue();
+
+          MoreExecutors.listeningDecorator(busy).submit(() -> "never").cancel(false);
+          busy.purge();
+          assertThat(waiting).isEmpty();
+        });
+    busy.shutdownNow();
+  }
+
+  @Test
+  void whoeverLooksAtAWaitingTaskGainsItsLabel() throws Exception {
+    ThreadPoolExecutor busy = busyPool();
+    BlockingQueue<Runnable> waiting = busy.getQueue();
+    request(() -> busy.execute(new Job("weather")));
+    request(() -> busy.execute(new Job(readReligion())));
+    assertDoesNotRaise(() -> assertThat(waiting.size()).isEqualTo(2));
+    assertDoesNotRaise(waiting::poll);
+    assertRaises(waiting::peek);
+    assertRaises(() -> assertThat(waiting.toString()).contains("a faith"));
+    assertRaises(() -> waiting.iterator().next());
+    assertRaises(() -> waiting.drainTo(new ArrayList<>()));
+    busy.shutdownNow();
+  }
+
+  @Test
+  void oneTaskThatWaitsForTwoRequestsRunsInTheZoneOfEach() throws Exception {
+    CountDownLatch hold = new CountDownLatch(1);
+    BlockingQueue<Optional<Zone>> ran = new LinkedBlockingQueue<>();
+    Runnable shared =
+        new Runnable() {
+          @Override
+          public void run() {
+            ran.add(Zone.find());
+          }
+        };
+    pool.execute(() -> Uninterruptibles.awaitUninterruptibly(hold));
+    List<Zone> zones = List.of(newZone(), newZone());
+    zones.forEach(zone -> zone.wrap(() -> pool.execute(shared)).run());
+    hold.countDown();
+    for (Zone zone : zones) {
+      assertThat(ran.take()).containsSame(zone);
+    }
+  }
+
+  @Test
+  void aSequencerRunsEachTaskInItsOwnZone() throws Exception {
+    for (Executor executor : List.of(pool, MoreExecutors.directExecutor())) {
+      ExecutionSequencer sequencer = ExecutionSequencer.create();
+      SettableFuture<Void> first = SettableFuture.create();
+      Future<?> unused = sequencer.submitAsync(() -> first, executor);
+      List<Future<?>> tasks = new ArrayList<>();
+      request(() -> tasks.add(sequencer.submit(this::readReligion, executor)));
+      request(() -> tasks.add(sequencer.submit(() -> sendTo("ads"), executor)));
+      first.set(null);
+      assertRaises(() -> tasks.get(0).get(30, SECONDS));
+      assertDoesNotRaise(() -> assertThat(tasks.get(1).get()).isEqualTo(List.of("basics")));
+    }
+  }
+
+  @Test
+  void whoeverInvokesAFinishedForkJoinTaskGainsItsLabel() throws Exception {
+    List<ForkJoinTask<String>> tasks =
+        List.of(ForkJoinTask.adapt(this::readReligion), ForkJoinTask.adapt(() -> "weather"));
+    for (ForkJoinTask<String> task : tasks) {
+      request(task::invoke);
+    }
+    assertRaises(tasks.get(0)::invoke);
+    assertDoesNotRaise(tasks.get(1)::invoke);
   }
 
   @Test

@@ -88,7 +88,7 @@ final class Callers {
                     .anyMatch(Callers::isInitialiser));
   }
 
-  private static boolean isInitialiser(StackFrame frame) {
+  static boolean isInitialiser(StackFrame frame) {
     return frame.getMethodName().equals("<clinit>");
   }
 

@@ -6,13 +6,16 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 
 import com.google.auto.service.AutoService;
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
 import dev.pmesh.policy.Label;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeoutException;
 import net.bytebuddy.asm.Advice;
 import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
@@ -41,6 +44,7 @@ public final class Futures implements Weaving {
     weaver.advise(FUTURE_TASK, named("toString"), TakeIfFutureDone.class);
     weaver.advise(
         FORK_JOIN, namedOneOf("setDone", "trySetThrown", "trySetCancelled"), Finish.class);
+    weaver.advise(FORK_JOIN, named("invoke"), Take.class);
     weaver.advise(FORK_JOIN, named("getException"), TakeIfFutureDone.class);
 
     String guava = GUAVA + "AbstractFuture";
@@ -197,16 +201,33 @@ public final class Futures implements Weaving {
     }
   }
 
+  /** A listener is wrapped only where its executor will not look at it. */
   static final class Listen {
+    /** Gives the listener and the executor. */
     @Advice.OnMethodEnter(inline = false)
-    @Advice.AssignReturned.ToArguments(@ToArgument(value = 0, typing = DYNAMIC))
-    static Object enter(@Advice.This Object future, @Advice.Argument(0) Object listener) {
+    @Advice.AssignReturned.ToArguments({
+      @ToArgument(value = 0, index = 0, typing = DYNAMIC),
+      @ToArgument(value = 1, index = 1, typing = DYNAMIC)
+    })
+    static Object[] enter(
+        @Advice.This Object future,
+        @Advice.Argument(0) Runnable listener,
+        @Advice.Argument(1) Executor executor) {
       // Guava knows the listener of setFuture by its class, to run chains without recursion.
       if (Callback.isPlumbing(listener)
           || listener.getClass().getName().startsWith(GUAVA + "AbstractFuture$")) {
-        return listener;
+        return new Object[] {listener, executor};
       }
-      return new Callback.Plain(listener, future);
+      // An ExecutionSequencer casts its task, and may run it straight after another request's.
+      if (listener.getClass().getName().equals(Pools.GUAVA_TASK)) {
+        Ticket.attach(listener, false);
+        return new Object[] {listener, executor};
+      }
+      if (executor instanceof ThreadPoolExecutor && Pools.isKnownByItsClass(listener)) {
+        Runnable handIn = () -> executor.execute(listener);
+        return new Object[] {new Callback.Plain(handIn, future), MoreExecutors.directExecutor()};
+      }
+      return new Object[] {new Callback.Plain(listener, future), executor};
     }
   }
 

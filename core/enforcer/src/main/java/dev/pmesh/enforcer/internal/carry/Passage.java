@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Stands between a queue and code that goes through it, which may meet items that were added after
  * it began.
  *
- * @param beforeEach runs once an item has been found, and before that code has it
+ * @param beforeEach is given each item before that code is
  */
-record Passage(Runnable beforeEach) {
+record Passage(Consumer<@Nullable Object> beforeEach) {
   /** For a {@link Consumer} or a {@link Predicate}. */
   Object visitor(Object visitor) {
     return new Visitor(this, visitor);
@@ -27,13 +27,13 @@ record Passage(Runnable beforeEach) {
       implements Consumer<Object>, Predicate<Object> {
     @Override
     public void accept(Object item) {
-      passage.beforeEach.run();
+      passage.beforeEach.accept(item);
       ((Consumer<Object>) visitor).accept(item);
     }
 
     @Override
     public boolean test(Object item) {
-      passage.beforeEach.run();
+      passage.beforeEach.accept(item);
       return ((Predicate<Object>) visitor).test(item);
     }
   }
@@ -47,7 +47,7 @@ record Passage(Runnable beforeEach) {
 
       @Override
       public boolean add(@Nullable Object item) {
-        beforeEach.run();
+        beforeEach.accept(item);
         return target.add(item);
       }
     };
@@ -63,7 +63,7 @@ record Passage(Runnable beforeEach) {
       @Override
       public T next() {
         T item = items.next();
-        beforeEach.run();
+        beforeEach.accept(item);
         return item;
       }
 
@@ -115,7 +115,7 @@ record Passage(Runnable beforeEach) {
   }
 
   private <T> Consumer<T> before(Consumer<? super T> action) {
-    Consumer<T> first = item -> beforeEach.run();
+    Consumer<T> first = beforeEach::accept;
     return first.andThen(action);
   }
 }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TimerTask;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 @AutoService(Weaving.class)
 public final class Pools implements Weaving {
   private static final String POOL = "java.util.concurrent.ThreadPoolExecutor";
+  static final String GUAVA_TASK = "com.google.common.util.concurrent.TrustedListenableFutureTask";
   private static final String FORK_JOIN = "java.util.concurrent.ForkJoin";
 
   @Override
@@ -46,6 +48,7 @@ public final class Pools implements Weaving {
     weaver.advise(
         "com.google.common.util.concurrent.SequentialExecutor", named("execute"), Wrap.class);
 
+    weaver.advise(GUAVA_TASK, named("run"), Run.class);
     weaver.advise(FORK_JOIN + "Task", named("fork"), Fork.class);
     weaver.advise(FORK_JOIN + "Task", named("doExec"), Run.class);
     weaver.advise(FORK_JOIN + "Pool", named("externalSubmit"), Submit.class);
@@ -60,7 +63,16 @@ public final class Pools implements Weaving {
     weaver.advise("java.util.TaskQueue", named("isEmpty"), TimerLooks.class);
   }
 
-  /** A task is wrapped where nothing can tell. Otherwise its ticket is kept beside it. */
+  /** Whether the application has a name for the task's class, and so may look for it in a queue. */
+  static boolean isKnownByItsClass(Runnable task) {
+    return !task.getClass().isHidden() && Author.of(task.getClass()) == Author.APPLICATION;
+  }
+
+  /**
+   * A future, or a task that the application may look for, is queued as it is with its ticket
+   * beside it. Any other is wrapped unless the pool would notice. So is one that is already
+   * waiting, as two tickets beside one object would cost both runs their zone.
+   */
   static final class Execute {
     private static final Set<Class<?>> BLIND_QUEUES =
         Set.of(
@@ -100,11 +112,22 @@ public final class Pools implements Weaving {
       }
       boolean unseen =
           BLIND_QUEUES.contains(queue.getClass()) && !LOOKS_AT_TASKS.get(pool.getClass());
-      if (!(task instanceof FutureTask) && (unseen || IS_BARE_LAMBDA.get(task.getClass()))) {
-        return CarriedTask.wrap(task);
+      if (task instanceof Future || !(unseen || IS_BARE_LAMBDA.get(task.getClass()))) {
+        Ticket.attach(task, false);
+        return task;
       }
-      Ticket.attach(task, false);
-      return task;
+      return isKnownByItsClass(task) && attachIfFirst(task) ? task : CarriedTask.wrap(task);
+    }
+
+    private static boolean attachIfFirst(Runnable task) {
+      Mark mark = Mark.of(task);
+      synchronized (mark) {
+        boolean first = mark.ticket() == null;
+        if (first) {
+          Ticket.attach(task, false);
+        }
+        return first;
+      }
     }
   }
 

@@ -27,6 +27,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Spliterator;
+import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -169,6 +170,22 @@ public final class Queues implements Weaving {
     }
   }
 
+  private static void take(Object queue, @Nullable Object item) {
+    take(queue);
+    takeTask(item);
+  }
+
+  /** A pool's queue has no label. Each task in it has that of the code that handed it in. */
+  private static void takeTask(@Nullable Object item) {
+    // A future shows only its outcome, and a wrapped task runs in its own zone.
+    if (item instanceof Runnable task && !(item instanceof Future || item instanceof CarriedTask)) {
+      Label label = Ticket.labelOf(task);
+      if (!Label.PUBLIC.covers(label) && Callers.walk(Queues::isByApplication)) {
+        Custody.gainOrKeep(label, ORIGIN);
+      }
+    }
+  }
+
   /** Whether application code has called the queue, itself or through helpers. */
   static boolean isByApplication(Stream<StackFrame> stack) {
     return stack
@@ -209,6 +226,7 @@ public final class Queues implements Weaving {
       if (anyLabelled && Profile.isBare(item)) {
         take(queue);
       }
+      takeTask(item);
     }
   }
 
@@ -243,8 +261,14 @@ public final class Queues implements Weaving {
     }
 
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
-    static void exit(@Advice.This Object queue) {
+    static void exit(
+        @Advice.This Object queue, @Advice.Return(typing = DYNAMIC) @Nullable Object result) {
       take(queue);
+      if (result instanceof Object[] items) {
+        for (Object item : items) {
+          takeTask(item);
+        }
+      }
     }
   }
 
@@ -253,7 +277,7 @@ public final class Queues implements Weaving {
     @Advice.AssignReturned.ToArguments(@ToArgument(value = 0, typing = DYNAMIC))
     static @Nullable Object enter(
         @Advice.This Object queue, @Advice.Argument(0) @Nullable Object visitor) {
-      return visitor == null ? null : new Passage(() -> take(queue)).visitor(visitor);
+      return visitor == null ? null : new Passage(item -> take(queue, item)).visitor(visitor);
     }
   }
 
@@ -264,7 +288,7 @@ public final class Queues implements Weaving {
         @Advice.This Object queue, @Advice.Argument(0) @Nullable Collection<Object> target) {
       return target == null || target == queue
           ? target
-          : new Passage(() -> take(queue)).into(target);
+          : new Passage(item -> take(queue, item)).into(target);
     }
   }
 
@@ -272,7 +296,7 @@ public final class Queues implements Weaving {
     @Advice.OnMethodExit(inline = false)
     @Advice.AssignReturned.ToReturned(typing = DYNAMIC)
     static @Nullable Object exit(@Advice.This Object queue, @Advice.Return @Nullable Object items) {
-      Passage passage = new Passage(() -> take(queue));
+      Passage passage = new Passage(item -> take(queue, item));
       if (items instanceof Spliterator<?> parts) {
         return passage.of(parts);
       }

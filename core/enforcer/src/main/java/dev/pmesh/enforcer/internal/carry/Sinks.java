@@ -61,7 +61,10 @@ public final class Sinks implements Weaving {
             name -> Author.isOursOrPlumbing(name) || name.startsWith(REACTOR),
             Set.of("onNext", "onSuccess")::contains);
     var takesAnItem = not(isStatic()).and(takesArguments(Object.class));
-    weaver.advise(subjects, takesAnItem.and(namedOneOf("onNext", "onSuccess")), Emit.class);
+    weaver.advise(
+        subjects, takesAnItem.and(namedOneOf("onNext", "onSuccess", "offer")), Emit.class);
+    weaver.advise(
+        subjects, isStatic().and(named("createDefault")).and(takesArguments(1)), Seed.class);
     weaver.advise(subjects, not(isStatic()).and(named("onSubscribe")), Feed.class);
     declareEmitters(weaver);
   }
@@ -134,6 +137,18 @@ public final class Sinks implements Weaving {
       if (hasBareLabel(item)
           && Author.of(subject.getClass()) == Author.LIBRARY
           && (FED.contains(subject) || isByApplication())) {
+        throw refusal();
+      }
+    }
+  }
+
+  static final class Seed {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Origin Class<?> subject, @Advice.Argument(0) @Nullable Object item) {
+      if (hasBareLabel(item)
+          && Author.of(subject) == Author.LIBRARY
+          && isByApplication()
+          && Callers.walk(frames -> frames.skip(1).limit(1).noneMatch(Callers::isInitialiser))) {
         throw refusal();
       }
     }

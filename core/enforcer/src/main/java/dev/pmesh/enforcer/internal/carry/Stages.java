@@ -183,10 +183,16 @@ public final class Stages implements Weaving {
   static final class OnMany {
     @Advice.OnMethodExit(inline = false)
     static void exit(
-        @Advice.Argument(0) CompletableFuture<?>[] inputs, @Advice.Return Object dependent) {
+        @Advice.Origin("#m") String method,
+        @Advice.Argument(0) CompletableFuture<?>[] inputs,
+        @Advice.Return CompletableFuture<?> dependent) {
       Mark mark = Mark.of(dependent);
       for (CompletableFuture<?> input : inputs) {
         mark.follow(Mark.of(input));
+      }
+      // The JDK lets go of the inputs when it is done, whether or not anybody takes the outcome.
+      if (method.equals("allOf")) {
+        CompletableFuture<?> unused = dependent.whenComplete((none, failure) -> mark.settle());
       }
     }
   }
