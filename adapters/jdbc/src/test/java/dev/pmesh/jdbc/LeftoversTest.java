@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.Site.Answer;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -154,7 +155,8 @@ class LeftoversTest extends OnDatabase {
     site.write(write.replace("2", "4"), "religion");
     assertBlocked(() -> permitted("ads", ALL));
     assertThat(permitted("matcher", ALL).label()).contains("religion");
-    assertThat(site.labelOf("notes", 1)).isEmpty();
+    List<String> survivor = site.labelOf("notes", 1);
+    ExpectedFailure.of("K19", () -> assertThat(survivor).contains("religion"));
   }
 
   @Test

@@ -3,12 +3,15 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,6 +105,20 @@ class PooledConnectionTest extends OnDatabase {
     assertThat(site.ask("ads", IDS).rows()).isEmpty();
     ads.endRequest();
     assertBlocked(() -> site.ask("ads", IDS));
+  }
+
+  @Test
+  void serverGivesUpOnASilentClientWhateverItsOwnSettings() throws SQLException {
+    site.admin("ALTER DATABASE " + site.database + " SET tcp_user_timeout = 0");
+    try (Connection physical = site.plain(Role.SERVICE, "app").getConnection();
+        GuardedDataSource guarded =
+            new GuardedDataSource(
+                site.mesh.enforcer("app"),
+                Reflection.newProxy(DataSource.class, (source, method, none) -> physical));
+        Connection guard = guarded.getConnection()) {
+      // The server answers from the socket itself.
+      assertThat(Site.run(physical, "SHOW tcp_user_timeout")).containsExactly("10000");
+    }
   }
 
   @Test

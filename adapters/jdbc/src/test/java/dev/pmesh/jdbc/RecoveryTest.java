@@ -10,6 +10,7 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.postgres.Binaries;
 import dev.pmesh.local.postgres.PostgresNode;
@@ -150,7 +151,9 @@ class RecoveryTest {
     server.start(a);
     site.reconnect();
     assertInDoubt(() -> site.labelOf("notes", 1));
-    await().until(() -> site.admin("SELECT state FROM pg_stat_replication").contains("streaming"));
+    await()
+        .atMost(PATIENCE)
+        .until(() -> site.admin("SELECT state FROM pg_stat_replication").contains("streaming"));
     try (Connection reader = standby().getConnection();
         Scope zone = site.enter("app")) {
       assertThatThrownBy(() -> Site.run(reader, "SELECT count(*) FROM notes"))
@@ -202,7 +205,9 @@ class RecoveryTest {
     site.mesh.backUpControl();
     loseWrites();
     site.mesh.restoreControl(Site.POLICY);
-    await().untilAsserted(() -> OnDatabase.assertFails("55000", () -> site.labelOf("notes", 1)));
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> OnDatabase.assertFails("55000", () -> site.labelOf("notes", 1)));
     OnDatabase.assertFails("55000", () -> site.ask("ads", "SELECT id FROM notes WHERE id = 1"));
     site.vouch();
     assertThat(site.labelOf("notes", 2)).isEmpty();
@@ -332,6 +337,19 @@ class RecoveryTest {
       write.setQueryTimeout(1);
       OnDatabase.assertFails("40003", write::executeUpdate);
     }
+  }
+
+  @Test
+  void queryDoesNotSeeAWriteThatAFailoverMayUndo() throws Exception {
+    start(true);
+    onB.kill();
+    try (Scope zone = site.enter("app");
+        Statement write = site.connection("app").createStatement()) {
+      write.setQueryTimeout(3);
+      OnDatabase.assertFails("40003", () -> write.execute("INSERT INTO notes (id) VALUES (7)"));
+    }
+    List<String> found = site.write("SELECT id FROM notes WHERE id = 7").rows();
+    ExpectedFailure.of("K6", () -> assertThat(found).isEmpty());
   }
 
   /** The first try has committed on the primary alone, so each retry finds nothing left to do. */

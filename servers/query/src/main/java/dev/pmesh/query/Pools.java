@@ -1,6 +1,8 @@
 package dev.pmesh.query;
 
 import com.zaxxer.hikari.HikariConfig;
+import com.zaxxer.hikari.SQLExceptionOverride;
+import java.sql.SQLException;
 import javax.sql.DataSource;
 
 final class Pools {
@@ -17,6 +19,16 @@ final class Pools {
     config.setMinimumIdle(1);
     config.setConnectionTimeout(WAIT_MILLIS);
     config.setInitializationFailTimeout(-1);
+    // HikariCP takes this code for a broken connection, which would cost its transaction.
+    config.setExceptionOverride(
+        new SQLExceptionOverride() {
+          @java.lang.Override
+          public Override adjudicate(SQLException e) {
+            return "0A000".equals(e.getSQLState())
+                ? Override.DO_NOT_EVICT
+                : Override.CONTINUE_EVICT;
+          }
+        });
     return config;
   }
 }

@@ -53,6 +53,7 @@ abstract class OnEngine extends Fixtures {
         members: [profile]
         members.faith: [religion]
         members.city: [location]
+        t_grown.tag: []
       """;
 
   static final String TIGHTER = tighter(POLICY);

@@ -1,5 +1,6 @@
 package dev.pmesh.query.session;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.query.wire.Replies;
@@ -64,8 +65,7 @@ final class Conversation {
         () -> {
           boolean query =
               portal.command.kind() == Command.Kind.READ && portal.command.returnsRows();
-          describe(
-              query ? portal.open() : columns(portal.command, portal.arguments, portal.formats));
+          describe(query ? portal.open() : portal.promise());
         });
   }
 
@@ -87,7 +87,7 @@ final class Conversation {
       return Columns.text(settings.shown(command.tokens()));
     }
     try (PreparedStatement statement = prepare(command, arguments)) {
-      ResultSetMetaData columns = statement.getMetaData();
+      ResultSetMetaData columns = ask(statement, statement::getMetaData);
       return columns == null ? null : Columns.of(columns, formats);
     }
   }
@@ -96,10 +96,26 @@ final class Conversation {
   void requireSupported(Command command) throws SQLException {
     boolean alone = !transaction.holdsConnection();
     try (PreparedStatement statement = prepare(command, List.of())) {
-      statement.getParameterMetaData();
+      ask(statement, statement::getParameterMetaData);
     }
     if (alone) {
       transaction.giveBackUnused();
+    }
+  }
+
+  interface Question<T extends @Nullable Object> {
+    T ask() throws SQLException;
+  }
+
+  /** A description waits for its tables' locks, so it can be cancelled and time out as well. */
+  @CanIgnoreReturnValue
+  <T extends @Nullable Object> T ask(PreparedStatement about, Question<T> question)
+      throws SQLException {
+    activity.begin(about, zone, settings.timeoutMillis());
+    try {
+      return question.ask();
+    } finally {
+      activity.end();
     }
   }
 

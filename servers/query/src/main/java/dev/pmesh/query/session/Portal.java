@@ -51,6 +51,15 @@ final class Portal {
     this.zone = with.client.newZone();
   }
 
+  /** The columns that it will have. If the schema changes first, it fails before any commit. */
+  @Nullable Columns promise() throws SQLException {
+    Columns promised = with.columns(command, arguments, formats);
+    if (promised != null) {
+      expected.require(promised);
+    }
+    return promised;
+  }
+
   /** Runs the statement if it has not been, and gives its columns, or null if it has none. */
   @Nullable Columns open() throws SQLException {
     if (statement == null) {

@@ -5,6 +5,7 @@ import dev.pmesh.query.types.PgType;
 import dev.pmesh.query.wire.Message;
 import dev.pmesh.query.wire.Replies;
 import dev.pmesh.query.wire.Replies.Signal;
+import dev.pmesh.sql.UntraceableException;
 import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -25,6 +26,10 @@ final class Protocol {
 
   void query(Message message) throws SQLException {
     List<Command> commands = Command.parse(message.string());
+    // The guard commits it by itself, where PostgreSQL would undo it if a later one failed.
+    if (commands.size() > 1 && commands.stream().anyMatch(c -> c.verb().equals("CREATE"))) {
+      throw UntraceableException.unsupported("CREATE beside other statements in one message");
+    }
     for (Command command : commands.isEmpty() ? List.of(Command.EMPTY) : commands) {
       Portal portal = new Portal(with, command, List.of(), Formats.TEXT, new Shape());
       named.add("", portal);
@@ -122,7 +127,7 @@ final class Protocol {
       return;
     }
     try (PreparedStatement asked = with.prepare(statement.command(), nulls(statement))) {
-      ParameterMetaData inferred = asked.getParameterMetaData();
+      ParameterMetaData inferred = with.ask(asked, asked::getParameterMetaData);
       for (int i = 0; i < inferred.getParameterCount(); i++) {
         if (types.get(i) == PgType.UNSPECIFIED) {
           types.set(i, PgType.named(inferred.getParameterTypeName(i + 1), PgType.UNSPECIFIED));

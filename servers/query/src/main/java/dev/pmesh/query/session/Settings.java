@@ -50,7 +50,12 @@ final class Settings {
                   false),
               new Setting(
                   MESSAGES, "notice", "debug[1-5]?|log|info|notice|warning|error", true, false),
-              new Setting("client_encoding", "UTF8", "utf-?8|unicode|sql_ascii", false, true),
+              new Setting(
+                  "client_encoding",
+                  "UTF8",
+                  "\\W*(utf[\\W_]?8|unicode|sql_?ascii)\\W*",
+                  false,
+                  true),
               new Setting("DateStyle", "ISO, MDY", "iso(, ?mdy)?", false, true),
               new Setting("IntervalStyle", "postgres", "postgres", false, true),
               new Setting("standard_conforming_strings", "on", "on", false, true),

@@ -1,6 +1,9 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.policy.Label;
+import dev.pmesh.sql.Analysis.Kind;
+import dev.pmesh.sql.Script;
+import dev.pmesh.sql.UntraceableException;
 import java.sql.BatchUpdateException;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -9,10 +12,14 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Statements that take effect together or not at all. */
 final class Batch {
+  private static final Set<String> CONTROLS =
+      Set.of("begin", "start", "commit", "end", "rollback", "abort");
+
   private final Session session;
   private final Runner runner;
   private final List<String> texts = new ArrayList<>();
@@ -69,7 +76,40 @@ final class Batch {
       }
     }
     session.transaction().forgetIfOver();
+    if (controlsItsTransaction()) {
+      return oneByOne();
+    }
     return session.transaction().atomically(this::oneByOne, () -> session.commit("COMMIT"));
+  }
+
+  /**
+   * Whether the first entry begins a transaction, or the last ends one that the caller began. In
+   * any other place, that would have a part of the batch take effect alone.
+   */
+  private boolean controlsItsTransaction() throws SQLException {
+    boolean open = !session.transaction().isAbsent();
+    boolean controls = false;
+    for (int i = 0; i < texts.size(); i++) {
+      if (!mayControl(texts.get(i))) {
+        continue;
+      }
+      Kind kind = session.planned(texts.get(i), (plans, plan) -> plan.analysis().kind());
+      boolean ends = kind == Kind.COMMIT || kind == Kind.ROLLBACK;
+      if (ends ? i < texts.size() - 1 : kind == Kind.BEGIN && i > 0 && !open) {
+        throw Facade.unsupported("beginning or ending a transaction in the middle of a batch");
+      }
+      controls |= ends ? open : kind == Kind.BEGIN && i == 0;
+      open |= kind == Kind.BEGIN;
+    }
+    return controls;
+  }
+
+  private static boolean mayControl(String sql) {
+    try {
+      return !Collections.disjoint(Script.verbs(sql), CONTROLS);
+    } catch (UntraceableException refusedInItsTurn) {
+      return false;
+    }
   }
 
   private long[] oneByOne() throws SQLException {

@@ -109,7 +109,9 @@ final class BatchWrite {
    */
   private boolean fitsAPipeline() {
     Policy policy = writes.session().readers().gate().policy();
-    return plan.writesOneRow() && (!plan.isBlind() || plan.whole().store().under(policy).carrier());
+    return plan.writesOneRow()
+        && WritePlan.takesLabel(plan.labelled())
+        && (!plan.isBlind() || plan.whole().store().under(policy).carrier());
   }
 
   private long[] oneByOne(List<Parameters> entries) throws SQLException {

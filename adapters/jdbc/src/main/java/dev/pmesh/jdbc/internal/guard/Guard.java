@@ -17,7 +17,10 @@ public final class Guard {
   private static final String SETTINGS =
       "SELECT pg_catalog.set_config(name, pg_catalog.current_setting(name), false)"
           + " FROM (VALUES ('default_transaction_isolation')) v (name); SET search_path = pg_catalog; SET client_min_messages = warning;"
-          + " SET standard_conforming_strings = on";
+          + " SET standard_conforming_strings = on;"
+          // The server frees a silent client's locks after 10 s, also if it was sending just then.
+          + " SET tcp_keepalives_idle = 4; SET tcp_keepalives_interval = 1;"
+          + " SET tcp_keepalives_count = 6; SET tcp_user_timeout = 10000";
 
   // Loading the parser takes about a second, which a service's first request should not wait for.
   static {

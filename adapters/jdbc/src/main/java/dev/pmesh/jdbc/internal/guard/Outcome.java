@@ -21,6 +21,15 @@ record Outcome(@Nullable Rows rows, long count, @Nullable SQLWarning warning) {
     return new Outcome(none ? null : new Rows(rows, plan, clearance), count, null);
   }
 
+  /** With no more of a write's rows than a limit, which is none if it is 0. */
+  Outcome limitedTo(int maxRows) {
+    if (rows == null || maxRows == 0 || count <= maxRows) {
+      return this;
+    }
+    ResultSet first = new FirstRows(rows.physical, maxRows).as(ResultSet.class);
+    return new Outcome(new Rows(first, rows.plan, rows.clearance), count, warning);
+  }
+
   Outcome warning(String text) {
     return new Outcome(rows, count, new SQLWarning(text, "01000"));
   }

@@ -7,6 +7,7 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Database;
+import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -108,6 +109,12 @@ final class Session {
   /** Call before turning a statement down unsent: only the server can tell that a plan is stale. */
   void requireFresh(Plans plans) throws SQLException {
     access().run("SELECT pmesh.at(?)", plans.schema().stamp());
+  }
+
+  /** The same on this connection, for a statement that carries no stamp of its own. */
+  void requireStamp(Plans plans) throws SQLException {
+    String check = "SELECT " + Footprint.stampCheck(plans.stamp());
+    transaction.beforeItBegins(() -> Queries.run(physical, check));
   }
 
   /** Has a table's high-water label cover a label, at the end of a transaction that wrote to it. */

@@ -193,7 +193,8 @@ final class StatementFacade extends Facade {
     }
     executor = Author.now();
     warning = outcome.warning();
-    ResultSet guarded = guard(self, outcome);
+    ResultSet guarded =
+        guard(self, returning == null ? outcome.limitedTo(runner.maxRows) : outcome);
     keys = returning != null ? guarded : null;
     rows = returning != null ? null : guarded;
     count = rows == null ? outcome.count() : -1;
@@ -269,11 +270,19 @@ final class StatementFacade extends Facade {
               session.awaitReplayIfIdle();
               Sql sql = plan.analysis().render(Rewrite.NONE);
               PreparedStatement statement = runner.describe(sql, parameters);
-              return Optional.ofNullable(
-                  columns
-                      ? Descriptions.columns(
-                          plan.width() == 0 ? null : statement.getMetaData(), plan.width())
-                      : Descriptions.parameters(statement.getParameterMetaData(), plan, sql));
+              // The driver does not count a description as a statement that can be cancelled.
+              runner.fetching.set(true);
+              try {
+                Object description =
+                    columns
+                        ? Descriptions.columns(
+                            plan.width() == 0 ? null : statement.getMetaData(), plan.width())
+                        : Descriptions.parameters(statement.getParameterMetaData(), plan, sql);
+                session.requireStamp(plans);
+                return Optional.ofNullable(description);
+              } finally {
+                runner.fetching.set(false);
+              }
             })
         .orElse(null);
   }

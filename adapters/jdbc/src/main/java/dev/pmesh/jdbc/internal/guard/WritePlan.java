@@ -10,6 +10,7 @@ import dev.pmesh.policy.Verdict;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.Sql;
@@ -33,6 +34,8 @@ final class WritePlan implements Plan {
 
   private static final Sql LABEL = Sql.of("?::text", -1);
 
+  private static final Sql SET_LABEL = Sql.of("SELECT set_config('pmesh.label', ?, true)", -1);
+  private static final Sql LABEL_AS_SET = Sql.of("nullif(current_setting('pmesh.label'), '')");
   private static final Sql EXCLUDED = Sql.of("excluded." + StoredLabel.COLUMN);
 
   private final Analysis analysis;
@@ -231,9 +234,28 @@ final class WritePlan implements Plan {
     return render(cast, source, UnaryOperator.identity());
   }
 
+  /** Call in the transaction, before one of this plan's statements runs. */
+  static void passLabel(Runner runner, Sql statement, String label) throws SQLException {
+    if (!takesLabel(statement)) {
+      runner.runOwn(SET_LABEL, label);
+    }
+  }
+
+  /** False if the caller's parameters leave no room for the label, so that it is a setting. */
+  static boolean takesLabel(Sql statement) {
+    return statement.parameters().containsAll(LABEL.parameters());
+  }
+
   private Sql render(String cast, Rewrite source, UnaryOperator<Sql> set) {
+    Sql sql = render(cast, source, set, LABEL);
+    return sql.parameters().size() <= Limits.PARAMETERS
+        ? sql
+        : render(cast, source, set, LABEL_AS_SET);
+  }
+
+  private Sql render(String cast, Rewrite source, UnaryOperator<Sql> set, Sql incoming) {
     String own = write.alias() + "." + StoredLabel.COLUMN;
-    Sql given = analysis.kind() == Kind.INSERT ? EXCLUDED : LABEL;
+    Sql given = analysis.kind() == Kind.INSERT ? EXCLUDED : incoming;
     String join = analysis.kind() == Kind.INSERT ? "pmesh.upserted(" : "pmesh.joined(";
     Sql raised = Sql.concat(join + own + ", ", given, ")");
     Sql buried = new Tombstones(table()).bury(write.alias(), given);
@@ -258,7 +280,7 @@ final class WritePlan implements Plan {
 
           @Override
           public List<Assignment> inserted() {
-            return List.of(new Assignment(StoredLabel.COLUMN, LABEL));
+            return List.of(new Assignment(StoredLabel.COLUMN, incoming));
           }
 
           @Override

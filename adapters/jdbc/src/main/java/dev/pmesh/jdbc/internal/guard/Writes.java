@@ -80,7 +80,9 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   Outcome selfLabelled(Parameters parameters, Label label) throws SQLException {
     boolean tracked = session.transaction().isCallers();
     Sql sql = tracked ? plan.tracked() : plan.labelled();
-    ResultSet rows = runner.run(sql, parameters, StoredLabel.text(label)).getResultSet();
+    String text = StoredLabel.text(label);
+    WritePlan.passLabel(runner, sql, text);
+    ResultSet rows = runner.run(sql, parameters, text).getResultSet();
     Set<String> written = new HashSet<>();
     int count = 0;
     for (; rows.next(); count++) {
@@ -150,8 +152,9 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     String text = StoredLabel.text(label);
     boolean tracked = session.transaction().isCallers();
     boolean listed = tracked || plan.hasRisingInputs();
-    Runner.Probed both =
-        runner.probed(listed ? plan.tracked() : plan.counted(), plan.footprint(), parameters, text);
+    Sql sql = listed ? plan.tracked() : plan.counted();
+    WritePlan.passLabel(runner, sql, text);
+    Runner.Probed both = runner.probed(sql, plan.footprint(), parameters, text);
     ResultSet rows = both.rows();
     RowLabels labels = session.transaction().ownWrites(plan.footprint()).addList(both.labels());
     Label read = plan.isRowLocal() ? label : clearance(labels).check(gate().zone());

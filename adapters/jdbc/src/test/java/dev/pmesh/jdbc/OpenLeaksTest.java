@@ -1,0 +1,113 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs by which something of a secret reaches a read that lacks its label. */
+class OpenLeaksTest extends OnDatabase {
+  @Test
+  void loopOfKeyedDeletesLabelsTheSurvivors() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (1), (2)");
+    try (Scope zone = site.enter("matcher")) {
+      Connection matcher = site.connection("matcher");
+      for (String id : Site.run(matcher, "SELECT id FROM members WHERE faith <> 'quaker'")) {
+        Site.run(matcher, "DELETE FROM notes WHERE id = ?", Long.valueOf(id));
+      }
+    }
+    assertThat(site.labelOf("notes", 2)).contains("religion");
+    assertOpen("K19", site.labelOf("notes", 1));
+  }
+
+  @Test
+  void secretMoveOfARowLabelsTheKeysThatItDidNotChoose() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (1)");
+    site.write(
+        "UPDATE notes SET id = (SELECT 10 + (faith = 'quaker')::int FROM members WHERE id = 1) WHERE id = 1");
+    assertThat(site.labelOf("notes", 11)).contains("religion");
+    assertOpen("K20", site.labelOf("notes", 10));
+  }
+
+  @Test
+  void timeoutBehindASecretLockHasItsLabel() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (1)");
+    site.connection("app").setAutoCommit(false);
+    site.write("SELECT id FROM notes WHERE id = 1 FOR UPDATE", "religion");
+    try (Scope zone = site.enter("matcher");
+        Statement update = site.connection("matcher").createStatement()) {
+      update.setQueryTimeout(1);
+      assertFails("57014", () -> update.execute("UPDATE notes SET n = 1 WHERE id = 1"));
+      assertOpen("K21", site.zoneLabel());
+    }
+  }
+
+  @Test
+  void gapInASequenceHasTheLabelOfWhoMadeIt() throws SQLException {
+    site.create("CREATE TABLE t_visits (id serial PRIMARY KEY, page text)");
+    site.write("INSERT INTO t_visits (page) VALUES ('/meeting')", "religion");
+    Site.Answer next = site.write("INSERT INTO t_visits (page) VALUES ('/') RETURNING id");
+    assertThat(next.rows()).containsExactly("2");
+    assertOpen("K22", next.label());
+  }
+
+  @Test
+  void secretRollbackLabelsItsRowsThoughTheConnectionBreaks() throws Exception {
+    site.write("INSERT INTO notes (id) VALUES (1)");
+    Connection matcher = site.connection("matcher");
+    matcher.setAutoCommit(false);
+    try (Scope scope = site.enter("matcher")) {
+      Site.run(matcher, "UPDATE notes SET n = 1 WHERE id = 1");
+      Site.run(matcher, "SELECT faith FROM members WHERE id = 1");
+      // It gets the table at the rollback, and so holds up the second transaction.
+      Future<Connection> holder = site.waiting(() -> site.lock("LOCK notes IN SHARE MODE"));
+      Future<?> rollback =
+          site.inBackground(
+              () -> {
+                try (Scope same = scope.zone().bind()) {
+                  assertFails("08007", matcher::rollback);
+                  return true;
+                }
+              });
+      try (Connection held = holder.get()) {
+        String end = "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE NOT granted";
+        Site.patiently().until(() -> !site.admin(end).isEmpty());
+        rollback.get();
+      }
+    }
+    assertOpen("K23", site.labelOf("notes", 1));
+  }
+
+  @Test
+  void columnFilledBeforeEnrolmentHasTheLabelOfWhatFilledIt() throws SQLException {
+    site.create(
+        """
+        CREATE FUNCTION peek() RETURNS text RETURN (SELECT faith FROM members WHERE id = 1);
+        CREATE TABLE t_old (id int); INSERT INTO t_old VALUES (1);
+        ALTER TABLE t_old ADD x text DEFAULT peek(); ALTER TABLE t_old ALTER x DROP DEFAULT""");
+    site.mesh.apply(Site.POLICY + "  t_old: [profile]\n");
+    Site.Answer read = site.write("SELECT x FROM t_old");
+    assertThat(read.rows()).containsExactly("quaker");
+    assertOpen("K24", read.label());
+  }
+
+  @Test
+  void functionThatIsWronglyCalledPureDropsNoLabel() throws SQLException {
+    site.admin(
+        "CREATE FUNCTION public.peek() RETURNS text RETURN (SELECT faith FROM public.members WHERE id = 1)");
+    site.mesh.apply("pure_functions: [peek]\n" + Site.POLICY);
+    Site.Answer read = site.write("SELECT peek()");
+    assertThat(read.rows()).containsExactly("quaker");
+    assertOpen("K52", read.label());
+  }
+
+  private static void assertOpen(String bug, List<String> label) {
+    ExpectedFailure.of(bug, () -> assertThat(label).contains("religion"));
+  }
+}
