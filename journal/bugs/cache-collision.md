@@ -13,7 +13,8 @@ the label of all that was written under that hash. `holds` also compares the key
 The finder suggested a weak reference to the key. That fails for a cache that compares keys by identity, and makes a label depend on when
 the collector ran. It is used only in `holds`, where a cleared reference means a label too many.
 
-**Cost.** Up to 90 bytes more for a labelled entry. A shared value that is written again under a hash that has held a secret keeps that label.
+**Cost.** Up to 90 bytes more for a labelled entry, by estimate. A labelled `put` took 490 ns on a busy machine, where 140 ns had been measured.
+A shared value that is written again under a hash that has held a secret keeps that label.
 
 **Left as it is.** A cache whose first write comes from the mesh or a guarded client still counts as theirs for good. Asking again would put a
 look at the stack into every check, as `Gate.target` is such a cache. The only way found to get an application's cache there is to hand a

@@ -20,6 +20,7 @@ queue, and a copy constructor. Each took a faith to ads. `removeIf` had been men
 Raising every walker when the queue's label rises, as caches do, was the other choice. It misses a worker in no zone, and raises requests whose loop has ended.
 
 **Cost.** A library that fills its own queue in a labelled zone pays a short look at the stack for each item, as a pool does in `submit`.
+That call took 2.5 µs on a busy machine, where 0.2 µs had been measured on a quiet one. The agent's share of the stand-in's services' CPU was 2.6 to 3.4% before, and was not measured again.
 `contains` and `remove(item)` now raise their caller. `addAll` of sealed items no longer labels the queue.
 
 **Not covered.** `size` and `isEmpty` tell a count with no label. A queue that only a library fills has none.
