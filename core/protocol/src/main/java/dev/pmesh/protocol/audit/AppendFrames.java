@@ -4,22 +4,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.FullHandshakes;
 import dev.pmesh.protocol.tls.Role;
-import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandler;
 import io.grpc.netty.shaded.io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.grpc.netty.shaded.io.netty.handler.ssl.ApplicationProtocolConfig;
-import io.grpc.netty.shaded.io.netty.handler.ssl.ApplicationProtocolConfig.Protocol;
-import io.grpc.netty.shaded.io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
-import io.grpc.netty.shaded.io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
 import io.grpc.netty.shaded.io.netty.handler.ssl.ApplicationProtocolNames;
-import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
-import java.io.UncheckedIOException;
-import javax.net.ssl.SSLException;
 
 /**
  * The messages of the audit's Append call without gRPC, which would be most of a lone record's
@@ -35,36 +27,12 @@ public final class AppendFrames {
 
   /** A writer's side. It accepts any control node, since each batch names its warden. */
   public static SslContext clientTls(Credentials credentials) {
-    return build(
-        SslContextBuilder.forClient()
-            .keyManager(credentials.keyManager())
-            .trustManager(credentials.trustManager(peer -> peer.role() == Role.CONTROL)),
-        PROTOCOL);
+    return FullHandshakes.client(credentials, peer -> peer.role() == Role.CONTROL, PROTOCOL);
   }
 
   /** A control node's side, for frames and gRPC alike. */
   public static SslContext serverTls(Credentials credentials) {
-    return build(
-        SslContextBuilder.forServer(credentials.keyManager())
-            .trustManager(credentials.trustManager())
-            .clientAuth(ClientAuth.REQUIRE),
-        ApplicationProtocolNames.HTTP_2,
-        PROTOCOL);
-  }
-
-  private static SslContext build(SslContextBuilder builder, String... protocols) {
-    try {
-      return GrpcSslContexts.configure(builder)
-          .applicationProtocolConfig(
-              new ApplicationProtocolConfig(
-                  Protocol.ALPN,
-                  SelectorFailureBehavior.NO_ADVERTISE,
-                  SelectedListenerFailureBehavior.ACCEPT,
-                  protocols))
-          .build();
-    } catch (SSLException e) {
-      throw new UncheckedIOException(e);
-    }
+    return FullHandshakes.server(credentials, ApplicationProtocolNames.HTTP_2, PROTOCOL);
   }
 
   /** Cuts a connection's bytes into the frames that {@link #parse} takes. */

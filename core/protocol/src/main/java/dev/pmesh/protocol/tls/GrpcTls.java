@@ -5,15 +5,16 @@ import io.grpc.ChannelCredentials;
 import io.grpc.Grpc;
 import io.grpc.ServerCall;
 import io.grpc.ServerCredentials;
-import io.grpc.TlsChannelCredentials;
-import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.NettySslContextServerCredentials;
 import io.grpc.netty.shaded.io.netty.bootstrap.Bootstrap;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.DefaultMessageSizeEstimator;
 import io.grpc.netty.shaded.io.netty.channel.MessageSizeEstimator;
+import io.grpc.netty.shaded.io.netty.handler.ssl.ApplicationProtocolNames;
 import java.net.InetSocketAddress;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLSession;
@@ -56,10 +57,8 @@ public final class GrpcTls {
 
   public static ChannelCredentials channelCredentials(
       Credentials credentials, Predicate<Identity> accepted) {
-    return TlsChannelCredentials.newBuilder()
-        .keyManager(credentials.keyManager())
-        .trustManager(credentials.trustManager(accepted))
-        .build();
+    return NettySslContextChannelCredentials.create(
+        FullHandshakes.client(credentials, accepted, ApplicationProtocolNames.HTTP_2));
   }
 
   /** A server for callers that have any identity. Handlers judge them with {@link #peer}. */
@@ -68,11 +67,8 @@ public final class GrpcTls {
   }
 
   public static ServerCredentials serverCredentials(Credentials credentials) {
-    return TlsServerCredentials.newBuilder()
-        .keyManager(credentials.keyManager())
-        .trustManager(credentials.trustManager())
-        .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
-        .build();
+    return NettySslContextServerCredentials.create(
+        FullHandshakes.server(credentials, ApplicationProtocolNames.HTTP_2));
   }
 
   public static Identity peer(ServerCall<?, ?> call) {
