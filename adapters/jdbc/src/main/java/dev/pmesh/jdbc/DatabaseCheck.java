@@ -3,6 +3,7 @@ package dev.pmesh.jdbc;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.Standing;
 import dev.pmesh.policy.Policy;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -17,7 +18,7 @@ import javax.sql.DataSource;
 public final class DatabaseCheck {
   private static final String READERS = Queries.resource(DatabaseCheck.class, "readers.sql");
 
-  private static final String ANY_TABLE =
+  static final String ANY_TABLE =
       """
       SELECT 1 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
       WHERE nspname !~ '^(pg_|information_schema$)' LIMIT 1
@@ -46,13 +47,6 @@ public final class DatabaseCheck {
         ('log_transaction_sample_rate', '{0}', 'the server''s log can hold values')
       ) safe (name, settings, harm) USING (name)
       WHERE setting <> ALL (settings::text[]) ORDER BY name
-      """;
-
-  private static final String IN_DOUBT =
-      """
-      SELECT 'it crashed with no proof that it lost nothing, so reads of rows are refused: '
-        || 'see ''pmesh sql vouch'''
-      FROM pmesh.tables WHERE doubt <> '-' LIMIT 1
       """;
 
   private DatabaseCheck() {}
@@ -92,7 +86,9 @@ public final class DatabaseCheck {
       }
       return List.of(String.valueOf(e.getMessage()));
     }
-    problems.addAll(Queries.run(operator, IN_DOUBT));
+    if (Vouching.isDue(operator)) {
+      problems.add("it " + Standing.IN_DOUBT.words());
+    }
     UnguardedClients unguarded = new UnguardedClients(operator);
     List<String> services = new ArrayList<>();
     for (Reader reader :

@@ -2,15 +2,23 @@ package dev.pmesh.jdbc;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Control;
+import dev.pmesh.jdbc.internal.store.HighWater;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Queries.Work;
+import dev.pmesh.policy.Policy;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -44,6 +52,16 @@ public final class Enrolment {
       ORDER BY c.oid
       """
           .formatted(MIGRATION_HISTORIES);
+
+  /** Each database and name under which the control plane may know one of those tables. */
+  private static final String ORIGINS =
+      """
+      SELECT DISTINCT database, name FROM (%s) waiting (rel), pmesh.passport(rel),
+        unnest(ARRAY[?, passport ->> 'database']) database,
+        unnest(pmesh.name_of(rel) || ARRAY(SELECT jsonb_array_elements_text(passport -> 'names'))) name
+      WHERE database IS NOT NULL
+      """
+          .formatted(NEW_TABLES);
 
   private static final String OPEN_SCHEMAS =
       """
@@ -86,6 +104,38 @@ public final class Enrolment {
   public static List<Enrolled> enrol(Connection operator, String name, Work<Connection> operators)
       throws SQLException {
     prepare(operator, name);
+    return enrolWaiting(operator, operators);
+  }
+
+  /**
+   * The same, and asks the control plane what tables from a dump have held. That also covers those
+   * of another database, and those that were dropped under an earlier release.
+   */
+  @CanIgnoreReturnValue
+  public static List<Enrolled> enrol(
+      Connection operator,
+      String name,
+      Work<Connection> operators,
+      Registry registry,
+      Policy policy)
+      throws SQLException {
+    prepare(operator, name);
+    Map<String, Set<String>> namesByDatabase = new HashMap<>();
+    Queries.list(operator, ORIGINS, row -> Map.entry(row.getString(1), row.getString(2)), name)
+        .forEach(
+            origin ->
+                namesByDatabase
+                    .computeIfAbsent(origin.getKey(), database -> new HashSet<>())
+                    .add(origin.getValue()));
+    for (Map.Entry<String, Set<String>> origin : namesByDatabase.entrySet()) {
+      new HighWater(new Control(registry, () -> policy), origin.getKey())
+          .expectBack(Access.on(operator), origin.getValue());
+    }
+    return enrolWaiting(operator, operators);
+  }
+
+  private static List<Enrolled> enrolWaiting(Connection operator, Work<Connection> operators)
+      throws SQLException {
     Queue<List<String>> waiting =
         new ConcurrentLinkedQueue<>(
             Lists.partition(Queries.run(operator, NEW_TABLES), TABLES_PER_TRANSACTION));
@@ -119,11 +169,13 @@ public final class Enrolment {
    * Brings a database that an earlier release enrolled up to date, as {@link #enrol} also does. Its
    * guards go on working until it is {@linkplain Closing closed}.
    *
-   * @return whether there was anything to do
+   * @return whether it was in format 1, and so has to be closed
    */
   @CanIgnoreReturnValue
   public static boolean migrate(Connection operator) throws SQLException {
-    return Scripts.migrate(operator);
+    boolean wasFormatOne = Scripts.migrate(operator);
+    Scripts.addFunctions(operator);
+    return wasFormatOne;
   }
 
   private static void prepare(Connection operator, String name) throws SQLException {
@@ -133,7 +185,6 @@ public final class Enrolment {
     }
     if (Installation.exists(Access.on(operator))) {
       migrate(operator);
-      Scripts.addFunctions(operator);
     } else {
       Scripts.install(operator, name);
     }

@@ -13,10 +13,13 @@ import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Who may log in to a database. Only the role {@code pmesh_guard} can read enrolled tables. The
@@ -24,6 +27,7 @@ import java.util.TreeSet;
  * but does not inherit its rights.
  */
 public final class Roles {
+  private static final Logger log = LoggerFactory.getLogger(Roles.class);
   private static final String PREFIX = new Identity(Role.SERVICE, "").toString();
   private static final int MAX_NAME_BYTES = 63;
   private static final List<String> DUPLICATE = List.of("23505", "42710");
@@ -48,7 +52,7 @@ public final class Roles {
       List<String> members = Queries.run(operator, MEMBERS, group);
       for (String service : services) {
         String role = PREFIX + service;
-        if (role.getBytes(UTF_8).length > MAX_NAME_BYTES) {
+        if (!fits(role)) {
           throw new SQLException("the role name " + role + " is over 63 bytes", "42622");
         }
         if (!members.contains(role)) {
@@ -67,24 +71,38 @@ public final class Roles {
    */
   @CanIgnoreReturnValue
   public static List<String> follow(Connection operator, Policy policy) throws SQLException {
-    admit(
-        operator,
-        policy.destinations(Kind.SERVICE).stream()
-            .filter(name -> !name.endsWith("*") && belongs(PREFIX + name, policy))
-            .toList());
-
+    createGroups(operator);
     List<String> strangers =
         members(operator).stream().filter(role -> !belongs(role, policy)).toList();
     for (String role : strangers) {
-      Queries.run(operator, "REVOKE " + GUARD + ", " + SERVICES + " FROM " + Sql.quote(role));
-      // A session keeps the role that it has switched to.
-      Queries.run(
-          operator,
-          "SELECT pg_terminate_backend(pid, 1000) FROM pg_stat_activity"
-              + " WHERE usename = ? AND pid <> pg_backend_pid()",
-          role);
+      try {
+        Access.on(operator).run("REVOKE " + GUARD + ", " + SERVICES + " FROM " + Sql.quote(role));
+      } finally {
+        // A session keeps the role that it has switched to.
+        Queries.run(
+            operator,
+            "SELECT pg_terminate_backend(pid, 1000) FROM pg_stat_activity"
+                + " WHERE usename = ? AND pid <> pg_backend_pid()",
+            role);
+      }
     }
+    List<String> admitted = new ArrayList<>();
+    for (String name : policy.destinations(Kind.SERVICE)) {
+      if (name.endsWith("*") || !belongs(PREFIX + name, policy)) {
+        continue;
+      }
+      if (fits(PREFIX + name)) {
+        admitted.add(name);
+      } else {
+        log.warn("The service {} cannot use a database: its role's name is over 63 bytes", name);
+      }
+    }
+    admit(operator, admitted);
     return strangers;
+  }
+
+  private static boolean fits(String role) {
+    return role.getBytes(UTF_8).length <= MAX_NAME_BYTES;
   }
 
   /** Leaves the roles that inherit the guard's rights only the right to switch to it. */
@@ -131,7 +149,7 @@ public final class Roles {
   /** Roles belong to the whole server, so the enrolment of another database may come first. */
   private static void unlessDone(Connection operator, String sql) throws SQLException {
     try {
-      Queries.run(operator, sql);
+      Access.on(operator).run(sql);
     } catch (SQLException e) {
       if (!DUPLICATE.contains(String.valueOf(e.getSQLState()))) {
         throw e;

@@ -18,6 +18,7 @@ final class Scripts {
           "unguarded.sql",
           "epoch.sql",
           "catalog.sql",
+          "returns.sql",
           "fills.sql",
           "printing.sql",
           "migrations.sql",

@@ -22,7 +22,8 @@ public final class StandbyCheck {
   private static final String DIVERGED =
       """
       SELECT 'the standby ' || application_name || ' is ahead of the primary, which must have been'
-        || ' rolled back, and confirms commits that it never gets: rebuild it'
+        || ' rolled back, and confirms commits that it never gets: it may have the only copy'
+        || ' of the lost ones, so promote it, or save its data before you rebuild it'
       FROM pg_stat_replication WHERE flush_lsn > pg_current_wal_insert_lsn()
       """;
 
@@ -63,8 +64,9 @@ public final class StandbyCheck {
       return Optional.empty();
     }
     return Optional.of(
-        ("every write hangs, as the synchronous standby %s %s: start or rebuild it, or else stop"
-                + " it for good and take it out of synchronous_standby_names")
+        ("every write hangs, as the synchronous standby %s %s: start it. If it is lost and the"
+                + " primary has all the data, rebuild it or take it out of"
+                + " synchronous_standby_names")
             .formatted(
                 awaited.get(0).names,
                 awaited.get(0).connected

@@ -25,9 +25,7 @@ public final class Vouching {
 
   /** Whether a guard has found that the database crashed with no witness. */
   public static boolean isDue(Connection operator) throws SQLException {
-    return !Access.on(operator)
-        .run("SELECT 1 FROM pmesh.tables WHERE doubt <> '-' LIMIT 1")
-        .isEmpty();
+    return HighWater.isInDoubt(Access.on(operator));
   }
 
   /**
@@ -44,8 +42,8 @@ public final class Vouching {
   }
 
   /**
-   * As {@link #vouch}, for a database that was or may have been rolled back. Rows that were in
-   * doubt are read under their table's high-water label from then on.
+   * As {@link #vouch}, for a database that was or may have been rolled back, whole or in part. All
+   * rows are read under their table's high-water label from then on.
    */
   public static void admitLoss(
       Connection operator, Registry registry, Policy policy, String who, Consumer<AuditEvent> audit)

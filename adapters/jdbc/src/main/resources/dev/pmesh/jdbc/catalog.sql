@@ -62,6 +62,9 @@ LANGUAGE plpgsql SET pmesh.busy = on AS $$
 DECLARE
   has_rows boolean;
   label text;
+  came_labelled boolean :=
+    EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label');
+  passport jsonb := pmesh.passport(target);
 BEGIN
   -- Dropping the schema pmesh took the policy of an earlier enrolment along.
   IF EXISTS (SELECT FROM pg_class, aclexplode(relacl)
@@ -80,6 +83,9 @@ BEGIN
   PERFORM pmesh.admit(target, CASE WHEN has_rows THEN '*' ELSE '-' END);
   IF label <> '*' THEN
     UPDATE pmesh.tables SET high_water = pmesh.merge(high_water, label) WHERE rel = target;
+  END IF;
+  IF has_rows OR came_labelled THEN
+    PERFORM pmesh.inherit(target, came_labelled, passport);
   END IF;
   RETURN has_rows;
 END $$;
@@ -123,6 +129,8 @@ BEGIN
   IF TG_EVENT = 'sql_drop' THEN
     dropped := ARRAY(SELECT id FROM pg_event_trigger_dropped_objects() JOIN pmesh.tables
       ON rel = objid WHERE classid = 'pg_class'::regclass AND objsubid = 0);
+    PERFORM pmesh.remember(names, columns, pmesh.merge(high_water, floor || ',' || doubt))
+    FROM pmesh.tables WHERE id = ANY (dropped);
     DELETE FROM pmesh.tombstones WHERE tbl = ANY (dropped);
     DELETE FROM pmesh.tables WHERE id = ANY (dropped);
     -- The same command may add another column under a dropped one's name.

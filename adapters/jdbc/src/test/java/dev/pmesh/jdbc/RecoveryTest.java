@@ -395,11 +395,12 @@ class RecoveryTest {
       }
       Site.run(replay, "SELECT pg_wal_replay_pause()");
       await()
+          .atMost(PATIENCE)
           .until(
               () -> Site.run(replay, "SELECT pg_get_wal_replay_pause_state()").contains("paused"));
       site.write(RAISE, "religion");
       CompletableFuture<Site.Answer> read = CompletableFuture.supplyAsync(() -> read(reader));
-      await().during(Duration.ofMillis(500)).until(() -> !read.isDone());
+      await().atMost(PATIENCE).during(Duration.ofMillis(500)).until(() -> !read.isDone());
       Site.run(replay, "SELECT pg_wal_replay_resume()");
       assertThat(read.get()).isEqualTo(new Site.Answer(List.of("sikh"), List.of("religion")));
       try (Scope zone = site.enter("app")) {
@@ -463,6 +464,7 @@ class RecoveryTest {
   private void keepToken(String text) {
     Registry registry = site.mesh.registry();
     await()
+        .atMost(PATIENCE)
         .until(
             () ->
                 registry.compareAndSet(

@@ -34,7 +34,7 @@ class StandbyCheckTest {
         await().atMost(PATIENCE).until(() -> problems(operator).isEmpty());
         standby.kill();
         await().atMost(PATIENCE).until(() -> problems(operator).contains("is not streaming"));
-        assertThat(problems(operator)).contains("every write hangs", "start or rebuild it");
+        assertThat(problems(operator)).contains("every write hangs", "start it");
       }
     }
   }

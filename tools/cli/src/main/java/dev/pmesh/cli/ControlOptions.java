@@ -59,9 +59,21 @@ public final class ControlOptions {
         && !Collections.disjoint(addresses(), cluster().controlAddresses());
   }
 
+  /** Whether there is a control plane to ask, for a command that can do without. */
+  public boolean isKnown() {
+    return control != null
+        ? credentials != null || cluster().hasTopology()
+        : cluster().hasTopology() && !Detached.down(cluster()) && !addresses().isEmpty();
+  }
+
+  /** A client of the control plane, in the role that the command needs. */
+  public AdminClient client(Role role) {
+    return new AdminClient(credentials(role), addresses());
+  }
+
   /** The policy in force. */
   public Policy policy() {
-    try (AdminClient admin = new AdminClient(credentials(Role.ADMIN), addresses())) {
+    try (AdminClient admin = client(Role.ADMIN)) {
       return admin.policy();
     }
   }

@@ -10,7 +10,9 @@ import dev.pmesh.local.keeper.Shard;
 import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,7 @@ public final class Cluster implements AutoCloseable {
   private final Map<Place, Child> children = new LinkedHashMap<>();
   private BiFunction<Place, Launch, Launch> decorator = (place, launch) -> launch;
   private Consumer<PostgresNode> tuning = database -> {};
+  private boolean recording;
 
   /**
    * Prepares the folder, and starts nothing yet. A cluster of one machine makes its own authority.
@@ -62,6 +65,7 @@ public final class Cluster implements AutoCloseable {
 
   /** Starts this machine's nodes, on the data that they have. Call {@link #awaitReady} next. */
   public void start() {
+    new LostData(topology, folder, launches::database).requireNone(places);
     // JVMs first, so that they warm up while the databases are made.
     for (Place place : places) {
       switch (place.kind()) {
@@ -70,7 +74,10 @@ public final class Cluster implements AutoCloseable {
         case DATABASE -> {}
       }
     }
-    places(Kind.DATABASE).forEach(this::startDatabase);
+    // One without data copies another's.
+    places(Kind.DATABASE).stream()
+        .sorted(Comparator.comparing(place -> !launches.database(place).hasData()))
+        .forEach(this::startDatabase);
   }
 
   /**
@@ -81,6 +88,7 @@ public final class Cluster implements AutoCloseable {
     for (Place place : places(Kind.DATABASE)) {
       topology.copies(place.group()).ifPresent(shard -> awaitServing(place, shard));
     }
+    folder.noteDatabasesMade();
     children.forEach((place, child) -> child.await("listening", START_LIMIT, () -> up(place)));
     Credentials operator = folder.credentials(Role.OPERATOR);
     for (int queue : places(Kind.BROKER).stream().map(Place::group).distinct().toList()) {
@@ -119,6 +127,13 @@ public final class Cluster implements AutoCloseable {
     return database;
   }
 
+  /**
+   * Notes each node as it starts, so that {@link Detached#stop} finds it whatever ends this JVM.
+   */
+  public void recordProcesses() {
+    recording = true;
+  }
+
   /** Lets the nodes outlive this JVM, until {@link Detached#stop}. */
   public void detach() {
     Detached.record(folder, children);
@@ -126,9 +141,12 @@ public final class Cluster implements AutoCloseable {
     children.clear();
   }
 
-  /** Kills the nodes. All that they confirmed is on disk. */
+  /** Ends the nodes. All that they confirmed is on disk. Recorded ones stop in good order. */
   @Override
   public void close() {
+    if (recording && !children.isEmpty()) {
+      var unused = Detached.stop(folder);
+    }
     children.values().parallelStream().forEach(Child::kill);
   }
 
@@ -147,20 +165,39 @@ public final class Cluster implements AutoCloseable {
       spawn(place, copies.get().launch(database));
       return;
     }
-    Place primary = topology.group(Kind.DATABASE, place.group()).get(0);
-    if (place.equals(primary)) {
-      database.createIfAbsent();
-    } else if (!database.hasData()) {
-      Ports.await(primary.host(), primary.ports().get(0), START_LIMIT);
-      database.cloneFrom(primary.address());
+    if (!database.hasData()) {
+      fill(place, database);
     }
     database.awaitReady(spawn(place, database.launch()));
+  }
+
+  /** Gives data to a server that has no keeper. */
+  private void fill(Place place, PostgresNode database) {
+    List<Place> shard = topology.group(Kind.DATABASE, place.group());
+    Place other = shard.get(shard.size() - 1 - shard.indexOf(place));
+    boolean dataElsewhere = places.contains(other) && launches.database(other).hasData();
+    if (folder.isNew() && place.equals(shard.get(0)) && !dataElsewhere) {
+      database.create();
+      return;
+    }
+    Ports.await(other.host(), other.ports().get(0), START_LIMIT);
+    try {
+      if (database.findsStandbyAt(other.address())) {
+        throw LostData.onlyOnStandby(database, other.name());
+      }
+    } catch (SQLException e) {
+      throw new IllegalStateException("cannot copy " + other.name() + ": " + e.getMessage(), e);
+    }
+    database.cloneFrom(other.address());
   }
 
   @CanIgnoreReturnValue
   private Child spawn(Place place, Launch launch) {
     Child child = Child.start(decorator.apply(place, launch));
     children.put(place, child);
+    if (recording) {
+      Detached.record(folder, children);
+    }
     return child;
   }
 

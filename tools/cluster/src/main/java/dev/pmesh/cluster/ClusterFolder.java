@@ -7,6 +7,7 @@ import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,11 +77,32 @@ public record ClusterFolder(Path dir) {
     }
     try {
       Files.createDirectories(dir);
+      if (!hasTopology()) {
+        Files.write(newMark(), new byte[0]);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     Authority.open(authorityDir());
     JsonFiles.write(topologyFile(), topology);
+  }
+
+  /** Whether its databases have yet to be made, so that a folder without data is no loss. */
+  boolean isNew() {
+    return Files.exists(newMark());
+  }
+
+  Path newMark() {
+    return dir.resolve("new");
+  }
+
+  void noteDatabasesMade() {
+    try (FileChannel folder = FileChannel.open(dir)) {
+      Files.deleteIfExists(newMark());
+      folder.force(true);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Path topologyFile() {

@@ -5,12 +5,10 @@ import dev.pmesh.local.Ports;
 import dev.pmesh.local.ProcessTrees;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -19,8 +17,6 @@ import java.util.stream.Stream;
  * @param startedMillis tells it from a later process with the same id
  */
 public record Detached(String name, long pid, long startedMillis) {
-  private static final Duration GRACE = Duration.ofSeconds(10);
-
   /** The kernel derives a start time from the boot time, which shifts as the clock is adjusted. */
   private static final long START_TOLERANCE_MILLIS = 5000;
 
@@ -53,14 +49,7 @@ public record Detached(String name, long pid, long startedMillis) {
   /** Stops the folder's nodes, all at once, and says which those were. */
   public static List<Detached> stop(ClusterFolder folder) {
     List<Detached> nodes = running(folder);
-    nodes.stream()
-        .flatMap(node -> node.process().stream())
-        .map(
-            process ->
-                CompletableFuture.runAsync(
-                    () -> ProcessTrees.stop(process, GRACE), task -> new Thread(task).start()))
-        .toList()
-        .forEach(CompletableFuture::join);
+    ProcessTrees.stopAll(nodes.stream().flatMap(node -> node.process().stream()).toList());
     return nodes;
   }
 

@@ -1,28 +1,27 @@
 package dev.pmesh.cluster;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.link.RemoteRegistry;
+import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.jdbc.Roles;
+import dev.pmesh.jdbc.ShardCheck;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Credentials;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 
 /** Makes a cluster's broker ACLs and database roles follow a policy. */
 public final class StoreAccess {
   private StoreAccess() {}
 
-  /** Brings the databases that an earlier release enrolled up to date, and counts them. */
+  /** Brings the databases that an earlier release enrolled up to date. Counts those of format 1. */
   public static int migrate(Topology topology, Credentials operator) throws SQLException {
-    int migrated = 0;
-    for (int shard = 0; shard < topology.shape().shards(); shard++) {
-      try (Connection database =
-          Postgres.dataSource(topology.shard(shard), operator).getConnection()) {
-        migrated += Enrolment.migrate(database) ? 1 : 0;
-      }
-    }
-    return migrated;
+    return onEachPrimary(topology, operator, Enrolment::migrate);
   }
 
   public static void follow(Policy policy, Topology topology, Credentials operator)
@@ -32,11 +31,34 @@ public final class StoreAccess {
         brokers.applyAcls(policy);
       }
     }
-    for (int shard = 0; shard < topology.shape().shards(); shard++) {
-      try (Connection database =
-          Postgres.dataSource(topology.shard(shard), operator).getConnection()) {
-        Roles.follow(database, policy);
+    onEachPrimary(topology, operator, database -> !Roles.follow(database, policy).isEmpty());
+  }
+
+  private interface Change {
+    boolean makeIn(Connection database) throws SQLException;
+  }
+
+  /** Counts the shards that changed. One that fails does not keep the change from the others. */
+  @CanIgnoreReturnValue
+  private static int onEachPrimary(Topology topology, Credentials operator, Change change)
+      throws SQLException {
+    List<String> control = topology.controlAddresses();
+    int changed = 0;
+    SQLException failure = null;
+    try (AdminClient admin = control.isEmpty() ? null : new AdminClient(operator, control)) {
+      Registry registry = admin == null ? null : new RemoteRegistry(admin.registry());
+      for (int shard = 0; shard < topology.shape().shards(); shard++) {
+        var servers = Postgres.dataSource(topology.shard(shard), operator);
+        try (Connection database = new ShardCheck(servers, registry).primary().getConnection()) {
+          changed += change.makeIn(database) ? 1 : 0;
+        } catch (SQLException e) {
+          failure = new SQLException("shard " + shard + ": " + e.getMessage(), e.getSQLState(), e);
+        }
       }
     }
+    if (failure != null) {
+      throw failure;
+    }
+    return changed;
   }
 }

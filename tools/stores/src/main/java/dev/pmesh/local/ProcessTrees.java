@@ -5,10 +5,16 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
 /** Signals a process together with its descendants, as a database server has many. */
 public final class ProcessTrees {
+  private static final Duration GRACE = Duration.ofSeconds(10);
+
+  /** A database that is killed has its rows refused until an operator vouches for it. */
+  private static final Duration DATABASE_GRACE = Duration.ofMinutes(5);
+
   private ProcessTrees() {}
 
   public static void pause(ProcessHandle root) {
@@ -28,13 +34,24 @@ public final class ProcessTrees {
     tree(root).forEach(ProcessHandle::destroyForcibly);
   }
 
+  /** Stops some all at once, and gives a database the time for its last checkpoint. */
+  public static void stopAll(List<ProcessHandle> roots) {
+    roots.stream()
+        .map(root -> CompletableFuture.runAsync(() -> stop(root), task -> new Thread(task).start()))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private static void stop(ProcessHandle root) {
+    stop(root, tree(root).stream().anyMatch(ProcessTrees::isPostgres) ? DATABASE_GRACE : GRACE);
+  }
+
   /** Asks the root to end, and after the grace period kills what is left. */
   public static void stop(ProcessHandle root, Duration grace) {
     List<ProcessHandle> tree = tree(root);
     signal("CONT", tree);
     // On SIGTERM, PostgreSQL would wait for its clients to leave.
-    boolean postgres = root.info().command().orElse("").endsWith("/postgres");
-    signal(postgres ? "INT" : "TERM", List.of(root));
+    signal(isPostgres(root) ? "INT" : "TERM", List.of(root));
     long deadline = System.nanoTime() + grace.toNanos();
     while (running(root) && System.nanoTime() - deadline < 0) {
       sleepBriefly();
@@ -46,6 +63,10 @@ public final class ProcessTrees {
   /** Unlike {@code isAlive}, false for a process that ended and that no parent has collected. */
   public static boolean running(ProcessHandle process) {
     return process.isAlive() && process.info().command().isPresent();
+  }
+
+  private static boolean isPostgres(ProcessHandle process) {
+    return process.info().command().orElse("").endsWith("/postgres");
   }
 
   static void sleepBriefly() {

@@ -1,15 +1,16 @@
 package dev.pmesh.local;
 
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Kills the children that still run when this JVM exits, also after Ctrl-C. */
+/** Stops the children that still run when this JVM exits, also after Ctrl-C. */
 final class Reaper {
   private static final Set<ProcessHandle> WATCHED = ConcurrentHashMap.newKeySet();
   private static volatile boolean exiting;
 
   static {
-    Runtime.getRuntime().addShutdownHook(new Thread(Reaper::killAll, "pmesh-reaper"));
+    Runtime.getRuntime().addShutdownHook(new Thread(Reaper::stopAll, "pmesh-reaper"));
   }
 
   private Reaper() {}
@@ -26,8 +27,8 @@ final class Reaper {
     WATCHED.remove(child);
   }
 
-  private static void killAll() {
+  private static void stopAll() {
     exiting = true;
-    WATCHED.parallelStream().forEach(ProcessTrees::kill);
+    ProcessTrees.stopAll(List.copyOf(WATCHED));
   }
 }

@@ -77,13 +77,12 @@ public final class UpCommand implements Subcommand {
     try (Cluster nodes = new Cluster(topology, host, folder)) {
       // A session of their own keeps the nodes from ending with this terminal.
       nodes.decorate((place, launch) -> launch.through(List.of("setsid")));
+      nodes.recordProcesses();
       output.note("Starting " + nodes.places().size() + " nodes in " + folder.dir());
       nodes.start();
       nodes.awaitReady();
-      if (!fresh
-          && topology.shape().hosts().size() == 1
-          && StoreAccess.migrate(topology, folder.credentials(Role.OPERATOR)) > 0) {
-        output.note("Migrated. Once every service has the new guard, run 'pmesh sql close'.");
+      if (!fresh && topology.shape().hosts().size() == 1) {
+        migrate(topology, folder);
       }
       if (policy != null) {
         apply(policy, topology, folder);
@@ -106,6 +105,18 @@ public final class UpCommand implements Subcommand {
     return folder.hasTopology() && folder.topology().shape().equals(shape)
         ? folder.topology()
         : Topology.of(shape);
+  }
+
+  /** A database that is out of order can only be mended while the cluster runs. */
+  private void migrate(Topology topology, ClusterFolder folder) {
+    try {
+      if (StoreAccess.migrate(topology, folder.credentials(Role.OPERATOR)) > 0) {
+        output.note("Migrated. Once every service has the new guard, run 'pmesh sql close'.");
+      }
+    } catch (SQLException e) {
+      output.note("warning: " + e.getMessage());
+      output.note("Once that is mended, run 'pmesh sql enrol'.");
+    }
   }
 
   private void apply(String text, Topology topology, ClusterFolder folder) throws SQLException {

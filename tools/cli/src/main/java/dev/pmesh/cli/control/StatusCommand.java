@@ -33,7 +33,7 @@ public final class StatusCommand extends AdminCommand {
   @Override
   int run(AdminClient admin) {
     ClusterStatus status = admin.status();
-    List<String> problems = databaseProblems();
+    List<String> problems = databaseProblems(admin);
     Map<String, Object> fields = Fields.of(status);
     fields.put("databaseProblems", problems);
     String below = problems.isEmpty() ? "" : "\n\n" + String.join("\n", problems);
@@ -41,21 +41,24 @@ public final class StatusCommand extends AdminCommand {
     return StatusText.healthy(status) && problems.isEmpty() ? OK : FAILED;
   }
 
-  private List<String> databaseProblems() {
+  private List<String> databaseProblems(AdminClient admin) {
     List<String> examined =
         databases.given().isEmpty() && control.reachesLocal()
             ? Databases.local(control)
             : databases.given();
-    return examined.parallelStream().flatMap(servers -> problems(servers).stream()).toList();
+    return examined.parallelStream().flatMap(servers -> problems(servers, admin).stream()).toList();
   }
 
-  private List<String> problems(String servers) {
+  private List<String> problems(String servers, AdminClient admin) {
     Credentials credentials =
         operator != null
             ? Credentials.load(operator)
             : control.cluster().credentials(Role.OPERATOR);
     return Databases.examine(
-            servers, credentials, primary -> StandbyCheck.problem(primary).stream().toList())
+            servers,
+            credentials,
+            admin,
+            (shard, primary) -> StandbyCheck.problem(primary).stream().toList())
         .stream()
         .map(problem -> "PostgreSQL at " + servers + ": " + problem)
         .toList();

@@ -11,6 +11,7 @@ import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.kafka.admin.KafkaDoctor;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
@@ -89,22 +90,25 @@ public final class DoctorCommand implements Subcommand {
   }
 
   private Finding examineDatabase(String servers, Policy policy) {
-    List<DataSource> unguarded =
-        plainClients(policy).stream()
-            .filter(client -> client.identity().role() == Role.SERVICE)
-            .map(client -> Databases.source(servers, client))
-            .toList();
     List<String> unusable = new ArrayList<>();
-    List<String> problems =
-        Databases.examine(
-            servers,
-            kafka.operator(control),
-            operator -> {
-              List<String> found = DatabaseCheck.problems(operator, policy, unguarded);
-              unusable.addAll(UnusableTables.find(operator, policy));
-              return found;
-            });
-    return new Finding("PostgreSQL at " + servers, problems, unusable);
+    try (AdminClient admin = control.client(Role.ADMIN)) {
+      List<String> problems =
+          Databases.examine(
+              servers,
+              kafka.operator(control),
+              admin,
+              (shard, operator) -> {
+                List<DataSource> unguarded =
+                    plainClients(policy).stream()
+                        .filter(client -> client.identity().role() == Role.SERVICE)
+                        .map(client -> shard.primary(Databases.source(servers, client)))
+                        .toList();
+                List<String> found = DatabaseCheck.problems(operator, policy, unguarded);
+                unusable.addAll(UnusableTables.find(operator, policy));
+                return found;
+              });
+      return new Finding("PostgreSQL at " + servers, problems, unusable);
+    }
   }
 
   private void print(Finding finding) {

@@ -1,15 +1,19 @@
 package dev.pmesh.cli.sql;
 
 import dev.pmesh.cli.ControlOptions;
+import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.jdbc.Postgres;
+import dev.pmesh.jdbc.ShardCheck;
+import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.ds.PGSimpleDataSource;
 import picocli.CommandLine.Option;
 
 /** A mixin that says which database a command works on, as its superuser. */
@@ -42,12 +46,32 @@ final class DatabaseOptions {
   private @Nullable Path operator;
 
   Connection connect(ControlOptions control) throws SQLException {
+    return primary(control).getConnection();
+  }
+
+  /** Leads to the server that guards take for the primary. */
+  DataSource primary(ControlOptions control) throws SQLException {
+    PGSimpleDataSource all = servers(control);
+    try (AdminClient admin = control.isKnown() ? control.client(Role.OPERATOR) : null) {
+      return new ShardCheck(all, admin == null ? null : new RemoteRegistry(admin.registry()))
+          .primary();
+    }
+  }
+
+  private PGSimpleDataSource servers(ControlOptions control) {
     if (url != null) {
-      return DriverManager.getConnection(url);
+      PGSimpleDataSource source = new PGSimpleDataSource();
+      try {
+        source.setUrl(url);
+      } catch (IllegalArgumentException quotesThePassword) {
+        throw new IllegalArgumentException(
+            "--url is not like jdbc:postgresql://HOST:PORT/DATABASE");
+      }
+      return source;
     }
     List<String> addresses = servers != null ? servers : control.cluster().topology().shard(shard);
     Credentials credentials =
         operator != null ? Credentials.load(operator) : control.credentials(Role.OPERATOR);
-    return Postgres.dataSource(addresses, credentials).getConnection();
+    return Postgres.dataSource(addresses, credentials);
   }
 }

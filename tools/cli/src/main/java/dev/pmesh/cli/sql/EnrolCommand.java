@@ -5,6 +5,8 @@ import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.cli.TextFile;
+import dev.pmesh.enforcer.link.RemoteRegistry;
+import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.DatabaseCheck;
 import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.jdbc.Enrolment.Enrolled;
@@ -19,6 +21,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,28 +66,10 @@ public final class EnrolCommand implements Subcommand {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    Policy policy;
-    try (AdminClient admin =
-        new AdminClient(control.credentials(Role.OPERATOR), control.addresses())) {
-      policy = admin.policy();
-    }
     Report report;
-    try (Connection operator = database.connect(control)) {
-      if (schema != null) {
-        run(schema, operator);
-      }
-      List<Enrolled> tables = Enrolment.enrol(operator, name, () -> database.connect(control));
-      Roles.admit(operator, services);
-      report =
-          new Report(
-              tables.stream().map(Enrolled::table).toList(),
-              tables.stream()
-                  .filter(table -> table.hadRows() && policy.source(table.table()).isEmpty())
-                  .map(Enrolled::table)
-                  .toList(),
-              Roles.follow(operator, policy),
-              UnusableTables.find(operator, policy),
-              DatabaseCheck.problems(operator, policy));
+    try (AdminClient admin = control.client(Role.OPERATOR)) {
+      Policy policy = admin.policy();
+      report = enrol(database.primary(control), new RemoteRegistry(admin.registry()), policy);
     }
     report.withoutSource.forEach(
         table ->
@@ -95,6 +80,27 @@ public final class EnrolCommand implements Subcommand {
     report.problems.forEach(problem -> output.note("warning: " + problem));
     output.result(report, "Tables enrolled in " + name + ": " + report.enrolled.size());
     return OK;
+  }
+
+  private Report enrol(DataSource primary, Registry registry, Policy policy)
+      throws IOException, SQLException {
+    try (Connection operator = primary.getConnection()) {
+      if (schema != null) {
+        run(schema, operator);
+      }
+      List<Enrolled> tables =
+          Enrolment.enrol(operator, name, primary::getConnection, registry, policy);
+      Roles.admit(operator, services);
+      return new Report(
+          tables.stream().map(Enrolled::table).toList(),
+          tables.stream()
+              .filter(table -> table.hadRows() && policy.source(table.table()).isEmpty())
+              .map(Enrolled::table)
+              .toList(),
+          Roles.follow(operator, policy),
+          UnusableTables.find(operator, policy),
+          DatabaseCheck.problems(operator, policy));
+    }
   }
 
   private static void run(Path script, Connection operator) throws IOException, SQLException {

@@ -35,7 +35,7 @@ public final class VouchCommand implements Subcommand {
   @Option(
       names = "--rolled-back",
       description =
-          "State instead that it was, or may have been. Rows in doubt then keep their table's"
+          "State instead that it was, or may have been. All rows are then read under their table's"
               + " high-water label.")
   private boolean rolledBack;
 

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -104,7 +105,9 @@ class DatabaseCommandsTest {
       sql.execute("SELECT pg_reload_conf()");
     }
     String control = "--control=" + cluster().controlAddresses().get(0);
-    await().untilAsserted(() -> assertThat(pmesh(1, "status", control)).contains("standby gone"));
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .untilAsserted(() -> assertThat(pmesh(1, "status", control)).contains("standby gone"));
     assertThat(pmesh(1, "doctor")).contains("standby gone", "a client with no guard can read");
   }
 

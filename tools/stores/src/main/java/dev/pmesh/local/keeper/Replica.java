@@ -103,6 +103,12 @@ final class Replica {
 
   Reign promote(long term, Mandate mandate) throws IOException, SQLException {
     if (!isUsable()) {
+      if (!ledger.history().equals(History.NONE)) {
+        throw new IOException(
+            ("no copy has the data that %s once had. Mount the disks, or restore a backup. To begin"
+                    + " with an empty database, empty the folders of all three")
+                .formatted(node.data()));
+      }
       node.create(SEGMENT_MB);
       save(Ledger.of(History.NONE, Lineage.NONE, folder(), State.IN_USE));
       server.start(Map.of());

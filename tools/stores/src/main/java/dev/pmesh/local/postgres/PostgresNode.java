@@ -121,6 +121,16 @@ public final class PostgresNode {
     return Files.exists(data);
   }
 
+  /** Whether its data is a standby's. */
+  public boolean isStandby() {
+    return Files.exists(data.resolve("standby.signal"));
+  }
+
+  /** Whether a server has run in its folder. */
+  private boolean hasRun() {
+    return Files.exists(dir.resolve("conf"));
+  }
+
   /** Replaces the data with an empty database. */
   public void create() {
     create(USUAL_SEGMENT_MB);
@@ -148,10 +158,19 @@ public final class PostgresNode {
         });
   }
 
+  /** Makes an empty database, unless it has one or has lost one. */
   public void createIfAbsent() {
-    if (!hasData()) {
-      create();
+    if (hasData()) {
+      return;
     }
+    if (hasRun()) {
+      throw new IllegalStateException(
+          ("%s is missing, though a server has run there. Mount its disk, put a base backup there,"
+                  + " or follow the server that has the data. To begin with an empty database,"
+                  + " empty %s")
+              .formatted(data, dir));
+    }
+    create();
   }
 
   /** Replaces the data with a copy of a running primary's, which this node will then follow. */
@@ -210,6 +229,15 @@ public final class PostgresNode {
   /** Whether another server lets this one in. */
   public boolean reaches(String address) {
     return other(address).answers();
+  }
+
+  /** Whether another server is a standby, once it lets this one in. */
+  public boolean findsStandbyAt(String address) throws SQLException {
+    try (Connection server = other(address).connect();
+        Statement sql = server.createStatement();
+        var answer = sql.executeQuery("SELECT 1 WHERE pg_is_in_recovery()")) {
+      return answer.next();
+    }
   }
 
   private Endpoint other(String address) {

@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.store;
 
+import com.google.common.base.CharMatcher;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Place.Commits;
@@ -10,6 +11,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -61,14 +63,44 @@ public record HighWater(Control control, String database) {
 
   /** Has every row read under its table's high-water label. Call it in a transaction. */
   void distrustRows(Access access, Commits commits) throws SQLException {
+    Map<String, Label> labels = registered();
+    access.run("SELECT pg_advisory_xact_lock(hashtext('pmesh.epoch'))");
+    if (commits == Commits.MAY_BE_LOST) {
+      send(access, "raise_namesakes", labels);
+    }
+    raiseInDatabase(access, labels);
+    access.run("SELECT pmesh.distrust(?)", commits == Commits.MAY_BE_LOST);
+  }
+
+  /** Whether a guard has found a crash that nothing witnessed, and nobody has vouched since. */
+  public static boolean isInDoubt(Access access) throws SQLException {
+    return !access.run("SELECT 1 FROM pmesh.tables WHERE doubt <> '-' LIMIT 1").isEmpty();
+  }
+
+  /** Tells a database what tables of some names have held here, before it enrols their like. */
+  public void expectBack(Access access, Set<String> names) throws SQLException {
+    Map<String, Label> labels = registered();
+    labels.keySet().removeIf(key -> !names.contains(CharMatcher.is('+').trimTrailingFrom(key)));
+    if (!labels.isEmpty()) {
+      send(access, "expect_back", labels);
+    }
+  }
+
+  private Map<String, Label> registered() {
     Map<String, Label> labels = new TreeMap<>();
     control
         .registry()
         .labels(prefix())
         .forEach((key, l) -> labels.put(key.substring(prefix().length()), l));
-    access.run("SELECT pg_advisory_xact_lock(hashtext('pmesh.epoch'))");
-    raiseInDatabase(access, labels);
-    access.run("SELECT pmesh.distrust(?)", commits == Commits.MAY_BE_LOST);
+    return labels;
+  }
+
+  private static void send(Access access, String function, Map<String, Label> labels)
+      throws SQLException {
+    access.run(
+        "SELECT pmesh." + function + "(?::text[], ?::text[])",
+        labels.keySet().toArray(String[]::new),
+        labels.values().stream().map(StoredLabel::text).toArray(String[]::new));
   }
 
   /** Refuses a database whose labels were written while their ids stood for other names. */

@@ -2,6 +2,7 @@ package dev.pmesh.jdbc.internal.store;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 
 /** What enrolment left in a database. */
 public record Installation(String name, String stamp) {
@@ -9,11 +10,19 @@ public record Installation(String name, String stamp) {
   public static final int VERSION = 2;
 
   private static final String MISSING_FUNCTIONS =
-      "SELECT 1 WHERE to_regproc('pmesh.upserted') IS NULL OR to_regclass('pmesh.lease') IS NULL";
+      "SELECT 1 WHERE to_regproc('pmesh.upserted') IS NULL OR to_regclass('pmesh.lease') IS NULL"
+          + " OR to_regclass('pmesh.tables_names') IS NULL";
 
   /** Whether the database was ever enrolled. */
   public static boolean exists(Access access) throws SQLException {
     return !access.run("SELECT 1 FROM pg_namespace WHERE nspname = 'pmesh'").isEmpty();
+  }
+
+  /** The name that it was enrolled under, in whichever format. */
+  public static Optional<String> name(Access access) throws SQLException {
+    return versions(access).isEmpty()
+        ? Optional.empty()
+        : access.run("SELECT name FROM pmesh.state").stream().findFirst();
   }
 
   /** Whether an enrolled database still lets in the guards of format 1. */

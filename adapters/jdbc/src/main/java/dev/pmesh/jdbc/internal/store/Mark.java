@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the control plane keeps about a database's primary.
@@ -18,7 +21,8 @@ import java.util.stream.Stream;
  *     their keepers listen.
  * @param standbyMillis that standby's own clock when it was last seen following, or 0
  * @param claim the run that is about to take over, or empty
- * @param former the servers and runs that were replaced, newest first
+ * @param former the servers and runs that were replaced, newest first, and the time of the last
+ *     vouch for a control plane that may have forgotten some
  */
 record Mark(
     Token token,
@@ -31,7 +35,12 @@ record Mark(
     List<String> former) {
   private static final String VERSION = "1";
   private static final int FIXED_LINES = 9;
-  private static final int MAX_FORMER = 16;
+  private static final int MAX_FORMER_RUNS = 16;
+
+  /** Two marks have to fit in one request. */
+  private static final int MAX_FORMER_SERVERS = 500;
+
+  private static final String VOUCHED = "vouched at ";
 
   /** A random value that was committed to the database. */
   record Token(long id, String value) {}
@@ -57,18 +66,49 @@ record Mark(
     return run.equals(someRun) && claim.isEmpty();
   }
 
+  /** Whether that server or run is known to have been the primary before this one. */
   boolean hasReplaced(Place place) {
-    return former.contains(place.server()) || former.contains(place.run());
+    boolean earlierRun =
+        place.server().equals(server)
+            && !place.hasToken()
+            && place.startMillis() < Long.parseLong(run.substring(run.lastIndexOf('@') + 1));
+    return earlierRun || former.contains(place.server()) || former.contains(place.run());
   }
 
-  /** The list of former primaries once another has taken over. */
+  /**
+   * Whether that server may be a former primary that the control plane has forgotten. A standby of
+   * this one has the token, and a restored copy has a newer folder.
+   */
+  boolean mayHaveReplaced(Place place) {
+    return !place.hasToken()
+        && !place.sharesOrigin(server)
+        && former.stream()
+            .filter(entry -> entry.startsWith(VOUCHED))
+            .anyMatch(
+                entry -> place.copiedMillis() < Long.parseLong(entry.substring(VOUCHED.length())));
+  }
+
+  /** The list of former primaries once another has taken over. Restarts push out no server. */
   List<String> formerAfter(Place place) {
     if (place.run().equals(run)) {
       return former;
     }
     // Copies of one volume differ only in when they started.
     String replaced = place.server().equals(server) ? run : server;
-    return Stream.concat(Stream.of(replaced), former.stream()).limit(MAX_FORMER).toList();
+    List<String> all = Stream.concat(Stream.of(replaced), former.stream()).toList();
+    Predicate<String> isRun = Pattern.compile(".*@\\d+").asMatchPredicate();
+    return Stream.concat(
+            all.stream().filter(isRun.negate()).limit(MAX_FORMER_SERVERS),
+            all.stream().filter(isRun).limit(MAX_FORMER_RUNS))
+        .toList();
+  }
+
+  /** The list of former primaries once an operator has vouched, at that time by its clock. */
+  static List<String> formerAfterVouch(@Nullable Mark last, Place place, long millis) {
+    List<String> known = last == null ? List.of() : last.formerAfter(place);
+    return Stream.concat(
+            Stream.of(VOUCHED + millis), known.stream().filter(entry -> !entry.startsWith(VOUCHED)))
+        .toList();
   }
 
   byte[] encode() {

@@ -85,16 +85,22 @@ record Place(
       return isAlone(mark) ? Commits.COMPLETE : Commits.IN_DOUBT;
     }
     if (isKept(server)) {
-      String origin = server.substring(0, server.lastIndexOf('/') + 1);
       // Either all copies crashed, or the marked server's own folder has been given keepers.
       boolean sameData =
-          mark.server().startsWith(origin) || mark.server().contains("/" + copiedMillis + "/");
+          sharesOrigin(mark.server()) || mark.server().contains("/" + copiedMillis + "/");
       return sameData ? Commits.IN_DOUBT : Commits.MAY_BE_LOST;
     }
     if (!name.equals(mark.standby()) || copiedMillis >= mark.standbyMillis()) {
       return Commits.MAY_BE_LOST;
     }
     return startMillis < mark.standbyMillis() ? Commits.COMPLETE : Commits.IN_DOUBT;
+  }
+
+  /** Whether it is that server, or the same three copies after a crash. */
+  boolean sharesOrigin(String other) {
+    return isKept(server)
+        ? other.startsWith(server.substring(0, server.lastIndexOf('/') + 1))
+        : other.equals(server);
   }
 
   private boolean continues(Mark mark) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,9 +35,11 @@ public final class RestoreToken {
   /** By then, a claim whose guards are alive has been settled. */
   private static final Duration ABANDONED = Takeovers.WAIT.multipliedBy(3);
 
-  private static final String KEEP_DOUBT =
-      "SELECT pg_advisory_xact_lock(hashtext('pmesh.epoch'));"
-          + " UPDATE pmesh.tables SET floor = pmesh.merge(floor, doubt) WHERE doubt <> '-'";
+  private static final String NOW = "SELECT pmesh.millis(clock_timestamp())";
+
+  /** A crash casts no doubt on a table that is read under its high-water label anyway. */
+  private static final String HAS_ROW_LABELS =
+      "SELECT 1 FROM pmesh.tables WHERE NOT pmesh.covers(floor, high_water) LIMIT 1";
 
   private static final String COMMIT_LOCALLY =
       "SELECT set_config('synchronous_commit', 'local', true)"
@@ -94,24 +97,62 @@ public final class RestoreToken {
     return false;
   }
 
-  /** Takes an operator's word that this is the primary, and on whether a crash hid a rollback. */
+  /** What a guard would make of the server, short of looking into a crash. It changes nothing. */
+  public Standing standing(Access access) throws SQLException {
+    Mark last = read();
+    return standing(last, Place.read(access, last));
+  }
+
+  /** The same, and whether its rows are or will be in doubt. */
+  public Standing standing(Access access, List<DataSource> standbys) throws SQLException {
+    Mark last = read();
+    Place place = Place.read(access, last);
+    Standing standing = standing(last, place);
+    if (standing != Standing.SOUND) {
+      return standing;
+    }
+    boolean unwitnessed =
+        last != null
+            && judge(access, place, last, () -> new Witness(standbys)) == Commits.IN_DOUBT
+            && !access.run(HAS_ROW_LABELS).isEmpty();
+    return unwitnessed || HighWater.isInDoubt(access) ? Standing.IN_DOUBT : Standing.SOUND;
+  }
+
+  /** Takes an operator's word that this is the primary, and on whether it lost commits. */
   public void vouch(Access access, boolean rolledBack) throws SQLException {
     Mark last = read();
-    if (isForgotten(last, Place.read(access, last))) {
+    Place found = Place.read(access, last);
+    if (standing(last, found) == Standing.FORGOTTEN) {
       new HighWater(control, database).registerAll(access);
       Token token = begin(access, rolledBack ? Commits.MAY_BE_LOST : Commits.COMPLETE);
-      if (!replace(last, Mark.of(token, Place.read(access, null), List.of()))) {
+      long now = Long.parseLong(access.run(NOW).get(0));
+      Place place = Place.read(access, null);
+      if (!replace(last, Mark.of(token, place, Mark.formerAfterVouch(last, place, now)))) {
         throw contended();
       }
       Takeovers.announce(registry, database);
     }
     settle(access);
     // The standby may be down or have diverged. One that takes over is judged for itself.
-    access.run(
-        COMMIT_LOCALLY
-            + "; "
-            + (rolledBack ? KEEP_DOUBT + "; " : "")
-            + "SELECT pmesh.lift_doubt()");
+    inTransaction(
+        access,
+        own -> {
+          if (rolledBack) {
+            new HighWater(control, database).distrustRows(own, Commits.MAY_BE_LOST);
+          }
+          return own.run("SELECT pmesh.lift_doubt()");
+        });
+  }
+
+  /** A control plane that was restored is still right about the primaries that it saw replaced. */
+  private Standing standing(@Nullable Mark last, Place place) {
+    if (last != null && last.hasReplaced(place)) {
+      return Standing.REPLACED;
+    }
+    if (isForgotten(last, place)) {
+      return Standing.FORGOTTEN;
+    }
+    return last != null && last.mayHaveReplaced(place) ? Standing.REPLACED : Standing.SOUND;
   }
 
   /** Gives the mark, once it names this run. */
@@ -120,13 +161,11 @@ public final class RestoreToken {
     for (int i = 0; i < TRIES; i++) {
       Mark last = read();
       Place place = Place.read(access, last);
-      if (isForgotten(last, place)) {
-        requireChanged(
-            last, "55000", "is newer than the restored control plane: see 'pmesh sql vouch'");
+      Standing standing = standing(last, place);
+      if (standing != Standing.SOUND) {
+        requireChanged(last, standing == Standing.REPLACED ? REPLACED : "55000", standing.words());
       } else if (last == null) {
         takeOver(access, null, Commits.COMPLETE);
-      } else if (last.hasReplaced(place)) {
-        requireChanged(last, REPLACED, "has another primary: rebuild this server as its standby");
       } else if (last.claim().isEmpty() && place.isStill(last)) {
         return last;
       } else if (last.claim().isEmpty() && (place.isAlone(last) || place.hasDisplaced(last))) {
@@ -135,7 +174,7 @@ public final class RestoreToken {
         claimed = true;
         long announced = Takeovers.of(registry).announceOnce(database, last.token().value());
         // A standby that has replayed this run's recovery confirms no other run's commits.
-        Commits commits = judge(access, place, last);
+        Commits commits = judge(access, place, last, witness);
         if (staysFor(Takeovers.WAIT.minusNanos(System.nanoTime() - announced), last)) {
           takeOver(access, last, commits);
         }
@@ -153,7 +192,8 @@ public final class RestoreToken {
     return last == null ? place.raised() : registry.mayBeOutdated(key);
   }
 
-  private Commits judge(Access access, Place place, Mark last) throws SQLException {
+  private static Commits judge(Access access, Place place, Mark last, Supplier<Witness> witness)
+      throws SQLException {
     Commits commits = place.commitsSince(last);
     boolean crashed = commits == Commits.IN_DOUBT && place.server().equals(last.server());
     return crashed && witness.get().confirms(access, last) ? Commits.COMPLETE : commits;
@@ -181,6 +221,22 @@ public final class RestoreToken {
     } else if (commits == Commits.MAY_BE_LOST) {
       log.warn("{} may have lost commits, so its rows now get high-water labels", database);
     }
+    return inTransaction(
+        access,
+        own -> {
+          if (commits != Commits.COMPLETE) {
+            new HighWater(control, database).distrustRows(own, commits);
+          }
+          return newToken(own, -1).orElseThrow();
+        });
+  }
+
+  private interface Steps<T> {
+    T run(Access own) throws SQLException;
+  }
+
+  @CanIgnoreReturnValue
+  private static <T> T inTransaction(Access access, Steps<T> steps) throws SQLException {
     return access.call(
         connection ->
             Queries.inTransaction(
@@ -188,10 +244,7 @@ public final class RestoreToken {
                 () -> {
                   Access own = Access.on(connection);
                   own.run(COMMIT_LOCALLY);
-                  if (commits != Commits.COMPLETE) {
-                    new HighWater(control, database).distrustRows(own, commits);
-                  }
-                  return newToken(own, -1).orElseThrow();
+                  return steps.run(own);
                 }));
   }
 

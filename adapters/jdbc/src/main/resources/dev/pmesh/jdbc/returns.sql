@@ -1,0 +1,104 @@
+-- Tables that come back from a dump. Their rows show the labels of that time, and what the schema
+-- pmesh knew about the table is not among them.
+
+-- What is known about tables that were dropped, or that a restore left out.
+CREATE TABLE IF NOT EXISTS pmesh.absent (
+  name text PRIMARY KEY,
+  -- The next two are as in pmesh.tables.
+  names text[] NOT NULL,
+  columns jsonb NOT NULL,
+  label text NOT NULL);
+
+CREATE INDEX IF NOT EXISTS tables_names ON pmesh.tables USING gin (names) WITH (fastupdate = off);
+
+-- The columns that are not as they were enrolled.
+CREATE OR REPLACE FUNCTION pmesh.changed(columns jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE AS $$
+  SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each(columns) WHERE value <> '[]' $$;
+
+CREATE OR REPLACE FUNCTION pmesh.remember(known_as text[], its_columns jsonb, its_label text)
+RETURNS void LANGUAGE sql AS $$
+  INSERT INTO pmesh.absent AS a
+  SELECT DISTINCT n, known_as, pmesh.changed(its_columns), its_label FROM unnest(known_as) n
+  ON CONFLICT (name) DO UPDATE SET
+    names = ARRAY(SELECT DISTINCT unnest(a.names || excluded.names)),
+    columns = a.columns || excluded.columns,
+    label = pmesh.merge(a.label, excluded.label) $$;
+
+-- Takes in the control plane's high-water labels, for tables that are enrolled later. A key is a
+-- table's first name, with a + for each earlier table that had it.
+CREATE OR REPLACE FUNCTION pmesh.expect_back(keys text[], labels text[]) RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT pg_advisory_xact_lock(hashtext('pmesh.absent'));
+  SELECT pmesh.remember(ARRAY[key, rtrim(key, '+')], '{}', label)
+  FROM unnest(keys, labels) given (key, label) $$;
+
+-- The same after a restore, when it also goes for tables that were enrolled again under other keys.
+CREATE OR REPLACE FUNCTION pmesh.raise_namesakes(keys text[], labels text[]) RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT pmesh.expect_back(keys, labels);
+  UPDATE pmesh.tables t SET high_water = pmesh.merge(high_water, found.label) FROM (
+    SELECT id, string_agg(label, ',') AS label
+    FROM pmesh.tables, unnest(names) own (name), unnest(keys, labels) given (key, label)
+    WHERE own.name = rtrim(given.key, '+') GROUP BY id) found
+  WHERE t.id = found.id AND NOT pmesh.covers(high_water, found.label) $$;
+
+-- A comment on the label column has the table's past, so that every dump of it has that too.
+CREATE OR REPLACE FUNCTION pmesh.write_passport(target regclass, names text[], columns jsonb)
+RETURNS void LANGUAGE plpgsql SET pmesh.busy = on AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label') THEN
+    EXECUTE format('COMMENT ON COLUMN %s.pmesh_label IS %L', target, 'pmesh 1 ' || jsonb_build_object(
+      'database', (SELECT min(name) FROM pmesh.state), 'names', names,
+      'columns', pmesh.changed(columns))::text);
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION pmesh.passport(target regclass) RETURNS jsonb LANGUAGE sql STABLE AS $$
+  SELECT substring(col_description(attrelid, attnum) FROM '^pmesh 1 (.*)')::jsonb
+  FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label' $$;
+
+CREATE OR REPLACE FUNCTION pmesh.on_new_past() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  IF (NEW.names, NEW.columns) IS DISTINCT FROM (OLD.names, OLD.columns) THEN
+    PERFORM pmesh.write_passport(NEW.rel, NEW.names, NEW.columns);
+  END IF;
+  RETURN NULL;
+END $$;
+
+CREATE OR REPLACE TRIGGER passport AFTER INSERT OR UPDATE OF names, columns ON pmesh.tables
+FOR EACH ROW EXECUTE FUNCTION pmesh.on_new_past();
+
+SELECT pmesh.write_passport(rel, names, columns) FROM pmesh.tables
+WHERE (cardinality(names) > 1 OR pmesh.changed(columns) <> '{}') AND pmesh.passport(rel) IS NULL;
+
+-- Has a table that was just admitted read under all that its namesakes have held. One that came with
+-- a label column is one of them, so it also gets their names and those of their columns.
+CREATE OR REPLACE FUNCTION pmesh.inherit(target regclass, came_labelled boolean, passport jsonb)
+RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  wanted text[] := pmesh.name_of(target) || ARRAY(SELECT jsonb_array_elements_text(passport -> 'names'));
+  past record;
+BEGIN
+  -- A takeover either comes first and is seen here, or waits and sees this table.
+  PERFORM pg_advisory_xact_lock_shared(hashtext('pmesh.absent'));
+  FOR past IN
+    SELECT names, columns, label FROM pmesh.absent WHERE name = ANY (wanted)
+    UNION ALL SELECT names, columns, concat_ws(',', high_water, floor, doubt) FROM pmesh.tables
+    WHERE names && wanted AND rel <> target
+    UNION ALL SELECT wanted, passport -> 'columns', '-' WHERE passport IS NOT NULL
+  LOOP
+    UPDATE pmesh.tables SET
+      floor = pmesh.merge(floor, past.label), high_water = pmesh.merge(high_water, past.label)
+    WHERE rel = target;
+    UPDATE pmesh.tables t SET
+      names = names || ARRAY(SELECT unnest(past.names) EXCEPT SELECT unnest(t.names)),
+      columns = (
+        SELECT coalesce(jsonb_object_agg(own.key, (
+          SELECT coalesce(jsonb_agg(DISTINCT entry), '[]') FROM (
+            SELECT own.value UNION ALL SELECT was.value FROM jsonb_each(past.columns) was
+            WHERE was.key = own.key OR was.value ? own.key) lists,
+            jsonb_array_elements(lists.value) entry)), '{}')
+        FROM jsonb_each(t.columns) own)
+    WHERE rel = target AND came_labelled;
+  END LOOP;
+END $$;

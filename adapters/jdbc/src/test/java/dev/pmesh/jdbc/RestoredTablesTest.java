@@ -1,0 +1,166 @@
+package dev.pmesh.jdbc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.local.postgres.Binaries;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** Rows that come back from a dump are never read under less than they once had. */
+class RestoredTablesTest extends OnDatabase {
+  private static final String SOURCES =
+      Site.POLICY + "  members.belief: []\n  notes: []\n  t_notes: []\n  t_open: []\n";
+  private static final String RAISE = "UPDATE notes SET body = 'sikh' WHERE id = 1";
+  private static final String NOTE = "SELECT body FROM notes WHERE id = 1";
+  private static final String OPEN = "SELECT id FROM t_open WHERE id = 1";
+
+  @TempDir Path dir;
+
+  @BeforeEach
+  void fill() throws SQLException {
+    site.mesh.apply(SOURCES);
+    site.create("CREATE TABLE t_open (id int PRIMARY KEY)");
+    site.write("INSERT INTO t_open VALUES (1)");
+    site.write("INSERT INTO notes (id) VALUES (1), (2)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--verbose", "--no-comments"})
+  void singleTablesKeepLaterRisesAndTheFormerNamesOfTheirColumns(String option) throws Exception {
+    site.admin("ALTER TABLE members RENAME faith TO belief");
+    dump(option, "-tnotes", "-tmembers", "-tt_open");
+    site.write(RAISE, "religion");
+    restore("--clean", "-e");
+    site.create("SELECT");
+
+    assertBlocked(() -> site.ask("ads", NOTE));
+    assertBlocked(() -> site.ask("ads", "SELECT belief FROM members WHERE id = 1"));
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+  }
+
+  @Test
+  void aTableKeepsWhatADeleteHasLeftOnIt() throws Exception {
+    site.write("DELETE FROM notes WHERE id IN (SELECT id FROM members WHERE faith <> 'quaker')");
+    dump("-tnotes");
+    restore("--clean", "-e");
+    site.create("SELECT");
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM notes"));
+  }
+
+  @Test
+  void aTableThatWasSetAsideLendsItsLabelAndAnEmptyNewOneGetsNone() throws Exception {
+    site.admin("ALTER TABLE notes DROP CONSTRAINT notes_pkey");
+    dump("-tnotes");
+    site.write(RAISE, "religion");
+    site.admin("ALTER TABLE notes RENAME TO t_notes");
+    restore("-e");
+    site.create("SELECT");
+    assertBlocked(() -> site.ask("ads", NOTE));
+
+    site.create("DROP TABLE notes; CREATE TABLE notes (id int PRIMARY KEY, body text)");
+    site.write("INSERT INTO notes VALUES (1, 'chess')");
+    assertThat(site.ask("ads", NOTE).rows()).containsExactly("chess");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSchemaKeepsItsLabelsWhetherAGuardComesBeforeItsTablesAreEnrolledOrAfter(boolean before)
+      throws Exception {
+    site.write("UPDATE notes SET n = 1 WHERE id = 2");
+    site.admin("ALTER TABLE members RENAME faith TO belief; ALTER TABLE notes RENAME TO t_notes");
+    dump("-npublic");
+    site.write(RAISE.replace("notes", "t_notes"), "religion");
+    site.admin(
+        """
+        DROP EVENT TRIGGER pmesh_ddl; DROP EVENT TRIGGER pmesh_drop; DROP SCHEMA pmesh CASCADE;
+        DROP TABLE members, t_notes, ads_picks, t_open""");
+    restore();
+    try (Connection operator = site.operator()) {
+      Scripts.install(operator, site.database);
+    }
+    if (before) {
+      assertFails("42000", () -> site.ask("ads", OPEN));
+    }
+    site.create("SELECT");
+
+    assertBlocked(() -> site.ask("ads", NOTE.replace("notes", "t_notes")));
+    assertBlocked(() -> site.ask("ads", "SELECT belief FROM members WHERE id = 1"));
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+  }
+
+  @Test
+  void aTableFromAnotherDatabaseGetsWhatTheControlPlaneKnowsOfIt() throws Exception {
+    dump("-tnotes", "-tt_open");
+    site.write(RAISE, "religion");
+    // As after the loss of the whole database, which is then enrolled under another name.
+    site.admin(
+        """
+        DROP EVENT TRIGGER pmesh_ddl; DROP EVENT TRIGGER pmesh_drop; DROP SCHEMA pmesh CASCADE;
+        DROP TABLE members, notes, ads_picks, t_open""");
+    restore();
+    try (Connection operator = site.operator()) {
+      Enrolment.enrol(operator, "other", site::operator, site.mesh.registry(), site.mesh.policy());
+    }
+    assertBlocked(() -> site.ask("ads", NOTE));
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+  }
+
+  @Test
+  void aStatedRollbackHasRowsReadUnderTheHighWaterLabelThoughNothingCrashed() throws Exception {
+    dump("-tnotes", "--data-only");
+    site.write(RAISE, "religion");
+    try (Connection operator = site.operator()) {
+      Vouching.admitLoss(operator, site.mesh.registry(), site.mesh.policy(), "ops", record -> {});
+    }
+    site.admin("TRUNCATE notes");
+    restore("-e");
+    assertBlocked(() -> site.ask("ads", NOTE));
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+  }
+
+  private void dump(String... options) throws IOException, InterruptedException {
+    List<String> arguments = new ArrayList<>(List.of("-Fc", "-f" + dir.resolve("dump")));
+    arguments.addAll(List.of(options));
+    run("pg_dump", arguments, true);
+  }
+
+  /** Without {@code -e}, it may pass over what needs the schema {@code pmesh}. */
+  private void restore(String... options) throws IOException, InterruptedException {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.add(dir.resolve("dump").toString());
+    run("pg_restore", arguments, arguments.contains("-e"));
+  }
+
+  private void run(String program, List<String> arguments, boolean mustSucceed)
+      throws IOException, InterruptedException {
+    PGSimpleDataSource source = site.plain(Role.OPERATOR, "ops");
+    Credentials keys = server.credentials(Role.OPERATOR, "ops");
+    String way =
+        "host=127.0.0.1 port=%d user=postgres dbname=%s sslrootcert=%s sslcert=%s sslkey=%s"
+            .formatted(
+                source.getPortNumbers()[0],
+                site.database,
+                keys.caFile(),
+                keys.certFile(),
+                keys.keyFile());
+    List<String> command = new ArrayList<>(List.of(Binaries.find().path(program), "-d" + way));
+    command.addAll(arguments);
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor() == 0 || !mustSucceed).as(output).isTrue();
+  }
+}
