@@ -1,5 +1,7 @@
 package dev.pmesh.jdbc;
 
+import java.time.Duration;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.jdbc.internal.store.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -10,6 +12,7 @@ import java.util.Optional;
 /** Finds out whether a primary's standbys hold up its commits, or miss them. */
 public final class StandbyCheck {
   private static final int PATIENCE_SECONDS = 3;
+  private static final Duration COPY_PATIENCE = Duration.ofSeconds(8);
 
   private static final String AWAITED =
       """
@@ -39,6 +42,18 @@ public final class StandbyCheck {
         AND current_setting('synchronous_standby_names') LIKE 'ANY %'
       """;
 
+  /** Either of two standbys confirms a commit, and one streams on after its keeper has died. */
+  private static final String UNFIT_COPY =
+      """
+      SELECT 'the next failure may stop this shard, as ' || why FROM (
+        SELECT 'the standby ' || application_name || ' confirms no commits: see to its machine'
+        FROM pg_stat_replication WHERE sync_state = 'quorum' AND flush_lsn < ?::pg_lsn
+        UNION ALL SELECT 'the keeper of ' || substring(application_name FROM ': (.*)')
+          || ' does not answer or has yet to catch up: start it if it is down'
+        FROM pg_stat_activity WHERE usename = 'postgres' AND application_name ~ '^keeper misses: .'
+      ) found (why) WHERE current_setting('pmesh.term', true) <> ''
+      """;
+
   /** It changes no table, but its commit is in the log and waits like any other. */
   private static final String COMMIT = "SELECT pg_logical_emit_message(true, 'pmesh', '')";
 
@@ -61,7 +76,7 @@ public final class StandbyCheck {
     List<Awaited> awaited =
         Queries.list(operator, AWAITED, row -> new Awaited(row.getString(1), row.getBoolean(2)));
     if (awaited.isEmpty() || (awaited.get(0).connected && commits(operator))) {
-      return Optional.empty();
+      return unfitCopy(operator);
     }
     return Optional.of(
         ("every write hangs, as the synchronous standby %s %s: start it. If it is lost and the"
@@ -72,6 +87,18 @@ public final class StandbyCheck {
                 awaited.get(0).connected
                     ? "has confirmed no commit in " + PATIENCE_SECONDS + " s"
                     : "is not streaming"));
+  }
+
+  private static Optional<String> unfitCopy(Connection operator) throws SQLException {
+    String position = Queries.run(operator, "SELECT pg_current_wal_flush_lsn()").get(0);
+    long end = System.nanoTime() + COPY_PATIENCE.toNanos();
+    while (true) {
+      Optional<String> found = Queries.run(operator, UNFIT_COPY, position).stream().findFirst();
+      if (found.isEmpty() || System.nanoTime() - end > 0) {
+        return found;
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+    }
   }
 
   /** A standby that is frozen or cut off counts as connected for a minute. */

@@ -1,5 +1,7 @@
 package dev.pmesh.jdbc;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -78,13 +80,57 @@ class ThreeCopiesTest {
     await().atMost(PATIENCE).until(() -> site.admin("TABLE pg_stat_replication").size() == 2);
     awaitAll();
 
-    await().until(() -> standbyProblem().isEmpty());
+    await().atMost(PATIENCE).until(() -> standbyProblem().isEmpty());
     copies.get(primary()).kill();
     raise(2, "clicks");
-    await().until(() -> standbyProblem().orElseThrow().contains(" and only "));
+    await().atMost(PATIENCE).until(() -> standbyProblem().orElseThrow().contains(" and only "));
     assertThat(site.labelOf("notes", 1)).containsExactly("religion");
     assertThat(site.labelOf("notes", 2)).containsExactly("clicks");
     assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 3").rows()).containsExactly("3");
+  }
+
+  @Test
+  void aServiceLeavesAPrimaryThatAnswersButHasLostItsKeeper() throws Exception {
+    PostgresNode old = primary();
+    DataSource source = site.plain(Role.SERVICE, "app");
+    try (var guard = new GuardedDataSource(site.mesh.enforcer("app"), source);
+        Connection chatty = source.getConnection()) {
+      assertThat(readThrough(guard)).hasSize(1);
+      // As a pool's checks do, this keeps the old primary from ever seeming silent.
+      CompletableFuture<Void> checks = CompletableFuture.runAsync(() -> check(chatty));
+      copies.get(old).handle().destroyForcibly();
+      await().atMost(PATIENCE).until(() -> isReplaced(old));
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptionsInstanceOf(SQLException.class)
+          .until(() -> readThrough(guard).size() == 1 && checks.isDone());
+    } finally {
+      // It ends the server that its predecessor left.
+      copies.get(old).start();
+      awaitAll();
+    }
+  }
+
+  @Test
+  void aFrozenStandbyAndOneWithoutItsKeeperAreReported() throws Exception {
+    PostgresNode leader = primary();
+    PostgresNode standby =
+        copies.keySet().stream().filter(node -> !node.equals(leader)).findAny().orElseThrow();
+    await().atMost(PATIENCE).until(() -> standbyProblem().isEmpty());
+    copies.get(standby).handle().children().forEach(ProcessTrees::pause);
+    assertThat(standbyProblem().orElseThrow()).contains("the next failure may stop this shard");
+    copies.get(standby).resume();
+    await().atMost(PATIENCE).until(() -> standbyProblem().isEmpty());
+
+    copies.get(standby).handle().destroyForcibly();
+    try {
+      await()
+          .atMost(PATIENCE)
+          .until(() -> standbyProblem().orElse("").contains("the keeper of " + standby.name()));
+    } finally {
+      copies.get(standby).start();
+      awaitAll();
+    }
   }
 
   @Test
@@ -95,7 +141,7 @@ class ThreeCopiesTest {
     String probes = "SELECT pid FROM pg_stat_activity WHERE usename = 'service:matcher'";
     String marked = "SELECT pid FROM pg_locks WHERE locktype = 'advisory'";
 
-    await().until(() -> site.admin(probes + " EXCEPT " + marked).isEmpty());
+    await().atMost(PATIENCE).until(() -> site.admin(probes + " EXCEPT " + marked).isEmpty());
     assertThat(site.admin(probes)).isNotEmpty();
   }
 
@@ -120,6 +166,27 @@ class ThreeCopiesTest {
     copies.keySet().forEach(node -> node.restore(backup));
     startAll();
     assertThat(site.labelOf("notes", 3)).contains("location");
+  }
+
+  private List<String> readThrough(DataSource guard) throws SQLException {
+    try (Connection connection = guard.getConnection();
+        Scope zone = site.enter("app")) {
+      return Site.run(connection, READ);
+    }
+  }
+
+  private static void check(Connection connection) {
+    try {
+      while (connection.isValid(0)) {
+        LockSupport.parkNanos(5_000_000);
+      }
+    } catch (SQLException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private boolean isReplaced(PostgresNode old) {
+    return shard.primary(old.credentials()).filter(c -> !c.name().equals(old.name())).isPresent();
   }
 
   private void raise(int key, String category) {

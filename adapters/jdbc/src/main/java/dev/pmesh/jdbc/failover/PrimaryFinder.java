@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class PrimaryFinder {
   private static final int TICK_MILLIS = 50;
   private static final int SILENT_TICKS = 3;
+  private static final int SUSPECT_TICKS = 40;
   private static final int ASK_MILLIS = 25;
 
   /** A silence that lasts this long is more likely a long query, so it asks less often. */
@@ -53,6 +54,7 @@ final class PrimaryFinder {
   private long term;
   private int waiters;
   private int silentTicks;
+  private int suspectTicks;
   private long searchingSince;
 
   /** A way to connect to a server whatever its role, and the connections made to it as primary. */
@@ -101,6 +103,11 @@ final class PrimaryFinder {
     }
   }
 
+  /** The primary answers, but may have been replaced. This counts as a silence of two seconds. */
+  synchronized void suspect() {
+    suspectTicks = SUSPECT_TICKS;
+  }
+
   /** Whether keepers choose the primary. */
   synchronized boolean hasTerm() {
     return term > 0;
@@ -133,7 +140,8 @@ final class PrimaryFinder {
   }
 
   private synchronized void tick() {
-    boolean silent = false;
+    boolean silent = suspectTicks > 0;
+    suspectTicks = Math.max(0, suspectTicks - 1);
     for (Server server : servers.values()) {
       silent |= server.traffic.isSilent();
     }

@@ -58,6 +58,13 @@ public final class ShardDataSource extends PGSimpleDataSource {
     return routes != null && routes.finder.hasTerm();
   }
 
+  /** Looks for a newer primary for a while, as the present one has no lease. */
+  public synchronized void suspectPrimary() {
+    if (routes != null) {
+      routes.finder.suspect();
+    }
+  }
+
   /** Whether an error says that the server is gone, going or not there yet. */
   static boolean isUnavailable(SQLException error) {
     String state = String.valueOf(error.getSQLState());

@@ -1,5 +1,6 @@
 package dev.pmesh.local.keeper;
 
+import java.util.Arrays;
 import dev.pmesh.local.keeper.Request.Beat;
 import dev.pmesh.local.keeper.Request.Reign;
 import java.util.HashSet;
@@ -21,11 +22,15 @@ final class Allegiance {
   /** Two standbys notice together, so the second gives the first this lead. */
   private static final long STAGGER_MILLIS = 60;
 
+  /** Keepers ask each other twice a second. */
+  private static final long IN_TOUCH_MILLIS = 2000;
+
   private static final long UNKNOWN = Long.MAX_VALUE;
 
   private final int self;
   private final LongSupplier clockMillis;
   private final Set<Integer> heardSinceStart = new HashSet<>();
+  private final long[] inTouchUntil = new long[Shard.COPIES];
   private boolean knowsTerm;
   private long term;
   private int primary = Standing.NOBODY;
@@ -50,6 +55,7 @@ final class Allegiance {
     this.term = storedTerm;
     this.clockMillis = clockMillis;
     ledUntil = patientUntil = clockMillis.getAsLong();
+    Arrays.fill(inTouchUntil, ledUntil);
     // It may have made a promise just before it stopped.
     promisedUntil = ledUntil + TIMEOUT_MILLIS;
   }
@@ -64,6 +70,7 @@ final class Allegiance {
     if (!knowsTerm || primary == self) {
       enter(other.term());
     }
+    inTouchUntil[other.copy()] = clockMillis.getAsLong() + IN_TOUCH_MILLIS;
     heardSinceStart.add(other.copy());
     knowsTerm |= heardSinceStart.size() == Shard.COPIES - 1;
   }
@@ -76,7 +83,9 @@ final class Allegiance {
     enter(beatTerm);
     knowsTerm = true;
     primary = beat.from();
-    needs = beat.alone() ? primary : Standing.NOBODY;
+    // While the third copy is in reach of this one, the two must stay free to choose.
+    boolean hearsThird = clockMillis.getAsLong() < inTouchUntil[Shard.COPIES - self - primary];
+    needs = beat.alone() && (beat.undisputed() || !hearsThird) ? primary : Standing.NOBODY;
     ledUntil = promisedUntil = clockMillis.getAsLong() + TIMEOUT_MILLIS;
     // The next sample may have been under way before this copy started.
     sampleToReach = Math.min(sampleToReach, beat.sample() + 2);
@@ -163,7 +172,13 @@ final class Allegiance {
     sampleToReach = positionToReach = UNKNOWN;
   }
 
-  /** It has been promoted, or an operator has said so. */
+  /** An operator has said that its disk has not gone back, and that it need wait for nobody. */
+  synchronized void takeOperatorsWord() {
+    whole = true;
+    needs = Standing.NOBODY;
+  }
+
+  /** It has been promoted, or has caught up. */
   synchronized void trustDisk() {
     whole = true;
   }

@@ -21,6 +21,12 @@ record History(List<Era> eras) {
     return eras.stream().filter(era -> era.start < position).mapToLong(Era::term).max().orElse(0);
   }
 
+  /** How much of the earlier log the last primary had. */
+  long lastFork() {
+    Era last = eras.get(eras.size() - 1);
+    return Math.max(last.start, last.received);
+  }
+
   boolean isInLastEra(long position) {
     return !eras.isEmpty() && eras.get(eras.size() - 1).start < position;
   }

@@ -120,7 +120,7 @@ public final class Keeper {
       } else if (own == null) {
         if (Files.deleteIfExists(node.dir().resolve(WHOLE)) && replica.isUsable()) {
           log.warn("An operator has stated that this copy's disk has not gone back");
-          allegiance.trustDisk();
+          allegiance.takeOperatorsWord();
         }
         replica.follow(allegiance.reign(DETACH_MILLIS));
       } else if (own.lasts()) {
@@ -146,6 +146,7 @@ public final class Keeper {
       spawn("checkpoint", this::checkpointSoon);
     }
     own.flushed(server.extendLease(own.leaseEndsAt()));
+    server.report(own.unfit());
   }
 
   /** PostgreSQL would take minutes over it, and until then this copy could not be rewound. */

@@ -1,5 +1,6 @@
 package dev.pmesh.local.keeper;
 
+import java.util.List;
 import dev.pmesh.local.keeper.Request.Beat;
 import dev.pmesh.local.keeper.Request.Kind;
 import dev.pmesh.local.keeper.Request.Mandate;
@@ -31,6 +32,7 @@ final class Leadership {
   private final long followableAt;
   private final AtomicLong leaseEnd;
   private final AtomicLongArray answeredAt = new AtomicLongArray(Shard.COPIES);
+  private final AtomicLongArray fitAt = new AtomicLongArray(Shard.COPIES);
   private volatile @Nullable Reign reign;
   private volatile Sample sample = new Sample(0, 0);
 
@@ -46,6 +48,7 @@ final class Leadership {
     this.followableAt = now + mandate.quietMillis();
     this.leaseEnd = new AtomicLong(now);
     shard.others(mandate.winner()).forEach(other -> answeredAt.set(other, now));
+    shard.others(mandate.winner()).forEach(other -> fitAt.set(other, now - ABSENT_MILLIS));
   }
 
   void start(Credentials store, Server server) {
@@ -68,6 +71,14 @@ final class Leadership {
 
   void flushed(long position) {
     sample = new Sample(sample.number + 1, position);
+  }
+
+  /** The standbys that could not vote for a successor now. */
+  List<String> unfit() {
+    return shard.others(mandate.winner()).stream()
+        .filter(other -> Keeper.millis() - fitAt.get(other) >= ABSENT_MILLIS)
+        .map(other -> shard.copies().get(other).name())
+        .toList();
   }
 
   /** Until when no other primary can commit, by the wall clock, which the server shares. */
@@ -100,7 +111,10 @@ final class Leadership {
           if (reply.granted()) {
             leaseEnd.accumulateAndGet(sent + LEASE_MILLIS, Math::max);
             delivered |= news != null;
-            undisputed = alone;
+            undisputed = alone && reply.standing().needs() == mandate.winner();
+            if (reply.standing().ready() && reply.standing().whole()) {
+              fitAt.set(to, Keeper.millis());
+            }
           }
         } catch (IOException e) {
           delivered = false;

@@ -22,7 +22,7 @@ record Ledger(int format, History history, Lineage lineage, String folder, State
 
   enum State {
     IN_USE,
-    /** The data is being replaced or has yet to catch up since, and counts for nothing. */
+    /** The data is being rewound or has yet to recover from that, and counts for nothing. */
     REBUILDING,
     /** It was the primary, and was shut down in good order. */
     CLOSED

@@ -33,6 +33,9 @@ final class Replica {
   /** A standby fetches the current log file twice before it confirms a new primary's commits. */
   private static final int SEGMENT_MB = 2;
 
+  /** The third copy gets this long to follow a new primary, since a rewind is so much quicker. */
+  private static final long THIRD_MILLIS = 3000;
+
   private static final long REST_MILLIS = 1000;
   private static final int FAILED_STARTS = 3;
 
@@ -49,11 +52,20 @@ final class Replica {
   /** Known only while it follows nobody. */
   private @Nullable Holding holding;
 
-  private CompletableFuture<Boolean> checkpoint = CompletableFuture.completedFuture(false);
+  private CompletableFuture<Source> checkpoint = CompletableFuture.completedFuture(Source.UNPREPARED);
   private long checkpointTerm;
   private long restAt;
   private long lastReplayed;
   private long movedAt;
+
+  /** The primary from which a copy is to be rebuilt. */
+  private enum Source {
+    UNPREPARED,
+    /** It may have the only other copy of this one's commits, so these must stay readable. */
+    ALONE,
+    /** The third copy has all that was committed before its term. */
+    HAS_STANDBY
+  }
 
   Replica(PostgresNode node, Shard shard, Server server, Ledger ledger, Allegiance allegiance) {
     this.node = node;
@@ -68,12 +80,17 @@ final class Replica {
     if (server.hasDied()) {
       throw new IOException("the server has ended");
     }
+    // The server would go on confirming commits, through its working directory.
+    if (followed != null && !(node.hasData() && ledger.folder().equals(folder()))) {
+      throw new IOException(node.data() + " was taken away or replaced");
+    }
     if (followed != null && (reign == null || reign.term() != followed.term())) {
       detach();
     }
     if (followed != null) {
       watch(followed);
     } else if (!isUsable() || (reign != null && failedStarts >= FAILED_STARTS)) {
+      allegiance.doubtDisk();
       allegiance.setReady(!isUsable());
       if (reign != null) {
         rebuild(reign, false);
@@ -170,8 +187,9 @@ final class Replica {
             && held.lineage().origin() == reign.lineage().origin()
             && !hasRivalTimeline(reign);
     if (!related || !reign.history().contains(held)) {
-      if (isPrepared(reign)) {
-        rebuild(reign, related);
+      Source source = prepare(reign);
+      if (source != Source.UNPREPARED) {
+        rebuild(reign, related && source == Source.HAS_STANDBY);
       }
       return;
     }
@@ -183,15 +201,28 @@ final class Replica {
   /**
    * A rebuild needs a checkpoint, which can take a minute. Until then, this copy can still vote.
    */
-  private boolean isPrepared(Reign reign) {
-    if (checkpointTerm != reign.term() || !checkpoint.getNow(true)) {
-      String primary = shard.copies().get(reign.primary()).address();
+  private Source prepare(Reign reign) {
+    Source known = checkpoint.getNow(Source.UNPREPARED);
+    if (checkpointTerm != reign.term() || (checkpoint.isDone() && known == Source.UNPREPARED)) {
       checkpointTerm = reign.term();
       checkpoint =
-          CompletableFuture.supplyAsync(
-              () -> node.checkpoints(primary), task -> Keeper.spawn("checkpoint", task));
+          CompletableFuture.supplyAsync(() -> ask(reign), task -> Keeper.spawn("checkpoint", task));
     }
-    return checkpoint.getNow(false);
+    return checkpoint.getNow(Source.UNPREPARED);
+  }
+
+  private Source ask(Reign reign) {
+    String primary = shard.copies().get(reign.primary()).address();
+    if (!node.checkpoints(primary)) {
+      return Source.UNPREPARED;
+    }
+    String third = shard.copies().get(shard.third(reign.primary(), node.name())).name();
+    for (long end = Keeper.millis() + THIRD_MILLIS; Keeper.millis() < end; Keeper.pause(100)) {
+      if (node.findsStandbyPast(primary, third, reign.history().lastFork())) {
+        return Source.HAS_STANDBY;
+      }
+    }
+    return Source.ALONE;
   }
 
   private void rebuild(Reign reign, boolean byRewinding) throws IOException {
@@ -210,7 +241,9 @@ final class Replica {
     if (!rewound) {
       node.copyFrom(primary.address());
     }
-    save(Ledger.of(reign.history(), reign.lineage(), folder(), State.REBUILDING));
+    // A whole copy brings the log that it needs. A rewound one has yet to fetch it.
+    State state = rewound ? State.REBUILDING : State.IN_USE;
+    save(Ledger.of(reign.history(), reign.lineage(), folder(), state));
     failedStarts = 0;
     if (allegiance.standing().term() == reign.term()) {
       begin(reign);
@@ -232,13 +265,16 @@ final class Replica {
       }
       return;
     }
+    if (ledger.state() == State.REBUILDING) {
+      save(ledger.in(State.IN_USE));
+      server.assume(following(reign));
+    }
     Progress now = server.progress();
     boolean streaming = now.timeline() == Collections.max(reign.timelines().keySet());
     if (!allegiance.standing().whole()
         && streaming
         && ledger.history().isInLastEra(now.replayed())
         && allegiance.isCaughtUp(reign.term(), now.received())) {
-      save(ledger.in(State.IN_USE));
       allegiance.trustDisk();
       allegiance.setReady(true);
       log.info("Caught up");
@@ -264,6 +300,7 @@ final class Replica {
 
   private Holding holding() throws IOException, SQLException {
     if (!isUsable()) {
+      allegiance.doubtDisk();
       return Holding.NOTHING;
     }
     if (holding == null) {
@@ -309,8 +346,10 @@ final class Replica {
     holding = null;
   }
 
+  /** Data that counts for nothing in an election must confirm no commit, so it goes unnamed. */
   private Map<String, String> following(Reign reign) {
-    return Map.of("primary_conninfo", node.wayTo(shard.copies().get(reign.primary()).address()));
+    String way = node.wayTo(shard.copies().get(reign.primary()).address());
+    return Map.of("primary_conninfo", isUsable() ? way : way + " application_name=-rewound");
   }
 
   /** Two primaries in a row may number their timelines alike, and PostgreSQL cannot tell. */

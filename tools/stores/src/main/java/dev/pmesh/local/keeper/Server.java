@@ -204,6 +204,12 @@ final class Server {
     return Long.parseLong(query("SELECT pg_current_wal_flush_lsn() - '0/0'"));
   }
 
+  /** Names the standbys that cannot vote, where {@code pmesh status} looks for them. */
+  void report(List<String> unfit) throws SQLException {
+    // The driver sends nothing if the name stays the same.
+    session().setClientInfo("ApplicationName", "keeper misses: " + String.join(" and ", unfit));
+  }
+
   private void awaitFalse(String sql) throws SQLException {
     while (query(sql).equals("t")) {
       LockSupport.parkNanos(2_000_000);

@@ -76,6 +76,10 @@ public record Shard(List<Copy> copies) {
         .orElseThrow(() -> new IllegalArgumentException(name + " is not among " + copies));
   }
 
+  int third(int one, String other) {
+    return COPIES - one - indexOf(other);
+  }
+
   List<Integer> others(int index) {
     return List.of((index + 1) % COPIES, (index + 2) % COPIES);
   }

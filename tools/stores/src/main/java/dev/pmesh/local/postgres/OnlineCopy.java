@@ -65,7 +65,8 @@ final class OnlineCopy {
   }
 
   private static void copy(PreparedStatement chunks, Path to) throws SQLException, IOException {
-    chunks.setFetchSize(16);
+    // A keeper has a small heap, and each megabyte comes as two of text.
+    chunks.setFetchSize(2);
     try (ResultSet chunk = chunks.executeQuery()) {
       while (chunk.next()) {
         Path path = to.resolve(chunk.getString(1)).normalize();

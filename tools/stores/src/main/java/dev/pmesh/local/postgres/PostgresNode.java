@@ -1,5 +1,6 @@
 package dev.pmesh.local.postgres;
 
+import java.sql.PreparedStatement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
@@ -237,6 +238,20 @@ public final class PostgresNode {
         Statement sql = server.createStatement();
         var answer = sql.executeQuery("SELECT 1 WHERE pg_is_in_recovery()")) {
       return answer.next();
+    }
+  }
+
+  /** Whether another server says that a standby of some name has its log beyond a position. */
+  public boolean findsStandbyPast(String address, String standby, long position) {
+    String query =
+        "SELECT 1 FROM pg_stat_replication WHERE application_name = ? AND flush_lsn - '0/0' > ?";
+    try (Connection server = other(address).connect();
+        PreparedStatement sql = server.prepareStatement(query)) {
+      sql.setString(1, standby);
+      sql.setLong(2, position);
+      return sql.executeQuery().next();
+    } catch (SQLException down) {
+      return false;
     }
   }
 

@@ -145,6 +145,48 @@ class FailoverTest {
         .isNotEqualTo(lineage);
   }
 
+  @Test
+  void standbyWhoseDataIsTakenAwayStopsConfirmingAndIsRebuilt() throws Exception {
+    Node first = primary(nodes);
+    Node emptied = without(first).get(0);
+    shell("mv %s %s", emptied.server.data(), dir.resolve("bad"));
+    eventually(() -> emptied.server.hasData());
+    awaitServing(nodes);
+    write(nodes);
+    eventually(() -> run(emptied, "SELECT count(*) FROM t").equals("" + rows));
+  }
+
+  @Test
+  void oldPrimaryIsNotRewoundWhileOnlyTheNewOneHasItsCommits() throws Exception {
+    Node old = primary(nodes);
+    signal("STOP", old);
+    write(without(old));
+    Node next = primary(without(old));
+    Node third = without(old).stream().filter(node -> !node.equals(next)).findAny().orElseThrow();
+    third.keeper.kill();
+    run(old, "SET synchronous_commit = local; INSERT INTO t VALUES (-1)");
+    Path log = old.keeper.launch().log();
+    int seen = Files.readString(log).length();
+    signal("CONT", old);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .pollInterval(Duration.ofMillis(5))
+        .until(() -> Files.readString(log).indexOf("Following", seen) >= 0);
+
+    // Whatever the third copy lacked, the old primary's folder is now the only one to have it.
+    next.keeper.kill();
+    shell("rm -r %s %s", next.server.dir(), third.server.dir());
+    next.keeper.start();
+    third.keeper.start();
+    write(nodes);
+  }
+
+  /** Reaches the keeper, and not its server. */
+  private static void signal(String signal, Node node) throws Exception {
+    var kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + node.keeper.pid());
+    assertThat(kill.start().waitFor()).isZero();
+  }
+
   /** Adds a row on whichever is the primary, and finds all the earlier ones there. */
   private void write(List<Node> among) throws SQLException {
     Node primary = primary(among);

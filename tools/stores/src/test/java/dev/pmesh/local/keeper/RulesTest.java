@@ -88,6 +88,30 @@ class RulesTest {
   }
 
   @Test
+  void standbyThatHearsTheOtherStaysFreeToChooseWithIt() {
+    meetBoth(5);
+    Beat alone = new Beat(0, null, 0, 0, true, false);
+    assertThat(standby.hear(5, alone)).isTrue();
+    assertThat(standby.standing().needs()).isEqualTo(NOBODY);
+    now += 60_000;
+    assertThat(standby.hear(5, alone)).isTrue();
+    assertThat(standby.standing().needs()).isZero();
+    // The primary now relies on it.
+    meetBoth(5);
+    assertThat(standby.hear(5, beat(1, true))).isTrue();
+    assertThat(standby.standing().needs()).isZero();
+  }
+
+  @Test
+  void operatorsWordEndsTheWaitForAPrimaryThatWasAlone() {
+    assertThat(standby.hear(5, beat(0, true))).isTrue();
+    standby.takeOperatorsWord();
+    assertThat(standby.standing())
+        .returns(true, Standing::whole)
+        .returns(NOBODY, Standing::needs);
+  }
+
+  @Test
   void catchingUpIsMeasuredByASampleFromAfterTheStart() {
     meetBoth(5);
     assertThat(standby.hear(5, beat(7, false)) && standby.hear(5, beat(8, false))).isTrue();

@@ -128,7 +128,14 @@ public final class Database implements AutoCloseable {
       throw new SQLException("the schema or the server changed", STALE);
     }
     if (now.lease != null && now.lease.hasRunOut()) {
-      now.lease.renew(spare, schema);
+      try {
+        now.lease.renew(spare, schema);
+      } catch (SQLException e) {
+        if (RestoreToken.REPLACED.equals(e.getSQLState())) {
+          servers.rotate();
+        }
+        throw e;
+      }
     }
   }
 

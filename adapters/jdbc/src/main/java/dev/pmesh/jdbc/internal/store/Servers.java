@@ -38,7 +38,9 @@ public final class Servers {
 
   /** Starts with the next server, since the driver takes the first that calls itself a primary. */
   synchronized void rotate() {
-    if (listed != null && !followsKeepers()) {
+    if (listed instanceof ShardDataSource shard && shard.followsKeepers()) {
+      shard.suspectPrimary();
+    } else if (listed != null) {
       first = (first + 1) % count();
       current = copy(listed, first, count());
     }
