@@ -185,6 +185,7 @@ public final class Enrolment {
     }
     if (Installation.exists(Access.on(operator))) {
       migrate(operator);
+      Scripts.repair(operator);
     } else {
       Scripts.install(operator, name);
     }

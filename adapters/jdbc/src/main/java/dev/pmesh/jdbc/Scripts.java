@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Dependencies;
 import dev.pmesh.jdbc.internal.store.Installation;
@@ -28,6 +29,27 @@ final class Scripts {
   /** Stands in a script for the query that guards send as text. */
   private static final String STEP = "{dependencies.sql}";
 
+  /** A dump has the keys after all rows. */
+  private static final String FINISHED =
+      """
+      SELECT 1 FROM pg_constraint WHERE contype = 'p' AND conrelid IN (
+        SELECT to_regclass('pmesh.' || name) FROM unnest('{meanings,tables,tokens,tombstones}'::text[]) name)
+      HAVING count(*) = 4""";
+
+  private static final String UNWATCHED =
+      """
+      SELECT 1 FROM pg_event_trigger WHERE evtenabled IN ('O', 'A') AND evtname IN
+        ('pmesh_ddl', 'pmesh_drop', 'pmesh_before_alter', 'pmesh_alter', 'pmesh_column_rewrite')
+      HAVING count(*) < 5""";
+
+  private static final String UNGRANTED =
+      "SELECT 1 WHERE NOT has_schema_privilege('pmesh_guard', 'pmesh', 'USAGE')";
+
+  private static final String LOST_GRANTS =
+      """
+      SELECT format('GRANT SELECT, INSERT, UPDATE, DELETE ON %s TO pmesh_guard', rel)
+      FROM pmesh.tables JOIN pg_class c ON c.oid = rel WHERE relacl IS NULL""";
+
   private Scripts() {}
 
   static void install(Connection operator, String name) throws SQLException {
@@ -49,17 +71,7 @@ final class Scripts {
     }
     Roles.createGroups(operator);
     try {
-      Queries.inTransaction(
-          operator,
-          () -> {
-            run(operator, List.of("reopen.sql", "format-1-tables.sql"));
-            run(operator, FORMAT);
-            run(operator, List.of("format-1-guards.sql"));
-            return Queries.run(
-                operator,
-                "INSERT INTO pmesh.state SELECT ?, name, migrated FROM pmesh.state",
-                Installation.VERSION);
-          });
+      Queries.inTransaction(operator, () -> leaveFormatOne(operator));
     } catch (SQLException e) {
       throw Closing.ifBusy(e);
     }
@@ -77,6 +89,47 @@ final class Scripts {
             return Queries.run(operator, "SELECT pmesh.new_epoch()");
           });
     }
+  }
+
+  /** Gives the schema back the event triggers and grants that a restore left out. */
+  static void repair(Connection operator) throws SQLException {
+    Access access = Access.on(operator);
+    if (access.run(FINISHED).isEmpty()) {
+      throw new SQLException(
+          "the schema pmesh is from a restore that has not ended: wait for it, or restore again",
+          "55000");
+    }
+    Roles.createGroups(operator);
+    boolean unwatched = !access.run(UNWATCHED).isEmpty();
+    if (unwatched || !access.run(UNGRANTED).isEmpty()) {
+      boolean formatOne = access.run("SELECT version FROM pmesh.state").equals(List.of("1"));
+      Queries.inTransaction(
+          operator,
+          () -> {
+            if (formatOne) {
+              leaveFormatOne(operator);
+            } else {
+              run(operator, List.of("reopen.sql"));
+              run(operator, FORMAT);
+            }
+            run(operator, unwatched ? List.of("unseen.sql") : List.of());
+            return Queries.run(operator, "SELECT pmesh.new_epoch()");
+          });
+    }
+    for (String grant : Queries.run(operator, LOST_GRANTS)) {
+      Queries.run(operator, grant);
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private static List<String> leaveFormatOne(Connection operator) throws SQLException {
+    run(operator, List.of("reopen.sql", "format-1-tables.sql"));
+    run(operator, FORMAT);
+    run(operator, List.of("format-1-guards.sql"));
+    return Queries.run(
+        operator,
+        "INSERT INTO pmesh.state SELECT ?, name, migrated FROM pmesh.state",
+        Installation.VERSION);
   }
 
   private static void run(Connection operator, List<String> scripts) throws SQLException {

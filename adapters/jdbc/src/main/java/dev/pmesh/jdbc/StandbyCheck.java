@@ -1,11 +1,11 @@
 package dev.pmesh.jdbc;
 
-import java.time.Duration;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.jdbc.internal.store.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 

@@ -7,5 +7,5 @@ SET LOCAL pmesh.busy = on;
 DROP EVENT TRIGGER IF EXISTS pmesh_before_alter;
 DROP EVENT TRIGGER IF EXISTS pmesh_alter;
 DROP EVENT TRIGGER IF EXISTS pmesh_column_rewrite;
-DROP EVENT TRIGGER pmesh_drop;
-DROP EVENT TRIGGER pmesh_ddl;
+DROP EVENT TRIGGER IF EXISTS pmesh_drop;
+DROP EVENT TRIGGER IF EXISTS pmesh_ddl;

@@ -102,6 +102,18 @@ BEGIN
   END IF;
 END $$;
 
+-- Puts tables in doubt for labels that the control plane knows and they lack.
+CREATE OR REPLACE FUNCTION pmesh.cast_doubt(keys text[], labels text[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE pmesh.tables t SET doubt = pmesh.merge(doubt, given.label)
+  FROM unnest(keys, labels) given (key, label)
+  WHERE t.key = given.key AND NOT pmesh.covers(floor || ',' || doubt || ',-', given.label);
+  IF FOUND THEN
+    PERFORM pmesh.new_epoch();
+  END IF;
+END $$;
+
 -- Runs with the caller's rights, which only an operator has.
 CREATE OR REPLACE FUNCTION pmesh.lift_doubt() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
@@ -54,6 +56,24 @@ class OperationsTest extends OnDatabase {
       // The other tests share this server's roles.
       Site.run(operator, "DROP ROLE \"" + String.join("\", \"", admitted) + "\"");
     }
+  }
+
+  @Test
+  void aServiceWithANameTooLongForARoleKeepsNoOtherFromBeingShutOut() throws SQLException {
+    Policy next =
+        Policy.EMPTY.next(Site.POLICY.replace("  matcher: {", "  " + "m".repeat(56) + ": {"));
+    try (Connection operator = site.operator()) {
+      assertThat(Roles.follow(operator, next)).containsExactly("service:matcher");
+    }
+    assertFails("55000", () -> site.ask("matcher", "SELECT id FROM notes"));
+    assertThat(site.ask("app", "SELECT id FROM notes").rows()).isEmpty();
+  }
+
+  @Test
+  void enrolmentShutsOutARoleThatCouldReadBefore() throws SQLException {
+    site.create("CREATE TABLE t_old (id int); GRANT SELECT ON t_old TO pg_monitor");
+    List<String> reads = site.admin("SELECT has_table_privilege('pg_monitor', 't_old', 'SELECT')");
+    ExpectedFailure.of("K53", () -> assertThat(reads).containsExactly("f"));
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.pmesh.jdbc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -25,6 +26,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -224,6 +226,97 @@ class RecoveryTest {
     site.mesh.foundAnew(Site.POLICY.replace("religion", "zeal").replace("clicks", "taps"));
     assertThatThrownBy(site::vouch).hasMessageContaining("other ids");
     OnDatabase.assertFails("55000", () -> site.ask("ads", "SELECT id FROM notes WHERE id = 1"));
+  }
+
+  @Test
+  void aPurposeThatIsNewerThanTheBackupLeavesTheDatabaseOpen() throws Exception {
+    start(false);
+    site.mesh.backUpControl();
+    String later =
+        Site.POLICY.replace("ads]\ncategories", "ads, research]\ncategories")
+            + "  survey: {categories: [], purposes: [research]}\n";
+    site.mesh.apply(later);
+    try (Scope zone = site.mesh.enforcer("app").enter("survey")) {
+      Site.run(site.connection("app"), "INSERT INTO notes (id) VALUES (4)");
+    }
+    site.mesh.restoreControl(later);
+    site.vouch();
+    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 1").rows()).hasSize(1);
+    assertThatThrownBy(() -> site.ask("ads", "SELECT id FROM notes WHERE id = 4"))
+        .isInstanceOf(BlockedException.class);
+  }
+
+  @Test
+  void aBackupThatIsRestoredTwiceLeavesOtherTablesOpen() throws Exception {
+    start(false);
+    site.mesh.backUpControl();
+    String health = "  health: {owner: privacy, allow: [matchmaking]}\n";
+    site.mesh.restoreControl(Site.POLICY.replace("opt_outs", health + "opt_outs"));
+    site.vouch();
+    site.write(RAISE, "health");
+    String both = health.replace("health", "age") + health;
+    site.mesh.restoreControl(Site.POLICY.replace("opt_outs", both + "opt_outs"));
+    ExpectedFailure.of(
+        "backup-restored-twice", () -> assertThatCode(site::vouch).doesNotThrowAnyException());
+  }
+
+  @Test
+  void aCrashAfterACorrectionBlocksNoScan() throws Exception {
+    start(false);
+    site.write(RAISE, "religion");
+    try (Connection operator = site.operator()) {
+      new Correction(site.mesh.enforcer("app"), operator, "not_religion").table("notes");
+    }
+    onA.kill();
+    server.start(a);
+    site.reconnect();
+    assertInDoubt(() -> site.ask("ads", "SELECT count(*) FROM notes"));
+    site.vouch();
+    assertThat(site.ask("ads", "SELECT count(*) FROM notes").rows()).containsExactly("3");
+  }
+
+  @Test
+  void aRollbackThatAnOperatorVouchedForKeepsLabels() throws Exception {
+    start(false);
+    byte[] mark = snapshotAndLoseWrites();
+    onA.kill();
+    rollBack(mark);
+    server.start(a);
+    site.vouch();
+    site.reconnect();
+    List<String> label = site.labelOf("notes", 1);
+    ExpectedFailure.of("K27", () -> assertThat(label).contains("religion"));
+  }
+
+  @Test
+  void aStandbyThatWasRebuiltSinceTheLastWriteKeepsExactLabels() throws Exception {
+    start(true);
+    site.write(RAISE, "religion");
+    site.source("app").close();
+    onB.stop();
+    b.cloneFrom(a.address());
+    server.start(b);
+    await().atMost(PATIENCE).until(() -> !site.admin("TABLE pg_stat_replication").isEmpty());
+    onA.kill();
+    b.promote();
+    List<String> label = site.ask("matcher", "SELECT id FROM notes WHERE id = 2").label();
+    ExpectedFailure.of("rebuilt-standby-distrusted", () -> assertThat(label).isEmpty());
+  }
+
+  @Test
+  void aWriteWithNoTimeoutEndsThoughTheOnlyStandbyIsDown() throws Exception {
+    start(true);
+    site.write(RAISE);
+    onB.kill();
+    FutureTask<Site.Answer> write = new FutureTask<>(() -> site.write(RAISE));
+    new Thread(write).start();
+    String waiting =
+        "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE '%sikh%'";
+    await().atMost(PATIENCE).until(() -> write.isDone() || !site.admin(waiting).isEmpty());
+    boolean ended = write.isDone();
+    server.start(b);
+    await().atMost(PATIENCE).until(write::isDone);
+    ExpectedFailure.of("K39", () -> assertThat(ended).isTrue());
   }
 
   @Test

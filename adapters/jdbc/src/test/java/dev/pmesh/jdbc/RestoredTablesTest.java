@@ -2,7 +2,9 @@ package dev.pmesh.jdbc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.postgres.Binaries;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
@@ -130,6 +132,38 @@ class RestoredTablesTest extends OnDatabase {
     restore("-e");
     assertBlocked(() -> site.ask("ads", NOTE));
     assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void enrolmentMendsADumpThatLacksTheEventTriggersOrTheGrants(boolean triggers) throws Exception {
+    dump(triggers ? new String[] {"-npublic", "-npmesh"} : new String[] {"-x"});
+    site.write(RAISE, "religion");
+    site.admin("DROP SCHEMA pmesh CASCADE; DROP TABLE members, notes, ads_picks, t_open");
+    restore();
+    assertThatThrownBy(() -> site.ask("ads", OPEN)).isInstanceOf(Exception.class);
+    site.create("SELECT");
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+    assertBlocked(() -> site.ask("ads", NOTE));
+    assertThat(site.admin("SELECT FROM pg_event_trigger")).hasSize(5);
+  }
+
+  @Test
+  void aRestoreThatWasCutShortIsNotEnrolled() throws Exception {
+    dump();
+    site.admin("DROP SCHEMA pmesh CASCADE; DROP TABLE members, notes, ads_picks, t_open");
+    restore("--section=pre-data", "--section=data");
+    assertThatThrownBy(() -> site.create("SELECT")).hasMessageContaining("restore again");
+  }
+
+  @Test
+  void rowsThatASuperuserCopiesBackIntoAnEnrolledTableKeepTheirLabels() throws Exception {
+    dump("-tnotes", "--data-only");
+    site.write(RAISE, "religion");
+    site.admin("TRUNCATE notes");
+    restore("-e");
+    List<String> label = site.labelOf("notes", 1);
+    ExpectedFailure.of("K61", () -> assertThat(label).contains("religion"));
   }
 
   private void dump(String... options) throws IOException, InterruptedException {

@@ -13,30 +13,43 @@ final class Meanings {
   private static final int MASK = (1 << Policy.MEANING_BITS) - 1;
 
   private final List<String> categoryNames;
+  private final List<String> purposeNames;
   private final int[] categories;
   private final int[] purposes;
 
   Meanings(Rules rules) {
     categoryNames = rules.categories().names();
     categories = runningChecksums(categoryNames);
-    purposes = runningChecksums(rules.purposes().names());
+    purposeNames = rules.purposes().names();
+    purposes = runningChecksums(purposeNames);
   }
 
   /** The label's ids must all be known. */
   int of(Label label) {
-    int purposeLimit = 0;
+    return (categories[label.limit] + 31 * purposes[purposeLimit(label)]) & MASK;
+  }
+
+  /**
+   * Whether a restore set the label's highest category aside, which bars it from every purpose, or
+   * its highest purpose, which no destination has.
+   */
+  boolean isSetAside(Label label) {
+    return isSetAside(categoryNames, label.limit) || isSetAside(purposeNames, purposeLimit(label));
+  }
+
+  private static boolean isSetAside(List<String> names, int limit) {
+    return limit > 0 && Succession.isSetAside(names.get(limit - 1));
+  }
+
+  private static int purposeLimit(Label label) {
+    int limit = 0;
     if (label.declared != null) {
       for (String path : label.declared.paths) {
         // A purpose gets its id after its ancestors have theirs.
-        purposeLimit = Math.max(purposeLimit, path.charAt(path.length() - 1) + 1);
+        limit = Math.max(limit, path.charAt(path.length() - 1) + 1);
       }
     }
-    return (categories[label.limit] + 31 * purposes[purposeLimit]) & MASK;
-  }
-
-  /** Whether a restore set the label's highest category aside, which bars it from every purpose. */
-  boolean isSetAside(Label label) {
-    return label.limit > 0 && Succession.isSetAside(categoryNames.get(label.limit - 1));
+    return limit;
   }
 
   /** Whether each id of the earlier section has the same name in the later, or is set aside. */

@@ -180,8 +180,8 @@ public final class Policy {
 
   /**
    * Whether a label that was stored with this {@link #meaning} is safe to read. It is not if the
-   * roots have since lost their state and given its ids to other names. One with a category that a
-   * restore set aside is safe, as it reaches no purpose.
+   * roots have since lost their state and given its ids to other names. One with a category or a
+   * purpose that a restore set aside is safe, as that id reaches no destination.
    *
    * @throws IllegalArgumentException unless this version {@link #knows} the label
    */

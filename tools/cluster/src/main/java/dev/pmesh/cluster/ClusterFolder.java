@@ -56,15 +56,17 @@ public record ClusterFolder(Path dir) {
     return credentials(new Identity(role, role.unit()));
   }
 
-  /** Credentials for an identity, issued by the cluster's authority when first asked for. */
+  /** Credentials for an identity, which the cluster's authority issues and renews as needed. */
   public Credentials credentials(Identity identity, String... hosts) {
     String name = URLEncoder.encode(identity.name(), StandardCharsets.UTF_8);
     Path folder = dir.resolve("credentials").resolve(identity.role().unit() + "-" + name);
-    synchronized (ClusterFolder.class) {
-      return Files.exists(folder.resolve("cert.pem"))
-          ? Credentials.load(folder)
-          : authority().issue(identity, folder, hosts);
-    }
+    return Files.exists(folder.resolve("cert.pem")) && !Files.isReadable(authorityKey())
+        ? Credentials.load(folder)
+        : authority().keepIssued(identity, folder, hosts);
+  }
+
+  private Path authorityKey() {
+    return authorityDir().resolve("ca-key.pem");
   }
 
   void prepare(Topology topology) {

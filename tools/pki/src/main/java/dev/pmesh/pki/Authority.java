@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -23,6 +24,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -80,7 +84,13 @@ public final class Authority {
     Path keyFile = dir.resolve(KEY_FILE);
     try {
       if (!existsIn(dir)) {
-        create(certFile, keyFile);
+        PemFiles.alone(
+            dir,
+            () -> {
+              if (!existsIn(dir)) {
+                create(certFile, keyFile);
+              }
+            });
       }
       try (InputStream cert = Files.newInputStream(certFile);
           InputStream key = Files.newInputStream(keyFile)) {
@@ -101,6 +111,64 @@ public final class Authority {
    * @param hosts names and addresses, besides loopback, for clients that verify a server's address
    */
   public Credentials issue(Identity identity, Path dir, String... hosts) {
+    return issueIf(() -> true, identity, dir, hosts);
+  }
+
+  /**
+   * The credentials in a folder. It first issues them if there are none, and again if they are this
+   * authority's and either are in the last tenth of their life or have the wrong key.
+   */
+  public Credentials keepIssued(Identity identity, Path dir, String... hosts) {
+    return isDue(dir) ? issueIf(() -> isDue(dir), identity, dir, hosts) : Credentials.load(dir);
+  }
+
+  private boolean isDue(Path dir) {
+    try (InputStream in = Files.newInputStream(dir.resolve("cert.pem"))) {
+      X509Certificate[] chain = CertificateUtils.getX509Certificates(in);
+      if (chain.length == 0
+          || !chain[0].getIssuerX500Principal().equals(certificate.getSubjectX500Principal())) {
+        return false;
+      }
+      Instant end = chain[0].getNotAfter().toInstant();
+      Duration life = Duration.between(chain[0].getNotBefore().toInstant(), end);
+      return Instant.now().isAfter(end.minus(life.dividedBy(10))) || !opens(dir);
+    } catch (NoSuchFileException none) {
+      return true;
+    } catch (IOException | CertificateException reportedByLoad) {
+      return false;
+    }
+  }
+
+  private static boolean opens(Path dir) {
+    try {
+      var unused = Credentials.load(dir);
+      return true;
+    } catch (IllegalArgumentException broken) {
+      return false;
+    }
+  }
+
+  private Credentials issueIf(BooleanSupplier due, Identity identity, Path dir, String... hosts) {
+    AtomicReference<Credentials> issued = new AtomicReference<>();
+    try {
+      PemFiles.alone(
+          dir,
+          () -> {
+            if (due.getAsBoolean()) {
+              write(identity, dir, hosts);
+            }
+            issued.set(Credentials.load(dir));
+          });
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write credentials to " + dir + ": " + e, e);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot issue a certificate for " + identity, e);
+    }
+    return Objects.requireNonNull(issued.get());
+  }
+
+  private void write(Identity identity, Path dir, String... hosts)
+      throws IOException, GeneralSecurityException {
     X500Name subject =
         new X500NameBuilder()
             .addRDN(BCStyle.OU, identity.role().unit())
@@ -112,23 +180,15 @@ public final class Authority {
             .distinct()
             .map(Authority::hostName)
             .toArray(GeneralName[]::new);
-    try {
-      KeyPair pair = newKeyPair();
-      X509v3CertificateBuilder draft =
-          draft(issuer, subject, pair.getPublic(), CERTIFICATE_LIFE)
-              .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
-              .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
-      if (!isTrustedBy(dir.resolve("ca.pem"))) {
-        PemFiles.writeCertificate(dir.resolve("ca.pem"), certificate.getEncoded());
-      }
-      PemFiles.writeKey(dir.resolve("key.pem"), pair.getPrivate());
-      PemFiles.writeCertificate(dir.resolve("cert.pem"), sign(draft, key));
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write credentials to " + dir + ": " + e, e);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("cannot issue a certificate for " + identity, e);
+    KeyPair pair = newKeyPair();
+    X509v3CertificateBuilder draft =
+        draft(issuer, subject, pair.getPublic(), CERTIFICATE_LIFE)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+            .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+    if (!isTrustedBy(dir.resolve("ca.pem"))) {
+      PemFiles.writeCertificate(dir.resolve("ca.pem"), certificate.getEncoded());
     }
-    return Credentials.load(dir);
+    PemFiles.writePair(dir, pair.getPrivate(), sign(draft, key));
   }
 
   private boolean isTrustedBy(Path authorities) throws IOException {

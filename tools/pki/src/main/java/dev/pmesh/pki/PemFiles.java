@@ -1,12 +1,15 @@
 package dev.pmesh.pki;
 
+import dev.pmesh.protocol.tls.Credentials;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
@@ -14,6 +17,30 @@ import org.bouncycastle.util.io.pem.PemWriter;
 /** Replaces PEM files whole and durably, so that a running node never reads half of one. */
 final class PemFiles {
   private PemFiles() {}
+
+  interface Change {
+    void make() throws IOException, GeneralSecurityException;
+  }
+
+  /** Changes a folder while no other thread or process does. */
+  static synchronized void alone(Path dir, Change change)
+      throws IOException, GeneralSecurityException {
+    Path file = Files.createDirectories(dir).resolve(".lock");
+    try (FileChannel channel =
+            FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileLock lock = channel.lock()) {
+      change.make();
+    }
+  }
+
+  /** Wherever this is cut short, the folder has a certificate for its key. */
+  static void writePair(Path dir, PrivateKey key, byte[] certificate) throws IOException {
+    Path next = dir.resolve(Credentials.NEXT_CERTIFICATE);
+    writeCertificate(next, certificate);
+    writeKey(dir.resolve("key.pem"), key);
+    writeCertificate(dir.resolve("cert.pem"), certificate);
+    Files.deleteIfExists(next);
+  }
 
   static void writeCertificate(Path file, byte[] der) throws IOException {
     write(file, new PemObject("CERTIFICATE", der), "rw-r--r--");

@@ -2,15 +2,22 @@ package dev.pmesh.pki;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLServerSocket;
@@ -71,6 +78,74 @@ class MutualTlsTest {
 
     assertThatThrownBy(() -> Credentials.load(first.dir()))
         .hasMessageContaining("key.pem is not the key of");
+  }
+
+  @Test
+  void aRenewalThatWasCutShortLeavesTheOldPairOrTheNew() throws IOException {
+    Credentials folder = issue("ca", RANKER);
+    byte[] oldKey = Files.readAllBytes(folder.keyFile());
+    byte[] oldCertificate = Files.readAllBytes(folder.certFile());
+    // A folder in the way stops the renewal between the key and the certificate.
+    Files.delete(folder.certFile());
+    Files.createDirectory(folder.certFile());
+    assertThatThrownBy(() -> issue("ca", RANKER)).hasMessageContaining("cannot write");
+    Files.delete(folder.certFile());
+    Files.write(folder.certFile(), oldCertificate);
+    byte[] newKey = Files.readAllBytes(folder.keyFile());
+
+    Files.write(folder.keyFile(), oldKey);
+    assertThat(Credentials.load(folder.dir()).certFile()).hasBinaryContent(oldCertificate);
+    Files.write(folder.keyFile(), newKey);
+    assertThat(Files.readAllBytes(Credentials.load(folder.dir()).certFile()))
+        .isNotEqualTo(oldCertificate);
+  }
+
+  @Test
+  void processesThatFirstNeedCredentialsTogetherShareOnePair() throws Exception {
+    List<String> command =
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            MutualTlsTest.class.getName(),
+            dir.toString());
+    List<Process> all = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      all.add(new ProcessBuilder(command).redirectError(Redirect.DISCARD).start());
+    }
+    for (Process process : all) {
+      assertThat(process.inputReader().readLine()).isEqualTo("ready");
+    }
+    for (Process process : all) {
+      process.getOutputStream().close();
+    }
+    Set<String> serials = new HashSet<>();
+    for (Process process : all) {
+      serials.add(process.inputReader().readLine());
+      assertThat(process.waitFor()).isZero();
+    }
+    assertThat(serials).containsExactly(serial(Credentials.load(dir.resolve("ranker"))));
+  }
+
+  /** One of those processes. It begins when its input ends. */
+  public static void main(String[] args) throws IOException {
+    System.out.println("ready");
+    System.in.readAllBytes();
+    Authority authority = Authority.open(Path.of(args[0], "ca"));
+    System.out.println(serial(authority.keepIssued(RANKER, Path.of(args[0], "ranker"))));
+  }
+
+  private static String serial(Credentials credentials) {
+    return credentials.keyManager().getCertificateChain("self")[0].getSerialNumber().toString();
+  }
+
+  @Test
+  void aCertificateThatWasReplacedNoLongerGetsIn() throws Exception {
+    Credentials stolen = Authority.open(dir.resolve("ca")).issue(ADS, dir.resolve("stolen"));
+    issue("ca", ADS);
+    Credentials server = issue("ca", RANKER);
+    Throwable refusal = catchThrowable(() -> callerSeenBy(server, stolen, RANKER));
+    ExpectedFailure.of("K50", () -> assertThat(refusal).isNotNull());
   }
 
   @Test

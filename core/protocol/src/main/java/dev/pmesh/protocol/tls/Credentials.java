@@ -2,10 +2,14 @@ package dev.pmesh.protocol.tls;
 
 import com.google.common.base.Suppliers;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateExpiredException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
@@ -21,6 +25,9 @@ import org.slf4j.LoggerFactory;
  * replaced files within two seconds, so certificates rotate without a restart.
  */
 public final class Credentials {
+  /** Where a renewal keeps the new certificate until its key is in place. */
+  public static final String NEXT_CERTIFICATE = "cert.next.pem";
+
   private static final Logger log = LoggerFactory.getLogger(Credentials.class);
 
   private final Path dir;
@@ -31,14 +38,19 @@ public final class Credentials {
 
   private Credentials(Path dir) throws IOException, GeneralSecurityException {
     this.dir = dir.toAbsolutePath();
-    this.lastGood = KeyMaterial.read(caFile(), certFile(), keyFile());
+    this.lastGood = readFinishingRenewal();
+    Instant end = lastGood.chain().get(0).getNotAfter().toInstant();
+    if (end.isBefore(Instant.now())) {
+      throw new CertificateExpiredException(certFile() + " expired at " + end);
+    }
     this.identity = lastGood.identity();
   }
 
   /**
    * Reads a folder.
    *
-   * @throws IllegalArgumentException if a file is missing or unreadable
+   * @throws IllegalArgumentException if a file is missing or unreadable, or the certificate has
+   *     expired
    */
   public static Credentials load(Path dir) {
     try {
@@ -95,6 +107,22 @@ public final class Credentials {
       return context;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JVM has no TLS 1.3", e);
+    }
+  }
+
+  /** A renewal that was cut short may have replaced the key, and not yet the certificate. */
+  private KeyMaterial readFinishingRenewal() throws IOException, GeneralSecurityException {
+    try {
+      return KeyMaterial.read(caFile(), certFile(), keyFile());
+    } catch (NoSuchFileException | GeneralSecurityException unfit) {
+      Path next = dir.resolve(NEXT_CERTIFICATE);
+      try {
+        var unused = KeyMaterial.read(caFile(), next, keyFile());
+        Files.move(next, certFile(), StandardCopyOption.ATOMIC_MOVE);
+      } catch (IOException | GeneralSecurityException noRenewal) {
+        log.debug("No renewal to finish in {}", dir, noRenewal);
+      }
+      return KeyMaterial.read(caFile(), certFile(), keyFile());
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.pmesh.local.keeper;
 
-import java.util.Arrays;
 import dev.pmesh.local.keeper.Request.Beat;
 import dev.pmesh.local.keeper.Request.Reign;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;

@@ -1,6 +1,5 @@
 package dev.pmesh.local.keeper;
 
-import java.util.List;
 import dev.pmesh.local.keeper.Request.Beat;
 import dev.pmesh.local.keeper.Request.Kind;
 import dev.pmesh.local.keeper.Request.Mandate;
@@ -8,6 +7,7 @@ import dev.pmesh.local.keeper.Request.Reign;
 import dev.pmesh.local.keeper.Request.Reply;
 import dev.pmesh.protocol.tls.Credentials;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;

@@ -52,7 +52,8 @@ final class Replica {
   /** Known only while it follows nobody. */
   private @Nullable Holding holding;
 
-  private CompletableFuture<Source> checkpoint = CompletableFuture.completedFuture(Source.UNPREPARED);
+  private CompletableFuture<Source> checkpoint =
+      CompletableFuture.completedFuture(Source.UNPREPARED);
   private long checkpointTerm;
   private long restAt;
   private long lastReplayed;

@@ -21,7 +21,8 @@ record Endpoint(HostAndPort address, Credentials credentials) {
     source.setSslRootCert(credentials.caFile().toString());
     source.setSslCert(credentials.certFile().toString());
     source.setSslKey(credentials.keyFile().toString());
-    source.setProperty(PGProperty.PEM_KEY_ALGORITHM, "EC");
+    source.setProperty(
+        PGProperty.PEM_KEY_ALGORITHM, credentials.keyManager().getPrivateKey("").getAlgorithm());
     source.setTcpKeepAlive(true);
     return source.getConnection();
   }

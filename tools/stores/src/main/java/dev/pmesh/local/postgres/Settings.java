@@ -21,14 +21,16 @@ final class Settings {
       hostssl replication postgres all cert clientname=DN map=mesh
       """;
 
+  /** A field's value as PostgreSQL prints it, in which a backslash goes before a comma. */
+  private static final String VALUE = "(?:[^,+\\\\]|\\\\.)*";
+
+  private static final String OTHER_FIELD = "(?!CN=|OU=)" + VALUE;
+
   private static final String IDENTITIES =
-      """
-      mesh "/^CN=.*,OU=(%s|%s)$" postgres
-      mesh "/^CN=(.*),OU=%s$" "service:\\1"
-      mesh "/^CN=(.*),OU=%s$" "plain:\\1"
-      """
-          .formatted(
-              Role.OPERATOR.unit(), Role.STORE.unit(), Role.SERVICE.unit(), Role.PLAIN.unit());
+      map(Role.OPERATOR, "postgres")
+          + map(Role.STORE, "postgres")
+          + map(Role.SERVICE, "service:\\1")
+          + map(Role.PLAIN, "plain:\\1");
 
   private final Map<String, String> values = new LinkedHashMap<>();
 
@@ -59,6 +61,15 @@ final class Settings {
     // Else a start after a crash syncs each table's files one by one.
     set("recovery_init_sync_method", "syncfs");
     set("jit", "off");
+  }
+
+  /** Admits subjects with one CN and that one OU, in either order and among any other fields. */
+  private static String map(Role role, String user) {
+    String line = "mesh \"/^(?:%1$s,)*%2$s,(?:%1$s,)*%3$s(?:,%1$s)*$\" \"%4$s\"\n";
+    String name = "CN=(" + VALUE + ")";
+    String unit = "OU=" + role.unit();
+    return line.formatted(OTHER_FIELD, name, unit, user)
+        + line.formatted(OTHER_FIELD, unit, name, user);
   }
 
   void set(String name, String value) {

@@ -106,9 +106,7 @@ class RulesTest {
   void operatorsWordEndsTheWaitForAPrimaryThatWasAlone() {
     assertThat(standby.hear(5, beat(0, true))).isTrue();
     standby.takeOperatorsWord();
-    assertThat(standby.standing())
-        .returns(true, Standing::whole)
-        .returns(NOBODY, Standing::needs);
+    assertThat(standby.standing()).returns(true, Standing::whole).returns(NOBODY, Standing::needs);
   }
 
   @Test

@@ -21,6 +21,7 @@ public final class Database implements AutoCloseable {
   public static final String STALE = "PM001";
 
   private static final Logger log = LoggerFactory.getLogger(Database.class);
+  private static final String STAMP = "SELECT pmesh.at(NULL)";
   private static final int TICK_SECONDS = 5;
   private static final int MAX_TICKS_SKIPPED = 10;
 
@@ -37,8 +38,10 @@ public final class Database implements AutoCloseable {
   private final Future<?> ticks;
   private volatile @Nullable Known known;
   private volatile boolean written;
+  private volatile boolean verified;
   private int ticksSinceWrite = Integer.MAX_VALUE / 2;
   private int ticksToSkip;
+  private boolean foundYoung;
 
   /**
    * A verified primary, and its schema.
@@ -211,13 +214,14 @@ public final class Database implements AutoCloseable {
     String run = token(found.name()).verify(access);
     new HighWater(control, found.name()).requireMeanings(access);
     clock.forget();
+    verified = true;
     Schema schema = new Schema(epoch(access) + server(found.stamp()), found.name());
     return new Known(schema, run, slot, number, Place.isKept(run) ? new ReadLease() : null);
   }
 
   /** Verifying may start a new epoch. The rest of the stamp must stay as it was verified. */
   private static String epoch(Access access) throws SQLException {
-    String stamp = access.run("SELECT pmesh.at(NULL)").get(0);
+    String stamp = access.run(STAMP).get(0);
     return stamp.substring(0, stamp.indexOf('/'));
   }
 
@@ -226,7 +230,13 @@ public final class Database implements AutoCloseable {
   }
 
   private boolean renewToken(int unlessWithinSeconds) throws SQLException {
-    RestoreToken token = token(schema().database());
+    Schema schema = schema();
+    // A new connection may lead to a former primary, where a commit would wait for ever.
+    if (!server(forTokens.run(STAMP).get(0)).equals(server(schema.stamp()))) {
+      forTokens.close();
+      schema = refresh(schema);
+    }
+    RestoreToken token = token(schema.database());
     return forTokens.call(connection -> token.renew(Access.on(connection), unlessWithinSeconds));
   }
 
@@ -235,10 +245,20 @@ public final class Database implements AutoCloseable {
     spare.closeIfIdle();
     ticksSinceWrite = written ? 0 : ticksSinceWrite + 1;
     written = false;
+    if (verified) {
+      verified = false;
+      foundYoung = false;
+      ticksToSkip = 0;
+    }
     try {
       if (ticksSinceWrite > MAX_TICKS_SKIPPED || --ticksToSkip > 0) {
         forTokens.close();
-      } else if (!renewToken(TICK_SECONDS - 1)) {
+      } else if (renewToken(TICK_SECONDS - 1)) {
+        foundYoung = false;
+      } else if (!foundYoung) {
+        // It may be this guard's own, from a takeover.
+        foundYoung = true;
+      } else {
         forTokens.close();
         ticksToSkip = ThreadLocalRandom.current().nextInt(MAX_TICKS_SKIPPED / 2, MAX_TICKS_SKIPPED);
       }

@@ -67,14 +67,31 @@ public record HighWater(Control control, String database) {
     access.run("SELECT pg_advisory_xact_lock(hashtext('pmesh.epoch'))");
     if (commits == Commits.MAY_BE_LOST) {
       send(access, "raise_namesakes", labels);
+      raiseInDatabase(access, labels);
+    } else {
+      // They may be from before a correction, and must go when the doubt does.
+      raiseInDatabase(access, Map.of(), labels.values());
+      send(access, "cast_doubt", labels);
     }
-    raiseInDatabase(access, labels);
     access.run("SELECT pmesh.distrust(?)", commits == Commits.MAY_BE_LOST);
   }
 
   /** Whether a guard has found a crash that nothing witnessed, and nobody has vouched since. */
   public static boolean isInDoubt(Access access) throws SQLException {
     return !access.run("SELECT 1 FROM pmesh.tables WHERE doubt <> '-' LIMIT 1").isEmpty();
+  }
+
+  /** A crash casts no doubt on tables that are read under their high-water labels anyway. */
+  boolean hasRowLabels(Access access) throws SQLException {
+    Map<String, Label> labels = registered();
+    return !access
+        .run(
+            "SELECT 1 FROM pmesh.tables LEFT JOIN unnest(?::text[], ?::text[]) given (key, label)"
+                + " USING (key)"
+                + " WHERE NOT pmesh.covers(floor || ',-', concat_ws(',', high_water, label)) LIMIT 1",
+            labels.keySet().toArray(String[]::new),
+            labels.values().stream().map(StoredLabel::text).toArray(String[]::new))
+        .isEmpty();
   }
 
   /** Tells a database what tables of some names have held here, before it enrols their like. */

@@ -37,10 +37,6 @@ public final class RestoreToken {
 
   private static final String NOW = "SELECT pmesh.millis(clock_timestamp())";
 
-  /** A crash casts no doubt on a table that is read under its high-water label anyway. */
-  private static final String HAS_ROW_LABELS =
-      "SELECT 1 FROM pmesh.tables WHERE NOT pmesh.covers(floor, high_water) LIMIT 1";
-
   private static final String COMMIT_LOCALLY =
       "SELECT set_config('synchronous_commit', 'local', true)"
           + " WHERE coalesce(current_setting('pmesh.term', true), '') = ''";
@@ -114,7 +110,7 @@ public final class RestoreToken {
     boolean unwitnessed =
         last != null
             && judge(access, place, last, () -> new Witness(standbys)) == Commits.IN_DOUBT
-            && !access.run(HAS_ROW_LABELS).isEmpty();
+            && new HighWater(control, database).hasRowLabels(access);
     return unwitnessed || HighWater.isInDoubt(access) ? Standing.IN_DOUBT : Standing.SOUND;
   }
 
