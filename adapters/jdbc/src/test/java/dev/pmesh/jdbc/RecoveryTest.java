@@ -311,7 +311,7 @@ class RecoveryTest {
     FutureTask<Site.Answer> write = new FutureTask<>(() -> site.write(RAISE));
     new Thread(write).start();
     String waiting =
-        "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE '%sikh%'";
+        "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query NOT LIKE '%new_token%'";
     await().atMost(PATIENCE).until(() -> write.isDone() || !site.admin(waiting).isEmpty());
     boolean ended = write.isDone();
     server.start(b);

@@ -93,8 +93,9 @@ class ThreeCopiesTest {
   void aServiceLeavesAPrimaryThatAnswersButHasLostItsKeeper() throws Exception {
     PostgresNode old = primary();
     DataSource source = site.plain(Role.SERVICE, "app");
-    try (var guard = new GuardedDataSource(site.mesh.enforcer("app"), source);
-        Connection chatty = source.getConnection()) {
+    // The data source closes this one when it leaves that server.
+    Connection chatty = source.getConnection();
+    try (var guard = new GuardedDataSource(site.mesh.enforcer("app"), source)) {
       assertThat(readThrough(guard)).hasSize(1);
       // As a pool's checks do, this keeps the old primary from ever seeming silent.
       CompletableFuture<Void> checks = CompletableFuture.runAsync(() -> check(chatty));

@@ -165,10 +165,19 @@ public final class Cluster implements AutoCloseable {
       spawn(place, copies.get().launch(database));
       return;
     }
+    if (folder.laterCopies(place.group()).isPresent()) {
+      // Without its keeper, a copy could come up as a second primary. One that has none is retired.
+      folder.keptAs(place).ifPresent(shard -> startKeeper(place, shard, database.credentials()));
+      return;
+    }
     if (!database.hasData()) {
       fill(place, database);
     }
     database.awaitReady(spawn(place, database.launch()));
+  }
+
+  private void startKeeper(Place place, Shard shard, Credentials store) {
+    spawn(place, shard.launch(shard.server(place.name(), folder.nodeDir(place), store)));
   }
 
   /** Gives data to a server that has no keeper. */
@@ -201,7 +210,14 @@ public final class Cluster implements AutoCloseable {
     return child;
   }
 
-  private static boolean up(Place place) {
-    return Ports.listening(place.host(), place.ports().get(0));
+  /** Copies that were added later run elsewhere, and a keeper may have to wait for them. */
+  private boolean up(Place place) {
+    Optional<Shard> later =
+        place.kind() == Kind.DATABASE ? folder.laterCopies(place.group()) : Optional.empty();
+    return later.isPresent()
+        ? later.get().copies().stream()
+            .filter(copy -> copy.name().equals(place.name()))
+            .allMatch(copy -> Ports.listening(copy.host(), copy.keeperPort()))
+        : Ports.listening(place.host(), place.ports().get(0));
   }
 }

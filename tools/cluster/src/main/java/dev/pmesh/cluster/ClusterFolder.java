@@ -1,5 +1,8 @@
 package dev.pmesh.cluster;
 
+import dev.pmesh.cluster.Place.Kind;
+import dev.pmesh.local.keeper.Copy;
+import dev.pmesh.local.keeper.Shard;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
@@ -12,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** The folder where one machine keeps its share of a cluster. */
 public record ClusterFolder(Path dir) {
@@ -40,6 +44,33 @@ public record ClusterFolder(Path dir) {
   public Topology topology() {
     require(hasTopology());
     return JsonFiles.read(topologyFile(), Topology.class);
+  }
+
+  /** The addresses of a shard's servers, also if it has since been given three copies. */
+  public List<String> shard(int index) {
+    List<String> planned = topology().shard(index);
+    return laterCopies(index)
+        .map(shard -> shard.copies().stream().map(Copy::address).toList())
+        .orElse(planned);
+  }
+
+  /** The three copies to which a shard of one or two servers was moved. */
+  Optional<Shard> laterCopies(int index) {
+    Topology topology = topology();
+    return topology.copies(index).isPresent()
+        ? Optional.empty()
+        : topology.group(Kind.DATABASE, index).stream()
+            .flatMap(server -> keptAs(server).stream())
+            .findFirst();
+  }
+
+  /** The shard whose keeper has run in a server's folder. */
+  Optional<Shard> keptAs(Place server) {
+    try {
+      return Shard.notedIn(nodeDir(server));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public List<String> controlAddresses() {

@@ -11,7 +11,7 @@ record LostData(Topology topology, ClusterFolder folder, Function<Place, Postgre
   void requireNone(List<Place> here) {
     for (int shard = 0; shard < topology.shape().shards() && !folder.isNew(); shard++) {
       List<Place> places = topology.group(Kind.DATABASE, shard);
-      if (!here.containsAll(places)) {
+      if (!here.containsAll(places) || folder.laterCopies(shard).isPresent()) {
         continue;
       }
       List<PostgresNode> all = places.stream().map(servers).toList();

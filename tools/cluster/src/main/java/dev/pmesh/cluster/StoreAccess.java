@@ -11,6 +11,7 @@ import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -20,18 +21,19 @@ public final class StoreAccess {
   private StoreAccess() {}
 
   /** Brings the databases that an earlier release enrolled up to date. Counts those of format 1. */
-  public static int migrate(Topology topology, Credentials operator) throws SQLException {
-    return onEachPrimary(topology, operator, Enrolment::migrate);
+  public static int migrate(ClusterFolder folder) throws SQLException {
+    return onEachPrimary(folder, Enrolment::migrate);
   }
 
-  public static void follow(Policy policy, Topology topology, Credentials operator)
-      throws SQLException {
+  public static void follow(Policy policy, ClusterFolder folder) throws SQLException {
+    Topology topology = folder.topology();
+    Credentials operator = folder.credentials(Role.OPERATOR);
     for (int queue = 0; queue < topology.shape().queues(); queue++) {
       try (Brokers brokers = Brokers.connect(operator, topology.queue(queue).bootstrap())) {
         brokers.applyAcls(policy);
       }
     }
-    onEachPrimary(topology, operator, database -> !Roles.follow(database, policy).isEmpty());
+    onEachPrimary(folder, database -> !Roles.follow(database, policy).isEmpty());
   }
 
   private interface Change {
@@ -40,15 +42,16 @@ public final class StoreAccess {
 
   /** Counts the shards that changed. One that fails does not keep the change from the others. */
   @CanIgnoreReturnValue
-  private static int onEachPrimary(Topology topology, Credentials operator, Change change)
-      throws SQLException {
+  private static int onEachPrimary(ClusterFolder folder, Change change) throws SQLException {
+    Topology topology = folder.topology();
+    Credentials operator = folder.credentials(Role.OPERATOR);
     List<String> control = topology.controlAddresses();
     int changed = 0;
     SQLException failure = null;
     try (AdminClient admin = control.isEmpty() ? null : new AdminClient(operator, control)) {
       Registry registry = admin == null ? null : new RemoteRegistry(admin.registry());
       for (int shard = 0; shard < topology.shape().shards(); shard++) {
-        var servers = Postgres.dataSource(topology.shard(shard), operator);
+        var servers = Postgres.dataSource(folder.shard(shard), operator);
         try (Connection database = new ShardCheck(servers, registry).primary().getConnection()) {
           changed += change.makeIn(database) ? 1 : 0;
         } catch (SQLException e) {

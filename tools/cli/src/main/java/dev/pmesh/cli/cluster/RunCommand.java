@@ -75,7 +75,7 @@ public final class RunCommand implements Subcommand {
       environment.put("PMESH_KAFKA", topology.queue(0).bootstrap());
     }
     if (topology.shape().shards() > 0) {
-      environment.put("PMESH_POSTGRES", String.join(",", topology.shard(0)));
+      environment.put("PMESH_POSTGRES", String.join(",", folder.shard(0)));
     }
   }
 }

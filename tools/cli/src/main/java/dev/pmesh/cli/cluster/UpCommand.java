@@ -82,12 +82,12 @@ public final class UpCommand implements Subcommand {
       nodes.start();
       nodes.awaitReady();
       if (!fresh && topology.shape().hosts().size() == 1) {
-        migrate(topology, folder);
+        migrate(folder);
       }
       if (policy != null) {
         apply(policy, topology, folder);
       } else if (fresh && topology.shape().hosts().size() == 1) {
-        StoreAccess.follow(Policy.EMPTY, topology, folder.credentials(Role.OPERATOR));
+        StoreAccess.follow(Policy.EMPTY, folder);
         output.note("Services get leases after the first 'pmesh policy apply FILE'.");
       }
       nodes.detach();
@@ -108,9 +108,9 @@ public final class UpCommand implements Subcommand {
   }
 
   /** A database that is out of order can only be mended while the cluster runs. */
-  private void migrate(Topology topology, ClusterFolder folder) {
+  private void migrate(ClusterFolder folder) {
     try {
-      if (StoreAccess.migrate(topology, folder.credentials(Role.OPERATOR)) > 0) {
+      if (StoreAccess.migrate(folder) > 0) {
         output.note("Migrated. Once every service has the new guard, run 'pmesh sql close'.");
       }
     } catch (SQLException e) {
@@ -123,7 +123,7 @@ public final class UpCommand implements Subcommand {
     try (AdminClient admin =
         new AdminClient(folder.credentials(Role.ADMIN), topology.controlAddresses())) {
       output.note("Policy version " + admin.apply(text).getVersion() + " is in force");
-      StoreAccess.follow(admin.policy(), topology, folder.credentials(Role.OPERATOR));
+      StoreAccess.follow(admin.policy(), folder);
     }
   }
 
@@ -137,7 +137,7 @@ public final class UpCommand implements Subcommand {
     addresses.put(
         "postgres",
         IntStream.range(0, shape.shards())
-            .mapToObj(shard -> String.join(",", topology.shard(shard)))
+            .mapToObj(shard -> String.join(",", cluster.folder().shard(shard)))
             .toList());
     addresses.put(
         "console", topology.webAddresses().stream().limit(1).map(LoginLinks::url).toList());

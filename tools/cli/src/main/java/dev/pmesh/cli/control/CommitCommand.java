@@ -4,7 +4,6 @@ import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.cluster.StoreAccess;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.AdminClient;
-import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Change;
 import dev.pmesh.protocol.wire.CommitReply;
 import dev.pmesh.protocol.wire.CommitRequest;
@@ -84,7 +83,7 @@ abstract class CommitCommand extends AdminCommand {
     Policy policy = admin.policy();
     ClusterFolder folder = control.cluster();
     try {
-      StoreAccess.follow(policy, folder.topology(), folder.credentials(Role.OPERATOR));
+      StoreAccess.follow(policy, folder);
     } catch (SQLException | KafkaException e) {
       output.note("warning: ACLs or roles do not follow it yet: " + e.getMessage());
       output.note("When the stores are back, run 'pmesh kafka acls' and 'pmesh sql enrol'.");

@@ -59,7 +59,7 @@ public final class ServeCommand implements Subcommand {
   public Integer call() throws IOException, InterruptedException {
     Preconditions.checkArgument(connections > 0, "--connections must be at least 1");
     HostAndPort at = HostAndPort.fromString(listen).withDefaultPort(6432);
-    List<String> servers = warehouse != null ? warehouse : control.cluster().topology().shard(0);
+    List<String> servers = warehouse != null ? warehouse : control.cluster().shard(0);
     Credentials credentials = control.credentials(new Identity(Role.SERVICE, service));
     Enforcer enforcer = Enforcer.connect(credentials.dir(), control.addresses());
     QueryEngine engine =

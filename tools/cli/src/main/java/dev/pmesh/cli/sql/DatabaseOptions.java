@@ -69,7 +69,7 @@ final class DatabaseOptions {
       }
       return source;
     }
-    List<String> addresses = servers != null ? servers : control.cluster().topology().shard(shard);
+    List<String> addresses = servers != null ? servers : control.cluster().shard(shard);
     Credentials credentials =
         operator != null ? Credentials.load(operator) : control.credentials(Role.OPERATOR);
     return Postgres.dataSource(addresses, credentials);

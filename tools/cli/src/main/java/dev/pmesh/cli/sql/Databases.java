@@ -43,7 +43,7 @@ public final class Databases {
   public static List<String> local(ControlOptions control) {
     Topology topology = control.cluster().topology();
     return IntStream.range(0, topology.shape().shards())
-        .mapToObj(shard -> String.join(",", topology.shard(shard)))
+        .mapToObj(shard -> String.join(",", control.cluster().shard(shard)))
         .toList();
   }
 

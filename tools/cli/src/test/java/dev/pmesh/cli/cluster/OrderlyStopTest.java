@@ -28,6 +28,10 @@ class OrderlyStopTest {
       purposes: [matchmaking, ads]
       categories:
         religion: {owner: privacy, allow: [%s]}
+      destinations:
+        ranker: {kind: service, purposes: [matchmaking]}
+      sources:
+        rank: [religion]
       """;
 
   @TempDir Path dir;
@@ -42,7 +46,13 @@ class OrderlyStopTest {
   @Test
   void aRejectedUpAndASupervisorsSignalShutTheDatabaseDown() throws Exception {
     String topology = file("topology.json", "{\"queues\": 0}");
-    pmesh(0, "up", "--topology", topology, "--policy", file("a.yaml", POLICY.formatted("ads")));
+    pmesh(
+        0,
+        "up",
+        "--topology",
+        topology,
+        "--policy",
+        file("a.yaml", POLICY.formatted("matchmaking")));
     pmesh(0, "down");
     pmesh(1, "up", "--policy", file("b.yaml", POLICY.formatted("matchmaking, ads")));
     // PostgreSQL removes this file last in a shutdown.

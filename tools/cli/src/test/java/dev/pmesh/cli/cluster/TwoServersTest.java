@@ -11,6 +11,7 @@ import dev.pmesh.cluster.Detached;
 import dev.pmesh.cluster.Shape;
 import dev.pmesh.cluster.Topology;
 import dev.pmesh.jdbc.Postgres;
+import dev.pmesh.local.Ports;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -88,6 +89,26 @@ class TwoServersTest {
     assertThat(pmesh(1, "doctor")).contains(replaced).doesNotContain("every write hangs");
     pmesh(0, "sql", "enrol", "members", "--schema", file("more.sql", "CREATE TABLE more (id int)"));
     assertThat(ask(1, "SELECT count(*) FROM more")).isEqualTo("0");
+  }
+
+  @Test
+  void aServerThatWasGivenAKeeperIsNeverStartedWithoutIt() throws IOException, SQLException {
+    pmesh(0, "up", "--topology", file("topology.json", "{\"queues\": 0}"));
+    pmesh(0, "down");
+    // As its keeper notes at its first start.
+    String first = folder().topology().shard(0).get(0);
+    String copies = "shard0-0=%s:%d%nx=127.0.0.1:%d:%d%ny=127.0.0.1:%d:%d%n";
+    Files.writeString(
+        data(0).resolveSibling("copies"),
+        copies.formatted(
+            first, Ports.free(), Ports.free(), Ports.free(), Ports.free(), Ports.free()));
+
+    assertThat(pmesh(0, "up")).contains(String.join(",", folder().shard(0)));
+    assertThat(folder().shard(0)).hasSize(3);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .untilAsserted(() -> assertThat(ask(0, "SELECT pg_is_in_recovery()")).isEqualTo("t"));
   }
 
   /** Runs statements one by one on a server, and gives the last one's value. */

@@ -44,7 +44,12 @@ final class Election {
 
   /** Counts the votes of a quorum. */
   static Mandate decide(List<Reply> votes, long term) {
-    Reply winner = Collections.max(votes, RANK);
+    // A folder that was put there may have any log, and the terms beside it are not its own. If it
+    // is the only such one, another copy has every commit.
+    boolean lone = votes.stream().filter(vote -> held(vote).copied()).count() == 1;
+    Comparator<Reply> ownDataFirst =
+        Comparator.comparing(vote -> lone && !held(vote).copied() && held(vote).position() > 0);
+    Reply winner = Collections.max(votes, ownDataFirst.thenComparing(RANK));
     long quiet = votes.stream().mapToLong(Reply::quietMillis).max().orElseThrow();
     return new Mandate(winner.standing().copy(), lineage(votes, held(winner), term), quiet);
   }

@@ -6,6 +6,7 @@ import dev.pmesh.local.keeper.Request.Reply;
 import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.protocol.tls.Credentials;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -117,11 +118,17 @@ public final class Keeper {
       Leadership own = leadership;
       if (stopping) {
         return true;
-      } else if (own == null) {
-        if (Files.deleteIfExists(node.dir().resolve(WHOLE)) && replica.isUsable()) {
-          log.warn("An operator has stated that this copy's disk has not gone back");
-          allegiance.takeOperatorsWord();
+      }
+      if (takeWord() && replica.isUsable()) {
+        log.warn("An operator has stated that this copy's disk has not gone back");
+        allegiance.takeOperatorsWord();
+        if (own != null && own.leaseEndsAt() < System.currentTimeMillis()) {
+          // A restarted standby cannot know that this term is the newest, but can vote for the
+          // next.
+          allegiance.resign(own.term);
         }
+      }
+      if (own == null) {
         replica.follow(allegiance.reign(DETACH_MILLIS));
       } else if (own.lasts()) {
         lead(own);
@@ -137,6 +144,21 @@ public final class Keeper {
     } finally {
       lock.unlock();
     }
+  }
+
+  /** A file from before this start may have come back with an old disk. */
+  private boolean takeWord() throws IOException {
+    Path file = node.dir().resolve(WHOLE);
+    if (!Files.exists(file)) {
+      return false;
+    }
+    long written = Files.getLastModifiedTime(file).toMillis();
+    Files.deleteIfExists(file);
+    if (written < ManagementFactory.getRuntimeMXBean().getStartTime()) {
+      log.warn("{} is older than this keeper, and does not count: touch it again", file);
+      return false;
+    }
+    return true;
   }
 
   private void lead(Leadership own) throws IOException, SQLException {

@@ -11,6 +11,7 @@ import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -109,6 +110,9 @@ class FailoverTest {
     first.keeper.kill();
     rolledBack.keeper.kill();
     shell("rm -r %1$s; mv %2$s %1$s", data, dir.resolve("snapshot"));
+    // As on a snapshot that was taken before a keeper had read it.
+    Files.createFile(data.resolve("whole"));
+    Files.createFile(behind.server.dir().resolve("whole"));
     rolledBack.keeper.start();
     behind.keeper.start();
     List<Node> two = without(first);
@@ -130,10 +134,8 @@ class FailoverTest {
     nodes.forEach(node -> node.keeper.pause());
     nodes.forEach(node -> node.keeper.kill());
     List<Node> two = nodes.subList(1, 3);
-    for (Node node : two) {
-      Files.createFile(node.server.dir().resolve("whole"));
-      node.keeper.start();
-    }
+    two.forEach(node -> node.keeper.start());
+    sayWhole(two);
     write(two);
     assertThat(run(primary(two), LINEAGE)).isEqualTo(lineage);
 
@@ -179,6 +181,26 @@ class FailoverTest {
     next.keeper.start();
     third.keeper.start();
     write(nodes);
+  }
+
+  @Test
+  void operatorsWordLetsAPrimaryGoOnWithOneOfTwoStandbysThatFailedTogether() throws Exception {
+    Node first = primary(nodes);
+    without(first).forEach(node -> node.keeper.pause());
+    without(first).forEach(node -> node.keeper.kill());
+    List<Node> two = List.of(first, without(first).get(0));
+    two.get(1).keeper.start();
+    sayWhole(two);
+    eventually(() -> shard.isServing(two.get(1).server.name(), store));
+    write(two);
+  }
+
+  private void sayWhole(List<Node> some) throws IOException {
+    eventually(() -> some.stream().allMatch(node -> node.server.reaches(node.server.address())));
+    for (Node node : some) {
+      Files.createFile(node.server.dir().resolve("whole"));
+    }
+    eventually(() -> some.stream().noneMatch(n -> Files.exists(n.server.dir().resolve("whole"))));
   }
 
   /** Reaches the keeper, and not its server. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,8 +48,20 @@ class RulesTest {
     assertThat(coldStart(usual, usual)).containsExactly(1L, 9L, 9L);
     assertThat(coldStart(new Holding(5, 200, OLD, false, true), usual)).containsExactly(1L, 2L, 9L);
     assertThat(coldStart(new Holding(4, 200, OLD, false, true), usual)).containsExactly(1L, 9L, 9L);
-    assertThat(coldStart(new Holding(5, 200, OLD, true, false), usual)).containsExactly(9L, 9L, 9L);
+    Holding copied = new Holding(5, 200, OLD, true, false);
+    assertThat(coldStart(copied, copied)).containsExactly(9L, 9L, 9L);
+    assertThat(coldStart(copied, Holding.NOTHING)).containsExactly(9L, 9L, 9L);
     assertThat(coldStart(usual, Holding.NOTHING)).containsExactly(9L, 9L, 9L);
+  }
+
+  @Test
+  void backupWithALongerLogLosesToACopyWithDataOfItsOwn() {
+    Holding backup = new Holding(5, 900, OLD, true, false);
+    assertThat(winner(backup, held(5, 100), held(5, 200))).isEqualTo(2);
+    assertThat(winner(backup, held(5, 100), Holding.NOTHING)).isEqualTo(1);
+    assertThat(winner(backup, Holding.NOTHING, Holding.NOTHING)).isZero();
+    // Two folders that were moved may be the only ones with a commit.
+    assertThat(winner(held(5, 100), backup, backup)).isEqualTo(1);
   }
 
   @Test
@@ -160,6 +173,14 @@ class RulesTest {
             new Reply(true, standing(2, false, NOBODY), others, 0, "here"));
     Lineage next = Election.decide(votes, 9).lineage();
     return List.of(next.origin(), next.witnessed(), next.started());
+  }
+
+  private static int winner(Holding... each) {
+    List<Reply> votes =
+        IntStream.range(0, each.length)
+            .mapToObj(copy -> new Reply(true, standing(copy, false, NOBODY), each[copy], 0, "here"))
+            .toList();
+    return Election.decide(votes, 9).winner();
   }
 
   private static String seats(String... each) {

@@ -35,7 +35,8 @@ public final class RestoreToken {
   /** By then, a claim whose guards are alive has been settled. */
   private static final Duration ABANDONED = Takeovers.WAIT.multipliedBy(3);
 
-  private static final String NOW = "SELECT pmesh.millis(clock_timestamp())";
+  /** In whole seconds, as the server gives the age of a folder. */
+  private static final String NOW = "SELECT pmesh.millis(date_trunc('second', clock_timestamp()))";
 
   private static final String COMMIT_LOCALLY =
       "SELECT set_config('synchronous_commit', 'local', true)"
