@@ -1,0 +1,13 @@
+# A backup in one folder overwrote two newer copies
+
+Found by an independent tester (a model).
+
+**How it showed.** A backup from before an earlier restore had the longer log, won, and the others were rebuilt from it.
+
+**Cause.** It borrowed the terms of the `keeper.json` beside it.
+
+**Fix.** If only one folder was put in place, any copy with data of its own outranks it.
+
+**Cost.** With two such folders the old order holds, since two that were moved may be the only ones with a commit.
+
+**Test.** `RulesTest.backupWithALongerLogLosesToACopyWithDataOfItsOwn`.

@@ -1,0 +1,13 @@
+# A purpose newer than the backup locked its database
+
+Found by an independent tester (a model).
+
+**How it showed.** After a restore of the roots, `sql vouch` failed, and every table stayed refused.
+
+**Cause.** `Meanings.isSetAside` looked only at categories.
+
+**Fix.** It accepts a purpose that was set aside too. No destination has that purpose.
+
+**Cost.** As with categories, the rest of such a label's fingerprint goes unchecked. An id that was given out twice still locks the database (backup-restored-twice): refusing only its rows needs a record of which tables held it first, since later rows use the same id for the new name.
+
+**Test.** `RecoveryTest.aPurposeThatIsNewerThanTheBackupLeavesTheDatabaseOpen`.

@@ -1,0 +1,13 @@
+# `up` started a kept copy as a second primary
+
+Found by an independent tester (a model).
+
+**How it showed.** After a move to three copies, `up` started the first copy with no keeper. It served stale rows and took the mark.
+
+**Cause.** `up` went by `cluster.json` alone.
+
+**Fix.** A folder in which a keeper has run gets its keeper, the shard's other old server stays down, and commands use the three addresses.
+
+**Cost.** The other keepers are the operator's to start.
+
+**Test.** `TwoServersTest.aServerThatWasGivenAKeeperIsNeverStartedWithoutIt`.
