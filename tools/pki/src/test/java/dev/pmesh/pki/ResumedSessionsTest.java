@@ -101,7 +101,7 @@ class ResumedSessionsTest {
       parameters.setApplicationProtocols(new String[] {"h2"});
       socket.setSSLParameters(parameters);
       socket.setSoTimeout(60_000);
-      return socket.getInputStream().read() >= 0;
+      return socket.getInputStream().readNBytes(2).length == 2;
     } catch (IOException refused) {
       return false;
     }
@@ -115,9 +115,12 @@ class ResumedSessionsTest {
             () -> {
               while (!server.isClosed()) {
                 try (Socket accepted = server.accept()) {
+                  // Keeping a value with a session has the JDK send another ticket.
+                  var unused = Identity.of(((SSLSocket) accepted).getSession());
                   accepted.getOutputStream().write(1);
+                  accepted.getOutputStream().write(2);
                   accepted.getInputStream().readAllBytes();
-                } catch (IOException refusedOrClosed) {
+                } catch (IOException | IllegalArgumentException refusedOrClosed) {
                   // The client reports it.
                 }
               }

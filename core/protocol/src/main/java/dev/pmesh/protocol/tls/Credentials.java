@@ -101,9 +101,11 @@ public final class Credentials {
       SSLContext context = SSLContext.getInstance("TLSv1.3");
       context.init(
           new KeyManager[] {keyManager()}, new TrustManager[] {trustManager(accepted)}, null);
-      // The JDK's client resumes even an invalidated session of TLS 1.3, but keeps no ticket in a
-      // cache that would outlast the seven days which that protocol allows.
-      context.getClientSessionContext().setSessionTimeout((int) Duration.ofDays(8).toSeconds());
+      // Under TLS 1.3 the JDK can resume even an invalidated session. But it neither gives nor
+      // keeps a ticket if its cache would outlast the seven days which that protocol allows.
+      int tooLong = (int) Duration.ofDays(8).toSeconds();
+      context.getClientSessionContext().setSessionTimeout(tooLong);
+      context.getServerSessionContext().setSessionTimeout(tooLong);
       return context;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JVM has no TLS 1.3", e);
