@@ -77,6 +77,10 @@ final class World implements AutoCloseable {
 
   void reset(String script) throws SQLException {
     operate(Schema.DROP_ALL + script);
+    // These are new tables, which would else be taken for the last scene's, back from a dump.
+    execute(
+        operators.get(0),
+        "DO 'BEGIN DELETE FROM pmesh.absent; EXCEPTION WHEN undefined_table THEN END'");
     Enrolment.enrol(operators.get(0), name);
   }
 
