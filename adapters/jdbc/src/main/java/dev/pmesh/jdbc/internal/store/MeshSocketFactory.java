@@ -51,6 +51,7 @@ public abstract class MeshSocketFactory extends WrappedFactory {
         plain.setOption(option.getKey(), option.getValue());
       }
     }
+    SilentPeers.watch(plain);
     return super.createSocket(plain, host, port, autoClose);
   }
 }
