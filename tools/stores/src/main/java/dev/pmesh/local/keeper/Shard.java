@@ -1,5 +1,11 @@
 package dev.pmesh.local.keeper;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.pmesh.local.Jvm;
 import dev.pmesh.local.Launch;
 import dev.pmesh.local.postgres.PostgresNode;
@@ -34,8 +40,12 @@ public record Shard(List<Copy> copies) {
         : Optional.empty();
   }
 
+  /** Commands read the note while keepers start, so it is replaced whole. */
   void noteIn(Path dir) throws IOException {
-    Files.write(dir.resolve(NOTE), copies.stream().map(Copy::toString).toList());
+    Path draft = dir.resolve(NOTE + ".new");
+    List<String> lines = copies.stream().map(Copy::toString).toList();
+    Files.write(draft, lines, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+    Files.move(draft, dir.resolve(NOTE), ATOMIC_MOVE);
   }
 
   /** The server of one copy, which only its keeper may start. */
