@@ -10,6 +10,7 @@ import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditSink;
+import dev.pmesh.protocol.internal.link.Chores;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
@@ -45,7 +46,7 @@ public final class Enforcer implements AutoCloseable {
     this.gate = new Gate(credentials.identity().name(), link, audit);
     this.reporting =
         Ticker.THREAD.scheduleWithFixedDelay(
-            () -> gate.tallies().report(false),
+            Chores.lasting("Reporting the flows", () -> gate.tallies().report(false)),
             ThreadLocalRandom.current().nextLong(TALLY_MILLIS),
             TALLY_MILLIS,
             TimeUnit.MILLISECONDS);

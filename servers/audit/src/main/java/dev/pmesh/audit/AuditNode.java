@@ -11,6 +11,7 @@ import dev.pmesh.audit.store.BatchStore;
 import dev.pmesh.audit.store.Disk;
 import dev.pmesh.audit.store.GroupCommit;
 import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.audit.WardenChannels;
 import dev.pmesh.protocol.internal.link.Chores;
 import dev.pmesh.protocol.internal.link.EventLoops;
@@ -100,20 +101,23 @@ public final class AuditNode implements AutoCloseable {
 
   /**
    * Opens the store. The supplier gives null until the node knows its cell, whose wardens should
-   * all have the same retention. A warden of a retired cell confirms nothing.
+   * all have the same retention. It also copies from the {@code retiring} wardens of other cells. A
+   * warden of a retired cell confirms nothing.
    */
   public static AuditNode open(
       Disk disk,
       Credentials credentials,
       Supplier<@Nullable Cell> ownCell,
+      Supplier<List<Member>> retiring,
       BooleanSupplier retired,
       Duration retention)
       throws IOException {
     BatchStore store = BatchStore.open(disk, BatchStore.Limits.DEFAULT, new SecureRandom());
     AuditNode node = new AuditNode(store, credentials, retired, retention);
     String self = credentials.identity().name();
-    every(node.repairClock, 0, REPAIR_MILLIS, () -> node.tick(self, ownCell.get()));
+    every(node.repairClock, 0, REPAIR_MILLIS, () -> node.tick(self, ownCell.get(), retiring.get()));
     every(node.upkeep, 0, UPKEEP_MILLIS, node::keepUp);
+    every(node.upkeep, 0, UPKEEP_MILLIS, node.commit::checkDisk);
     every(node.upkeep, SCRUB_MILLIS, SCRUB_MILLIS, store::scrubNext);
     return node;
   }
@@ -138,10 +142,16 @@ public final class AuditNode implements AutoCloseable {
         Duration.ofNanos(repair.lagNanos(System.nanoTime())));
   }
 
-  private void tick(String self, @Nullable Cell cell) {
+  /** Whether it has been through all that the retiring wardens have, at least once. */
+  public boolean hasInherited() {
+    return repair.hasInherited();
+  }
+
+  private void tick(String self, @Nullable Cell cell, List<Member> retiring) {
     if (cell != null) {
       repair.tick(
           cell.wardens().stream().filter(warden -> !warden.name().equals(self)).toList(),
+          retiring,
           System.nanoTime());
     }
   }

@@ -6,6 +6,7 @@ import static dev.pmesh.audit.Samples.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
@@ -13,6 +14,7 @@ import dev.pmesh.audit.query.RecordScan;
 import dev.pmesh.audit.store.BatchStore;
 import dev.pmesh.audit.store.CheckedBatch;
 import dev.pmesh.audit.store.DamageException;
+import dev.pmesh.audit.store.GroupCommit;
 import dev.pmesh.audit.store.IdSet;
 import dev.pmesh.audit.store.LocalDisk;
 import dev.pmesh.audit.store.Located;
@@ -32,6 +34,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,6 +132,61 @@ class BatchStoreTest {
     assertThat(store.holdings().epoch()).isNotEqualTo(epoch);
     assertThat(store.holdings().contains(IdSet.run(7, 0, 1))).isFalse();
     assertThat(contents(store)).extracting(Batch::getFirstSequence).containsExactly(1L);
+  }
+
+  @Test
+  void anUnreadableSectorCostsOnlyItsBatchAlsoAtTheNextStart() throws IOException {
+    BatchStore store = sealedPair();
+    disk.makeUnreadable(LOG, 60);
+
+    assertThatThrownBy(store::scrubNext).isInstanceOf(DamageException.class);
+    store.upkeep(0, 0);
+    assertThat(store.damaged()).isFalse();
+    assertThat(contents(store)).extracting(Batch::getFirstSequence).containsExactly(1L);
+
+    disk.makeUnreadable(INDEX, 0);
+    assertThat(contents(store(disk))).extracting(Batch::getFirstSequence).containsExactly(1L);
+  }
+
+  @Test
+  void aSegmentLastsADayByTheWardensClockWhateverItsWritersSay() throws IOException {
+    long now = Duration.ofDays(10).toMillis();
+    BatchStore store = store(disk);
+    for (int i = 0; i < 5; i++) {
+      store.commit(List.of(batch(7, i, 1, i, "ads")));
+      store.upkeep(now + i, 0);
+    }
+    assertThat(disk.list()).containsExactly(LOG);
+
+    store.upkeep(now + Duration.ofHours(25).toMillis(), 0);
+    assertThat(disk.list()).contains(INDEX);
+  }
+
+  @Test
+  void theDiskIsJudgedAlsoWhileNothingIsWritten() throws IOException {
+    ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
+    try (GroupCommit commit = new GroupCommit(store(disk), thread)) {
+      disk.nearlyFull = true;
+      commit.checkDisk();
+      assertThat(commit.failing()).isTrue();
+      disk.nearlyFull = false;
+      commit.checkDisk();
+      assertThat(commit.failing()).isFalse();
+
+      disk.full = true;
+      assertThat(commit.submit(List.of(batch(7, 0, 1, 1, "ads")))).failsWithin(TestCells.PATIENCE);
+      assertThat(commit.failing()).isTrue();
+      disk.full = false;
+      await()
+          .atMost(TestCells.PATIENCE)
+          .until(
+              () -> {
+                commit.checkDisk();
+                return !commit.failing();
+              });
+    } finally {
+      thread.shutdown();
+    }
   }
 
   @Test

@@ -2,12 +2,16 @@ package dev.pmesh.audit;
 
 import static dev.pmesh.audit.Samples.store;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterators;
 import dev.pmesh.audit.query.FlowScan;
 import dev.pmesh.audit.store.BatchStore;
 import dev.pmesh.audit.store.CheckedBatch;
+import dev.pmesh.audit.store.DamageException;
 import dev.pmesh.audit.store.IdSet;
 import dev.pmesh.audit.store.Segment;
+import dev.pmesh.audit.store.Term;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.audit.Tally;
 import dev.pmesh.protocol.audit.TallyCodec;
@@ -16,6 +20,7 @@ import dev.pmesh.protocol.audit.wire.Flow;
 import dev.pmesh.protocol.audit.wire.FlowsReply;
 import dev.pmesh.protocol.audit.wire.FlowsRequest;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +77,22 @@ class FlowScanTest {
     assertThat(second.needsSummary()).isTrue();
     FlowScan.summarizeNext(store);
     assertThat(second.summaryWithin(0, TALLIES)).isPresent();
+  }
+
+  @Test
+  void theSumOfASegmentThatLostItsEndIsNotUsedForWhatIsLeft() throws IOException {
+    String log = "000000000001.log";
+    disk.open(log).write(4_096, ByteBuffer.allocate(512));
+    assertThatThrownBy(() -> store.segments().forEach(any -> store.scrubNext()))
+        .isInstanceOf(DamageException.class);
+    store.upkeep(0, 0);
+    long end = 1L + Iterators.size(store.segments().get(0).scan(Term.TALLIES, 0, TALLIES, false));
+
+    for (BatchStore opened : List.of(store, store(disk))) {
+      store = opened;
+      assertThat(transfers(FlowsRequest.newBuilder().setToMillis(end)))
+          .isEqualTo(LongStream.range(0, end).sum());
+    }
   }
 
   private long transfers(FlowsRequest.Builder request) {

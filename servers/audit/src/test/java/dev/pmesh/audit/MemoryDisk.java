@@ -14,6 +14,7 @@ public final class MemoryDisk implements Disk {
   private final Map<String, MemoryFile> files = new ConcurrentSkipListMap<>();
   public volatile boolean full;
   public volatile boolean failSync;
+  public volatile boolean nearlyFull;
 
   /** What a new process finds after a power cut: the synced bytes, and some junk after them. */
   public MemoryDisk afterPowerLoss(RandomGenerator random) {
@@ -24,6 +25,11 @@ public final class MemoryDisk implements Disk {
 
   public void flip(String name, int position) {
     files.get(name).flip(position);
+  }
+
+  /** Reads that touch this byte fail from now on. */
+  public void makeUnreadable(String name, int position) {
+    files.get(name).unreadable = position;
   }
 
   @Override
@@ -43,12 +49,13 @@ public final class MemoryDisk implements Disk {
 
   @Override
   public boolean hasRoom() {
-    return true;
+    return !nearlyFull;
   }
 
   public final class MemoryFile implements File {
     private byte[] bytes = {};
     private byte[] synced = {};
+    private volatile int unreadable = -1;
 
     private void survive(MemoryFile old, RandomGenerator random) {
       synchronized (old) {
@@ -79,7 +86,10 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public synchronized ByteBuffer read(long position, int length) {
+    public synchronized ByteBuffer read(long position, int length) throws IOException {
+      if (position <= unreadable && unreadable < position + length) {
+        throw new IOException("Input/output error");
+      }
       int from = (int) Math.min(position, bytes.length);
       return ByteBuffer.wrap(
           Arrays.copyOfRange(bytes, from, Math.min(from + length, bytes.length)));

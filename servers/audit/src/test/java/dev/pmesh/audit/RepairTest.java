@@ -162,6 +162,22 @@ class RepairTest implements RepairEnvironment {
     assertThat(contents(own)).containsExactly(secondCopy.batch());
   }
 
+  @Test
+  void aRetiringWardenThatIsDownHoldsUpOnlyTheRetirement() throws IOException {
+    Member retiring = new Member("r", "r:1");
+    for (; now <= 4 * BatchLimits.CONFIRM_NANOS; now += BatchLimits.CONFIRM_NANOS) {
+      repair.tick(List.of(A, B), List.of(retiring), now);
+    }
+    assertThat(repair.caughtUp()).isTrue();
+    assertThat(repair.hasInherited()).isFalse();
+
+    up.put(retiring, store(new MemoryDisk()));
+    up.get(retiring).commit(List.of(batch(1, 0, 1, 1, "ads")));
+    repair.tick(List.of(A, B), List.of(retiring), now);
+    assertThat(repair.hasInherited()).isTrue();
+    assertThat(contents(own)).hasSize(1);
+  }
+
   /** Gives each peer a turn. */
   private void tick() {
     repair.tick(List.of(A, B), now);

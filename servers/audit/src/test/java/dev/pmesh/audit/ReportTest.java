@@ -24,6 +24,7 @@ import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import dev.pmesh.protocol.audit.Tally;
+import io.grpc.Status;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.time.Instant;
@@ -82,6 +83,24 @@ class ReportTest {
     assertThat(why.entered())
         .containsExactly(
             new Why.Origin("location.precise", "gps"), new Why.Origin("religion", "profiles"));
+  }
+
+  @Test
+  void aRecordWhoseVersionWasLostInARestoreIsStillShown() {
+    AuditRecord block = found(Kind.BLOCK, ALL, "ads", POLICY.destination("ads").rule(ALL), "");
+    assertThat(Why.of(block, version -> POLICY, () -> Policy.EMPTY))
+        .isEqualTo(Why.of(block, POLICY));
+
+    Why why =
+        Why.of(
+            block,
+            version -> {
+              throw Status.NOT_FOUND.asRuntimeException();
+            },
+            () -> POLICY);
+    assertThat(why.reason()).contains("lost in a restore");
+    assertThat(why.record().categories()).contains("religion");
+    assertThat(why.ruleText()).isNull();
   }
 
   @Test

@@ -55,7 +55,8 @@ final class TestCells implements AutoCloseable {
     Member member = cell.wardens().stream().filter(w -> w.name().equals(self)).findAny().get();
     URI address = URI.create("//" + member.address());
     AuditNode node =
-        AuditNode.open(disk, credentials, () -> cell, () -> false, AuditNode.DEFAULT_RETENTION);
+        AuditNode.open(
+            disk, credentials, () -> cell, List::of, () -> false, AuditNode.DEFAULT_RETENTION);
     Server server =
         SharedPort.server(
                 new InetSocketAddress(address.getHost(), address.getPort()),

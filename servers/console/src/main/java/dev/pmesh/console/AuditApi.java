@@ -128,7 +128,7 @@ record AuditApi(Mesh mesh) {
 
   private void why(Exchange exchange) throws IOException {
     AuditRecord record = find(exchange);
-    exchange.json(Why.of(record, mesh.policy(record.event().policyVersion())));
+    exchange.json(Why.of(record, mesh::policy, mesh::policy));
   }
 
   private AuditRecord find(Exchange exchange) {

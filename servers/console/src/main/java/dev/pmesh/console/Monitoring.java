@@ -33,6 +33,9 @@ record Monitoring(ControlNode node) {
     if (status.hasRoot() && status.getRoot().getPhase() != RootReport.Phase.MEMBER) {
       problems.add("the root has not caught up");
     }
+    if (status.getStalled()) {
+      problems.add("the root cannot commit");
+    }
     if (status.hasAsWarden() && status.getAsWarden().getGrantMillis() == 0) {
       problems.add("the warden cannot grant leases");
     }

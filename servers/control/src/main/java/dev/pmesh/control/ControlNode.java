@@ -110,7 +110,7 @@ public final class ControlNode implements Closeable {
     NodeStatus.Builder status = NodeStatus.newBuilder().setReachable(true);
     status.setNode(Directories.endpoint(new Member(config.name(), config.address())));
     if (root != null) {
-      status.setRoot(root.report()).setAsRoot(root.leases().status());
+      status.setRoot(root.report()).setAsRoot(root.leases().status()).setStalled(root.isStalled());
     }
     if (warden != null) {
       status.setCell(Objects.requireNonNull(config.cell()).name());
@@ -159,7 +159,8 @@ public final class ControlNode implements Closeable {
         AuditNode.open(
             new LocalDisk(config.dir().resolve("audit")),
             credentials,
-            handover::peers,
+            config::cell,
+            handover::retiring,
             handover::isSealed,
             config.auditRetention());
     audit = opened;

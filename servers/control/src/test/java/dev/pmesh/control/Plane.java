@@ -33,6 +33,9 @@ import java.util.stream.Stream;
 final class Plane implements AutoCloseable {
   static final Duration LONG = Duration.ofSeconds(90);
 
+  /** A lease line gives up on a frozen node after a minute, which must not be the only cure. */
+  static final Duration BEFORE_A_SILENT_LINE_ENDS = Duration.ofSeconds(40);
+
   final Path dir;
   final Authority authority;
   final List<String> roots;

@@ -116,6 +116,9 @@ class RootFaultsTest {
       plane.relocate("c1");
       plane.start("c1", dir.resolve("new-machine"), List.of());
       plane.awaitWhole();
+      await("all wardens to lease from the new root")
+          .atMost(Plane.BEFORE_A_SILENT_LINE_ENDS)
+          .until(() -> plane.status("c1").getAsRoot().getHoldersOrDefault(1, 0) == 3);
       plane.node("c2").pause();
       plane.admin.apply(TIGHT);
 

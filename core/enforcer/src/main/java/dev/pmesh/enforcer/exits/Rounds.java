@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer.exits;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.protocol.internal.link.Chores;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
@@ -19,14 +20,15 @@ final class Rounds implements Runnable {
   }
 
   private final Duration between;
-  private final BooleanSupplier round;
+  private final Runnable round;
   private final AtomicReference<State> state = new AtomicReference<>(State.ASLEEP);
   private final Semaphore wakeUps = new Semaphore(0);
+  private boolean remains;
 
-  /** Takes a task that says whether work remains. */
+  /** Takes a task that says whether work remains. It does if the task throws. */
   Rounds(Duration between, BooleanSupplier round) {
     this.between = between;
-    this.round = round;
+    this.round = Chores.lasting("Watching the open exits", () -> remains = round.getAsBoolean());
   }
 
   /** Has another round begin within one pause. Call it after adding the work. */
@@ -45,7 +47,9 @@ final class Rounds implements Runnable {
         Uninterruptibles.sleepUninterruptibly(between);
         // Staying up after a round that was wanted spares a busy process the signal to wake.
         wanted = state.getAndSet(State.QUIET) == State.WANTED;
-        wanted |= round.getAsBoolean();
+        remains = true;
+        round.run();
+        wanted |= remains;
       } while (wanted || !state.compareAndSet(State.QUIET, State.ASLEEP));
     }
   }

@@ -124,7 +124,7 @@ final class WardenLines {
     if (lines.size() < LINES && ++shortReviews % REVIEWS_A_SEARCH == FIRST_SEARCH) {
       onAllFailing.run();
     }
-    if (choice.cells().size() > 1 && lines.stream().anyMatch(LeaseLine::answered)) {
+    if (choice.addresses().size() > LINES && lines.stream().anyMatch(LeaseLine::answered)) {
       roam();
     }
   }
@@ -145,9 +145,9 @@ final class WardenLines {
   }
 
   /**
-   * A cell that is frozen or cut off from the roots looks just like an outage or an overload, in
-   * which moving only costs handshakes. So both lines stay, and a third tries other cells, ever
-   * less often.
+   * Wardens that are frozen or cut off from the roots look just like an outage or an overload, in
+   * which moving only costs handshakes. So both lines stay, and a third tries other wardens, ever
+   * less often. It goes to other cells first.
    */
   private void roam() {
     barrenReviews++;
@@ -158,7 +158,8 @@ final class WardenLines {
     lines.forEach(line -> choice.cellFailed(line.address(), now));
     if (lines.size() > LINES) {
       LeaseLine rover = lines.get(LINES);
-      if (!rover.answered() && !rover.silentFor(FROZEN)) {
+      if (choice.addresses().size() == lines.size()
+          || (!rover.answered() && !rover.silentFor(FROZEN))) {
         return;
       }
       rover.windDown();

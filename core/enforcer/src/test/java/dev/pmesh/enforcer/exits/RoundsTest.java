@@ -11,6 +11,28 @@ import org.junit.jupiter.api.Test;
 
 class RoundsTest {
   @Test
+  void aRoundThatThrowsIsFollowedByAnother() throws InterruptedException {
+    AtomicInteger begun = new AtomicInteger();
+    Semaphore done = new Semaphore(0);
+    Rounds rounds =
+        new Rounds(
+            Duration.ZERO,
+            () -> {
+              if (begun.incrementAndGet() <= 3) {
+                throw new IllegalStateException("a bad round");
+              }
+              done.release();
+              return false;
+            });
+    Thread thread = new Thread(rounds);
+    thread.setDaemon(true);
+    thread.start();
+
+    rounds.want();
+    assertThat(done.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+  }
+
+  @Test
   void noWorkIsMissedWhileItFallsAsleepAndItSleepsWithoutAny() throws InterruptedException {
     AtomicInteger left = new AtomicInteger();
     Semaphore done = new Semaphore(0);

@@ -40,6 +40,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ public final class AdminClient implements AutoCloseable {
 
   private final Channels channels;
   private final Failover seeds;
+  private final Failover nodes;
   private final Failover roots;
   private final Duration patience;
   private volatile List<String> rootAddresses;
@@ -69,6 +71,7 @@ public final class AdminClient implements AutoCloseable {
     this.channels = new Channels(credentials);
     this.seeds = new Failover(channels, () -> given);
     this.roots = new Failover(channels, () -> rootAddresses);
+    this.nodes = new Failover(channels, () -> union(given, rootAddresses));
     this.rootAddresses = given;
     this.patience = patience;
   }
@@ -194,7 +197,7 @@ public final class AdminClient implements AutoCloseable {
       if (e.getStatus().getCode() != Status.Code.UNAVAILABLE) {
         throw e;
       }
-      return seeds.call(QUICK, patience, Directories::discover);
+      return nodes.call(QUICK, patience, Directories::discover);
     }
   }
 
@@ -214,7 +217,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   public RegistryClient registry() {
-    return new RegistryClient(seeds);
+    return new RegistryClient(nodes);
   }
 
   public static Change change(String yaml) {
@@ -228,6 +231,19 @@ public final class AdminClient implements AutoCloseable {
   @Override
   public void close() {
     channels.close();
+  }
+
+  Duration patience() {
+    return patience;
+  }
+
+  /** Known addresses keep their places, as the roster may be the older of the two. */
+  private synchronized void learnRoots(Directory directory) {
+    rootAddresses = union(rootAddresses, Directories.addresses(Directories.roots(directory)));
+  }
+
+  private static List<String> union(List<String> first, List<String> second) {
+    return Stream.concat(first.stream(), second.stream()).distinct().toList();
   }
 
   private static boolean follow(Iterator<FenceProgress> steps, Consumer<FenceProgress> progress) {
@@ -245,7 +261,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private <T> T call(Duration each, Duration inAll, Function<AdminGrpc.AdminBlockingStub, T> call) {
-    roots.preferQuickest();
+    roots.preferQuickest(this::learnRoots);
     return roots.call(
         each,
         inAll,

@@ -6,12 +6,14 @@ import dev.pmesh.protocol.wire.CellEntry;
 import dev.pmesh.protocol.wire.ClusterStatus;
 import dev.pmesh.protocol.wire.Endpoint;
 import dev.pmesh.protocol.wire.NodeStatus;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Retires a cell without losing an audit record. All progress is in the directory, so an
@@ -27,6 +29,7 @@ public final class CellRetirement {
   private final String cell;
   private final String heir;
   private long surveyedAt;
+  private long answeredAt = System.nanoTime();
 
   public CellRetirement(AdminClient admin, String cell, String heir) {
     this.admin = admin;
@@ -34,8 +37,17 @@ public final class CellRetirement {
     this.heir = heir;
   }
 
-  /** Returns once the heir's wardens all have all records. It needs all wardens of both cells. */
+  /**
+   * Returns once the heir's wardens all have all records. It needs all wardens of both cells, and
+   * fails with UNAVAILABLE once one has been silent for as long as the client's patience.
+   */
   public void run(Consumer<String> progress) {
+    ClusterStatus before = admin.status();
+    if (entry(before, heir).filter(e -> e.getState() == CellEntry.State.ACTIVE).isPresent()
+        && entry(before, cell).filter(e -> e.getState() == CellEntry.State.ACTIVE).isPresent()) {
+      await(progress, "an answer", cell, node -> true);
+      await(progress, "an answer", heir, node -> true);
+    }
     advance(CellEntry.State.RETIRING);
     if (entry(admin.status(), cell)
         .filter(e -> e.getState() == CellEntry.State.RETIRED)
@@ -83,6 +95,7 @@ public final class CellRetirement {
   private List<String> behind(String of, Predicate<NodeStatus> done) {
     surveyedAt = System.nanoTime();
     ClusterStatus status = admin.status();
+    requireAnswers(status);
     List<String> finished =
         status.getNodesList().stream()
             .filter(node -> node.getReachable() && done.test(node))
@@ -96,6 +109,27 @@ public final class CellRetirement {
                     .filter(w -> !finished.contains(w))
                     .toList())
         .orElse(List.of(of));
+  }
+
+  private void requireAnswers(ClusterStatus status) {
+    List<String> silent =
+        Stream.of(cell, heir)
+            .flatMap(name -> entry(status, name).stream())
+            .flatMap(e -> e.getWardensList().stream().map(Endpoint::getName))
+            .filter(
+                warden ->
+                    status.getNodesList().stream()
+                        .noneMatch(n -> n.getReachable() && n.getNode().getName().equals(warden)))
+            .toList();
+    if (silent.isEmpty()) {
+      answeredAt = System.nanoTime();
+    } else if (since(answeredAt) > admin.patience().toMillis()) {
+      throw Status.UNAVAILABLE
+          .withDescription(
+              "no answer from %s; start all wardens of both cells, on empty disks if need be, and try again"
+                  .formatted(String.join(", ", silent)))
+          .asRuntimeException();
+    }
   }
 
   private static Optional<CellEntry> entry(ClusterStatus status, String name) {

@@ -26,7 +26,8 @@ public final class WardenMain {
         new SlowDisk(
             new LocalDisk(Path.of(args[1], "audit")), Duration.ofMillis(Long.parseLong(args[2])));
     AuditNode node =
-        AuditNode.open(disk, credentials, () -> cell, () -> false, AuditNode.DEFAULT_RETENTION);
+        AuditNode.open(
+            disk, credentials, () -> cell, List::of, () -> false, AuditNode.DEFAULT_RETENTION);
     SharedPort.server(new InetSocketAddress(own.getHost(), own.getPort()), credentials, () -> node)
         .directExecutor()
         .addServices(node.services())

@@ -281,6 +281,7 @@ final class RootProcess extends Node {
   }
 
   private void incarnate() {
+    long seatedAt = Rosters.seatedAt(report());
     raft = null;
     seed = null;
     serving = false;
@@ -292,6 +293,7 @@ final class RootProcess extends Node {
             .setDisk(remains.position())
             .setPledgedEpoch(disk.pledgedEpoch)
             .setBeganMillis(millis())
+            .setSeatedAt(seatedAt)
             .setTermMillis(mesh.term / MILLI)
             .build();
     mesh.hosts.put(self.getSeat(), this);

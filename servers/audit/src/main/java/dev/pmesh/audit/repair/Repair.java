@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +29,7 @@ public final class Repair {
   private final BatchStore store;
   private final RepairEnvironment environment;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
+  private List<Member> fellows = List.of();
   private int ticks;
 
   /** Repairs a store that was just opened, and so is not caught up. */
@@ -41,8 +43,17 @@ public final class Repair {
    * record that is missing here is on both, and sweeps side by side would fetch it twice.
    */
   public void tick(List<Member> others, long nowNanos) {
+    tick(others, List.of(), nowNanos);
+  }
+
+  /**
+   * Also copies from the wardens of retiring cells, which answer for their own records meanwhile.
+   */
+  public void tick(List<Member> fellows, List<Member> retiring, long nowNanos) {
+    List<Member> others = Stream.concat(fellows.stream(), retiring.stream()).toList();
     List<Peer> idle = new ArrayList<>();
     synchronized (this) {
+      this.fellows = fellows;
       Holdings holdings = store.holdings();
       peers.values().removeIf(p -> !others.contains(p.member) || !p.follower.follows(holdings));
       others.forEach(other -> peers.computeIfAbsent(other, m -> new Peer(m, holdings, nowNanos)));
@@ -62,9 +73,7 @@ public final class Repair {
    * is not enough: a record lost here may have had its second copy on the other.
    */
   public synchronized boolean canAnswer() {
-    return !peers.isEmpty()
-        && !store.damaged()
-        && peers.values().stream().allMatch(p -> p.swept && p.follower.follows(store.holdings()));
+    return !fellows.isEmpty() && !store.damaged() && ofTheCell().allMatch(Peer::isSwept);
   }
 
   /**
@@ -72,8 +81,16 @@ public final class Repair {
    * make the second one only now. So the sweeps must have begun after all such writers gave up.
    */
   public synchronized boolean caughtUp() {
-    return canAnswer()
-        && peers.values().stream().allMatch(p -> p.sweptNanos - p.firstNanos > SETTLING_NANOS);
+    return canAnswer() && ofTheCell().allMatch(p -> p.sweptNanos - p.firstNanos > SETTLING_NANOS);
+  }
+
+  /** Whether the retiring wardens have been swept as well. */
+  public synchronized boolean hasInherited() {
+    return canAnswer() && peers.values().stream().allMatch(Peer::isSwept);
+  }
+
+  private Stream<Peer> ofTheCell() {
+    return peers.values().stream().filter(peer -> fellows.contains(peer.member));
   }
 
   /** The time since the stalest peer was last swept. */
@@ -95,6 +112,10 @@ public final class Repair {
       this.follower = new Follower(holdings);
       this.firstNanos = nowNanos;
       this.sweptNanos = nowNanos;
+    }
+
+    boolean isSwept() {
+      return swept && follower.follows(store.holdings());
     }
 
     void sweep(long startNanos) {

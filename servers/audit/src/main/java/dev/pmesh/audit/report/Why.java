@@ -7,8 +7,12 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Reason;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.audit.AuditEvent;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,25 @@ public record Why(
 
   /** The read or call that first brought a category; null if the record does not say. */
   public record Origin(String category, @Nullable String through) {}
+
+  /**
+   * Explains a record by the version that it names. If a restore of the roots has lost that, the
+   * current policy only lends its names.
+   */
+  public static Why of(AuditRecord found, LongFunction<Policy> versions, Supplier<Policy> current) {
+    long version = found.event().policyVersion();
+    try {
+      return of(found, version == 0 ? Policy.EMPTY : versions.apply(version));
+    } catch (StatusRuntimeException e) {
+      if (e.getStatus().getCode() != Status.Code.NOT_FOUND) {
+        throw e;
+      }
+      String reason =
+          "%s; version %d, which decided, was lost in a restore of the roots"
+              .formatted(otherReason(found.event()), version);
+      return new Why(RecordView.of(found, current.get()), reason, null, 0, "", List.of());
+    }
+  }
 
   /** Explains a record, given the policy version that it names. */
   public static Why of(AuditRecord found, Policy decided) {

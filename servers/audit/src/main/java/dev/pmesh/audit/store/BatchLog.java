@@ -67,11 +67,11 @@ final class BatchLog {
     file.truncate(end);
   }
 
-  /** The batch at an offset, or null if its frame is damaged. */
-  @Nullable Batch read(int offset) throws IOException {
+  /** The batch at an offset, or null if its frame is damaged or cannot be read. */
+  @Nullable Batch read(int offset) {
     int length = lengthAt(offset);
     ByteBuffer payload =
-        length < 0 ? null : Frames.payload(file.read(offset, Frames.HEADER_BYTES + length));
+        length < 0 ? null : Frames.payload(file.readIfSound(offset, Frames.HEADER_BYTES + length));
     try {
       return payload == null ? null : Batch.parseFrom(payload);
     } catch (InvalidProtocolBufferException e) {
@@ -84,7 +84,7 @@ final class BatchLog {
    * impossible, such as a torn tail. Whatever is missed comes back from the other wardens.
    */
   void scan(ObjIntConsumer<Batch> found) throws IOException {
-    ByteBuffer format = Frames.payload(file.read(0, FIRST_OFFSET));
+    ByteBuffer format = Frames.payload(file.readIfSound(0, FIRST_OFFSET));
     if (format != null && (format.getInt(0) != MAGIC || format.getInt(4) != VERSION)) {
       throw new IOException(
           "an audit log has format " + format.getInt(4) + ", and this release reads " + VERSION);
@@ -98,8 +98,8 @@ final class BatchLog {
     }
   }
 
-  private int lengthAt(int offset) throws IOException {
-    ByteBuffer header = file.read(offset, 4);
+  private int lengthAt(int offset) {
+    ByteBuffer header = file.readIfSound(offset, 4);
     int length = header.remaining() == 4 ? header.getInt() : -1;
     return length > MAX_PAYLOAD_BYTES ? -1 : length;
   }

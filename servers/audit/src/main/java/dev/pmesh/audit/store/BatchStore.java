@@ -7,6 +7,7 @@ import dev.pmesh.protocol.audit.wire.FetchRequest;
 import dev.pmesh.protocol.audit.wire.Run;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class BatchStore implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(BatchStore.class);
+  private static final String PROBE = "probe";
   private static final long SEGMENT_MILLIS = Duration.ofDays(1).toMillis();
 
   /** A segment is sealed when its log has this many bytes, or its index this many entries. */
@@ -45,6 +47,8 @@ public final class BatchStore implements Closeable {
   private volatile boolean recounting;
   private long nextNumber = 1;
   private int scrubbed;
+  private long timedSegment;
+  private long timedFromMillis;
 
   private BatchStore(Disk disk, Limits limits, RandomGenerator random) {
     this.disk = disk;
@@ -137,6 +141,21 @@ public final class BatchStore implements Closeable {
     }
   }
 
+  /** Whether the disk has room for more records. */
+  public boolean hasRoom() throws IOException {
+    return disk.hasRoom();
+  }
+
+  /** Throws unless the disk takes a small write. */
+  public void tryWriting() throws IOException {
+    try (Disk.File file = disk.open(PROBE)) {
+      file.write(0, ByteBuffer.allocate(4096));
+      file.sync();
+    } finally {
+      disk.delete(PROBE);
+    }
+  }
+
   /** What is durable here. A new epoch means that something may have been lost. */
   public Holdings holdings() {
     return holdings;
@@ -169,7 +188,11 @@ public final class BatchStore implements Closeable {
       recount();
     }
     Segment current = active;
-    if (current != null && current.index().times().minMillis() < nowMillis - SEGMENT_MILLIS) {
+    // By this warden's clock. By a writer's, a slow one would have a segment closed at every turn.
+    if (current != null && current.number() != timedSegment) {
+      timedSegment = current.number();
+      timedFromMillis = nowMillis;
+    } else if (current != null && Math.abs(nowMillis - timedFromMillis) > SEGMENT_MILLIS) {
       retire(current);
     }
     // Deleting comes first, since sealing can fail on a full disk.

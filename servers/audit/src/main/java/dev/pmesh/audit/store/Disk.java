@@ -26,6 +26,15 @@ public interface Disk {
     /** Returns {@code length} bytes, or fewer at the end of the file. */
     ByteBuffer read(long position, int length) throws IOException;
 
+    /** As {@link #read}, but a bad sector gives no bytes, like any other damage. */
+    default ByteBuffer readIfSound(long position, int length) {
+      try {
+        return read(position, length);
+      } catch (IOException e) {
+        return ByteBuffer.allocate(0);
+      }
+    }
+
     /** Writes all the bytes. After a failure, any part of them may be in the file. */
     void write(long position, ByteBuffer bytes) throws IOException;
 

@@ -15,6 +15,10 @@ public final class GroupCommit implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GroupCommit.class);
   private static final int MAX_QUEUED_BYTES = 16 << 20;
   private static final int CALL_OVERHEAD_BYTES = 1024;
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** While commits keep failing, they say more of the disk than a trial does. */
+  private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private record Job(List<CheckedBatch> batches, long queuedNanos, CompletableFuture<Void> done) {}
 
@@ -27,6 +31,8 @@ public final class GroupCommit implements AutoCloseable {
   private boolean due;
   private boolean closed;
   private volatile boolean failing;
+  private volatile boolean full;
+  private volatile long failedNanos;
 
   /** The thread may also read sockets. All that it finds in one round then shares a sync. */
   public GroupCommit(BatchStore store, ScheduledExecutorService thread) {
@@ -59,9 +65,18 @@ public final class GroupCommit implements AutoCloseable {
     return oldest == null ? 0 : System.nanoTime() - oldest.queuedNanos;
   }
 
-  /** Whether the last commit failed. */
+  /** Whether the disk is full, fails writes or has stopped answering. */
   public boolean failing() {
-    return failing;
+    return failing || full || lagNanos() > STALL_NANOS;
+  }
+
+  /** Keeps {@link #failing} true to the disk while nothing is committed. */
+  public void checkDisk() throws IOException {
+    full = !store.hasRoom();
+    if (failing && !full && System.nanoTime() - failedNanos > QUIET_NANOS) {
+      store.tryWriting();
+      failing = false;
+    }
   }
 
   private void commitQueued() {
@@ -76,6 +91,7 @@ public final class GroupCommit implements AutoCloseable {
       if (!failing) {
         LOG.error("Cannot store audit records: {}", e.toString());
       }
+      failedNanos = System.nanoTime();
       failing = true;
       jobs.forEach(job -> job.done.completeExceptionally(e));
     } finally {

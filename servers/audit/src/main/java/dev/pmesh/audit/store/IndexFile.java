@@ -42,7 +42,7 @@ final class IndexFile implements Index {
   static @Nullable IndexFile open(
       Disk.File file, long logBytes, Function<@Nullable IOException, DamageException> damage)
       throws IOException {
-    ByteBuffer header = Frames.payload(file.read(0, BLOCK_BYTES));
+    ByteBuffer header = Frames.payload(file.readIfSound(0, BLOCK_BYTES));
     boolean valid =
         header != null
             && header.getInt() == MAGIC

@@ -23,6 +23,7 @@ public final class Segment implements Closeable {
   private volatile Index index = new MemoryIndex();
   private volatile boolean damaged;
   private volatile boolean summarized;
+  private boolean hasSummaryFile;
   private Disk.@Nullable File indexFile;
 
   Segment(Disk disk, long number) throws IOException {
@@ -34,7 +35,8 @@ public final class Segment implements Closeable {
 
   /** Finds what an earlier process left in the files. */
   void recover(Set<String> files) throws IOException {
-    summarized = files.contains(name(".sum"));
+    hasSummaryFile = files.contains(name(".sum"));
+    summarized = hasSummaryFile;
     if (files.contains(name(".idx"))) {
       IndexFile sealed = IndexFile.open(indexFile(), logFile.size(), this::damage);
       if (sealed != null) {
@@ -51,6 +53,7 @@ public final class Segment implements Closeable {
   void reindex() throws IOException {
     MemoryIndex fresh = new MemoryIndex();
     log.scan((batch, offset) -> fresh.add(new CheckedBatch(batch), offset));
+    summarized = false;
     index = fresh;
     damaged = false;
   }
@@ -71,6 +74,13 @@ public final class Segment implements Closeable {
   /** Moves the index from memory to disk, unless it is there. Nothing is appended afterwards. */
   void seal() throws IOException {
     if (index instanceof MemoryIndex memory) {
+      if (hasSummaryFile) {
+        // The sum is of what the log once had, and would be judged by the new index's times.
+        try (Disk.File file = disk.open(name(".sum"))) {
+          file.truncate(0);
+          file.sync();
+        }
+      }
       IndexFile.write(indexFile(), memory, logFile.size());
       IndexFile sealed = IndexFile.open(indexFile(), logFile.size(), this::damage);
       if (sealed == null) {
@@ -92,15 +102,11 @@ public final class Segment implements Closeable {
   }
 
   Batch read(Key key) {
-    try {
-      Batch batch = log.read(key.offset());
-      if (batch == null) {
-        throw damage(null);
-      }
-      return batch;
-    } catch (IOException e) {
-      throw damage(e);
+    Batch batch = log.read(key.offset());
+    if (batch == null) {
+      throw damage(null);
     }
+    return batch;
   }
 
   /** Rises with each new segment. */
@@ -133,7 +139,9 @@ public final class Segment implements Closeable {
     } catch (IOException unreadable) {
       summary = Optional.empty();
     }
-    summarized = summary.isPresent();
+    if (summary.isEmpty()) {
+      summarized = false;
+    }
     return summary;
   }
 
@@ -144,6 +152,7 @@ public final class Segment implements Closeable {
 
   /** Keeps the sum of its tallies. Only the thread that does upkeep may call this. */
   public void summarize(FlowsReply sum) throws IOException {
+    hasSummaryFile = true;
     try (Disk.File file = disk.open(name(".sum"))) {
       SummaryFile.write(file, logFile.size(), sum);
     }

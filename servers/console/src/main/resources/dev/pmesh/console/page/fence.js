@@ -54,7 +54,7 @@ function nodeRow(node, version) {
   return [
     [node.node.name, ' ', !node.reachable && pill('unreachable', 'bad')],
     node.node.address,
-    node.root && (node.root.leader ? 'leader' : node.root.phase.toLowerCase()),
+    node.stalled ? pill('stalled', 'warn') : node.root && (node.root.leader ? 'leader' : node.root.phase.toLowerCase()),
     node.cell,
     clear && (clear < 0 ? pill('none yet', 'warn') : pill(`version ${clear}`, sound && clear === version ? 'good' : 'warn')),
     node.asWarden && (grants ? number(leases.total) : pill('none', 'bad')),

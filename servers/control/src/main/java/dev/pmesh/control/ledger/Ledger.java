@@ -3,6 +3,7 @@ package dev.pmesh.control.ledger;
 import com.google.protobuf.ByteString;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyException;
+import dev.pmesh.protocol.internal.lease.Drift;
 import dev.pmesh.protocol.wire.Approval;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.CommitReply;
@@ -17,6 +18,7 @@ import dev.pmesh.protocol.wire.Roster;
 import dev.pmesh.protocol.wire.Waiver;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** The policy and its history, approvals, the directory and the registry. Thread-safe. */
 public final class Ledger {
@@ -83,6 +86,16 @@ public final class Ledger {
 
   public View view() {
     return view;
+  }
+
+  /** What a root that has been a member for so long should commit. Mostly, the empty command. */
+  public Command.Builder upkeep(Duration served) {
+    View now = view;
+    long longest = TimeUnit.MILLISECONDS.toNanos(now.longestTermMillis);
+    return now.longestTermMillis > now.directory.getTermMillis()
+            && served.toNanos() > Drift.lengthen(longest)
+        ? command().setOutlasted(epoch)
+        : command();
   }
 
   /** See {@link Seeds#branch}. */
@@ -197,6 +210,7 @@ public final class Ledger {
         case ROLL_CALL ->
             publish(
                 view.directory.toBuilder().setRollCall(view.directory.getRevision() + 1).build());
+        case OUTLASTED -> forgetLongerTerms(command.getOutlasted());
         case SETTLED -> settled = Math.max(settled, command.getSettled());
         case KIND_NOT_SET -> {}
       }
@@ -238,6 +252,13 @@ public final class Ledger {
       Seeds.revise(directory.setRestored(revision), revision);
       branch += millis + 1;
       view = new View(view.lineage, view.policy, directory.build(), view.longestTermMillis, true);
+    }
+  }
+
+  private void forgetLongerTerms(long outlasted) {
+    if (outlasted == epoch) {
+      long term = view.directory.getTermMillis();
+      view = new View(view.lineage, view.policy, view.directory, term, view.suspended);
     }
   }
 

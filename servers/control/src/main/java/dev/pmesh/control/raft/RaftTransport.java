@@ -36,6 +36,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries Ratis's messages over the node's own port. They get its TLS and role checks, and a check
@@ -110,6 +111,18 @@ public final class RaftTransport implements RaftServerRpc {
           case UNRECOGNIZED -> throw new IOException("unknown kind of Raft message");
         };
     return ByteString.copyFrom(reply.toByteArray());
+  }
+
+  /** Who sent entries or asks for a vote. Null for other calls. */
+  static @Nullable RaftPeerId sender(RaftCall call) throws IOException {
+    var bytes = call.getMessage().asReadOnlyByteBuffer();
+    RaftRpcRequestProto header =
+        switch (call.getKind()) {
+          case APPEND_ENTRIES -> AppendEntriesRequestProto.parseFrom(bytes).getServerRequest();
+          case REQUEST_VOTE -> RequestVoteRequestProto.parseFrom(bytes).getServerRequest();
+          default -> null;
+        };
+    return header == null ? null : RaftPeerId.valueOf(header.getRequestorId());
   }
 
   @Override

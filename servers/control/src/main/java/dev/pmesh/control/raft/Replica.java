@@ -56,6 +56,8 @@ public final class Replica implements AutoCloseable {
 
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  private record Grudge(RaftPeerId against, long untilNanos) {}
+
   private final ClientId client = ClientId.randomId();
   private final Newcomers newcomers = new Newcomers();
   private final Path store;
@@ -65,6 +67,7 @@ public final class Replica implements AutoCloseable {
   private final RaftGroupName group;
   private final RaftGroupId groupId;
   private volatile boolean failedASnapshot;
+  private volatile @Nullable Grudge grudge;
 
   /**
    * Starts Raft.
@@ -134,6 +137,22 @@ public final class Replica implements AutoCloseable {
     return failedASnapshot;
   }
 
+  /** The index of the last entry that this root has applied, or a negative number. */
+  public long applied() {
+    return division.getInfo().getLastAppliedIndex();
+  }
+
+  /**
+   * For a while, takes neither entries nor requests for votes from the present leader. If a
+   * majority does that, it elects another.
+   */
+  public void shunLeader(Duration time) {
+    RaftPeerId leader = division.getInfo().getLeaderId();
+    if (leader != null && !leader.equals(server.getId())) {
+      grudge = new Grudge(leader, System.nanoTime() + time.toNanos());
+    }
+  }
+
   /** Starts an election at once, as if the leader had asked this follower to take over. */
   public void standForElection() throws IOException {
     RaftPeerId leader = division.getInfo().getLeaderId();
@@ -156,6 +175,12 @@ public final class Replica implements AutoCloseable {
   public com.google.protobuf.ByteString deliver(RaftCall call) throws IOException {
     if (!call.getTo().equals(server.getId().toString())) {
       throw new IOException(call.getTo() + " is no longer here");
+    }
+    Grudge held = grudge;
+    if (held != null
+        && System.nanoTime() - held.untilNanos < 0
+        && held.against.equals(RaftTransport.sender(call))) {
+      throw new IOException("this root could commit nothing through " + held.against);
     }
     if (call.getKind() != RaftCall.Kind.INSTALL_SNAPSHOT) {
       return RaftTransport.deliver(call, server);
@@ -220,8 +245,17 @@ public final class Replica implements AutoCloseable {
    * majority of the old configuration, in which the newcomer has no vote.
    */
   public void admit(Seat newcomer) throws IOException {
-    newcomers.asks(newcomer.getName(), peer(newcomer).getId());
     List<RaftPeer> peers = new ArrayList<>(division.getRaftConf().getCurrentPeers());
+    if (newcomer.getReturning()
+        && peers.stream()
+            .map(Replica::seat)
+            .anyMatch(
+                seat ->
+                    seat.getName().equals(newcomer.getName())
+                        && !seat.getAddress().equals(newcomer.getAddress()))) {
+      throw new IOException("another process has taken the seat of root " + newcomer.getName());
+    }
+    newcomers.asks(newcomer.getName(), peer(newcomer).getId());
     var change =
         SetConfigurationRequest.Arguments.newBuilder().setServersInCurrentConf(List.copyOf(peers));
     peers.removeIf(peer -> seat(peer).getName().equals(newcomer.getName()));

@@ -13,6 +13,7 @@ import dev.pmesh.policy.PolicyCompiler;
 import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.internal.lease.LeaderWatch;
 import dev.pmesh.protocol.internal.lease.Membership;
+import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.tls.Credentials;
@@ -61,9 +62,11 @@ public final class RootNode implements Closeable {
   private final Semaphore news = new Semaphore(0);
   private final Thread thread = new Thread(this::run, "pmesh-root");
   private final Consensus consensus;
+  private final Pulse pulse;
   private final CopyDesk copies;
   private final PolicyDesk desk;
   private Future<?> rollbackCheck = CompletableFuture.completedFuture(null);
+  private long seatedAt;
   private volatile Incarnation current;
   private volatile boolean running = true;
   private volatile boolean settled;
@@ -84,12 +87,14 @@ public final class RootNode implements Closeable {
     leaderWatch = new LeaderWatch(config.roots().size());
     current = incarnate();
     consensus = new Consensus(() -> current, channels);
+    pulse = new Pulse(() -> current, consensus);
     copies = new CopyDesk(consensus, new RollCall(consensus, credentials));
     desk = new PolicyDesk(consensus, compiler, copies, credentials);
   }
 
   public void start() {
     thread.start();
+    pulse.start();
   }
 
   public List<BindableService> services() {
@@ -111,6 +116,11 @@ public final class RootNode implements Closeable {
     return current.report();
   }
 
+  /** Whether it is a member through which nothing commits, or whose log does not follow. */
+  public boolean isStalled() {
+    return pulse.isStalled();
+  }
+
   public Optional<Directory> directory() {
     return current.ledger().map(ledger -> ledger.view().directory());
   }
@@ -120,6 +130,7 @@ public final class RootNode implements Closeable {
     running = false;
     news.release();
     Uninterruptibles.joinUninterruptibly(thread);
+    pulse.close();
     copies.close();
     current.end();
     granting.endpoint().close();
@@ -182,7 +193,7 @@ public final class RootNode implements Closeable {
     succeedADeadLeader();
     directory().ifPresent(directory -> peers.relocate(directory.getRoster()));
     if (leaderWatch.isStuck(report(), peers.reports(), System.nanoTime())) {
-      throw new IOException("all roots answer, but they cannot elect a leader");
+      throw new IOException("the roots that answer cannot elect a leader");
     }
     checkForRollback();
     current.ledger().ifPresent(rehearsal::consider);
@@ -211,6 +222,7 @@ public final class RootNode implements Closeable {
 
   private void serve() throws IOException {
     current.serve();
+    seatedAt = Rosters.seatedAt(report());
     if (config.restore() != null && !current.ledger().orElseThrow().view().suspended()) {
       LOG.warn(
           "The backup {} is not used: the other roots were running, or a disk has a state as new",
@@ -264,7 +276,7 @@ public final class RootNode implements Closeable {
     try {
       ConsensusGrpc.newBlockingStub(channels.to(leader.getAddress()))
           .withDeadlineAfter(5, TimeUnit.SECONDS)
-          .admit(current.seat());
+          .admit(current.seat().toBuilder().setReturning(seatedAt > 0).build());
     } catch (StatusRuntimeException e) {
       LOG.info("Root {} is not admitted yet: {}", config.name(), e.getMessage());
     }
@@ -288,6 +300,7 @@ public final class RootNode implements Closeable {
         RootReport.newBuilder().setDisk(remains.position()).setTermMillis(config.term().toMillis());
     report
         .setPledgedEpoch(disk.pledgedEpoch())
+        .setSeatedAt(seatedAt)
         .setBeganMillis(System.currentTimeMillis())
         .getSeatBuilder()
         .setName(config.name())

@@ -35,9 +35,9 @@ public final class AuditHandover {
     this.sealed = Files.exists(marker);
   }
 
-  /** The wardens to repair from. The audit asks several times a second. */
-  public Cell peers() {
-    List<Member> wardens = new ArrayList<>(cell.wardens());
+  /** The retiring wardens to copy from. The audit asks several times a second. */
+  public List<Member> retiring() {
+    List<Member> wardens = new ArrayList<>();
     List<String> cells = new ArrayList<>();
     for (CellEntry entry : directory.get().getCellsList()) {
       if (entry.getHeir().equals(cell.name()) && entry.getState() != CellEntry.State.RETIRED) {
@@ -51,12 +51,15 @@ public final class AuditHandover {
     // One call late: only by then has the audit taken the new peers into its figures.
     inheriting = offered;
     offered = List.copyOf(cells);
-    return new Cell(cell.name(), wardens);
+    return wardens;
   }
 
   public AuditStatus status(AuditNode audit) {
     AuditStatus.Builder status =
         AuditStatus.newBuilder().setSealed(sealed).addAllInheriting(inheriting);
+    if (!audit.hasInherited()) {
+      status.clearInheriting();
+    }
     AuditNode.Stats stats = audit.stats();
     return status
         .setWritable(stats.writable())

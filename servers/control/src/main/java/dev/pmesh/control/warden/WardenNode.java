@@ -33,6 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class WardenNode implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(WardenNode.class);
   private static final Duration REDIAL = Duration.ofMillis(100);
+  private static final Duration REVIEW = Duration.ofMillis(250);
+  private static final Duration SILENCE = Duration.ofSeconds(1);
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration ROOT_PATIENCE = Duration.ofMillis(3_500);
 
@@ -60,6 +62,7 @@ public final class WardenNode implements Closeable {
 
   public void start() {
     thread.execute(() -> configuredRoots.forEach(root -> dial(root, addressOf(root))));
+    thread.repeat(() -> REVIEW, () -> running, () -> configuredRoots.forEach(this::followRoster));
     Thread registration = new Thread(this::register, "pmesh-register");
     registration.setDaemon(true);
     registration.start();
@@ -117,6 +120,20 @@ public final class WardenNode implements Closeable {
       redial(root, address);
     } else {
       lines.put(root.name(), new LeaseLine(origin, address, lost -> redial(root, address)));
+    }
+  }
+
+  /** A frozen root keeps its connections up, so nothing else would lead to its replacement. */
+  private void followRoster(Member root) {
+    LeaseLine line = lines.get(root.name());
+    String seated = addressOf(root);
+    if (line != null
+        && !line.ended()
+        && !line.address().equals(seated)
+        && line.silentFor(SILENCE)) {
+      lines.remove(root.name());
+      line.windDown();
+      dial(root, seated);
     }
   }
 

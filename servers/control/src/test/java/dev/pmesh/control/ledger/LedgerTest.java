@@ -14,6 +14,7 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,23 @@ class LedgerTest {
     assertThat(ledger.apply(swap(2, "b", 30 << 20)).getCode())
         .isEqualTo(Status.Code.RESOURCE_EXHAUSTED.value());
     assertThat(ledger.save().getValuesMap().keySet()).containsExactly("a");
+  }
+
+  @Test
+  void aLongerTermIsForgottenOnceThisEpochHasOutlastedIt() {
+    RootState.Builder state = NEW.toBuilder().setEpoch(4).setLongestTermMillis(40_000);
+    state.getDirectoryBuilder().setTermMillis(5_000);
+    Ledger ledger = new Ledger(state.build());
+
+    ledger.apply(ledger.upkeep(Duration.ofSeconds(40)).build());
+    assertThat(ledger.view().longestTermMillis()).isEqualTo(40_000);
+    Command outlasted = ledger.upkeep(Duration.ofSeconds(41)).build();
+    ledger.apply(outlasted);
+    assertThat(ledger.view().longestTermMillis()).isEqualTo(5_000);
+
+    Ledger later = new Ledger(state.setEpoch(5).build());
+    later.apply(outlasted);
+    assertThat(later.view().longestTermMillis()).isEqualTo(40_000);
   }
 
   private static void assertIsTheSample(RootState state) {

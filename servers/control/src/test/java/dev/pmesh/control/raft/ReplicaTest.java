@@ -150,6 +150,30 @@ class ReplicaTest {
   }
 
   @Test
+  void aProcessThatHadTheSeatIsAdmittedOnlyIfNoOtherHasTakenIt() throws Exception {
+    try (BusyGroup roots = new BusyGroup()) {
+      Seat seated = roots.start("c", Fault.NONE, 0);
+      roots.assertJoins(seated);
+      Seat returning = seated.toBuilder().setIncarnation(99).setReturning(true).build();
+      Seat replaced =
+          returning.toBuilder().setAddress("127.0.0.2" + seated.getAddress().substring(9)).build();
+
+      await()
+          .atMost(LONG)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> roots.leader().admit(replaced))
+                      .hasMessageContaining("taken the seat"));
+      Seat next = roots.start("c", Fault.NONE, 0);
+      long end = System.nanoTime() + LONG.toNanos();
+      assertThat(
+              roots.admitted(
+                  next.toBuilder().setReturning(true).build(), () -> System.nanoTime() - end > 0))
+          .isTrue();
+    }
+  }
+
+  @Test
   void aSlowNewcomerIsWaitedFor() throws Exception {
     try (BusyGroup roots = new BusyGroup()) {
       roots.assertJoins(roots.start("c", Fault.SLOW_SNAPSHOTS, 0));

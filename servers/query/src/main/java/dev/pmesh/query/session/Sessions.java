@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.exits.Peer;
+import dev.pmesh.protocol.internal.link.Chores;
 import dev.pmesh.query.wire.Framer;
 import dev.pmesh.query.wire.Link;
 import java.security.SecureRandom;
@@ -47,7 +48,8 @@ public final class Sessions implements Framer.Listener, AutoCloseable {
     this.version = new ServerVersion(warehouse, threads);
     Future<?> unused =
         supervisor.scheduleWithFixedDelay(
-            () -> open.values().forEach(Session::supervise),
+            Chores.lasting(
+                "Supervising the sessions", () -> open.values().forEach(Session::supervise)),
             SUPERVISION_MILLIS,
             SUPERVISION_MILLIS,
             TimeUnit.MILLISECONDS);

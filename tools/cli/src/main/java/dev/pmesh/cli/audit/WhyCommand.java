@@ -15,11 +15,14 @@ import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.audit.AuditId;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -59,8 +62,10 @@ public final class WhyCommand implements Subcommand {
         return completeness.complete() ? FAILED : AuditSession.exitCode(completeness, output);
       }
       long version = found.get(0).event().policyVersion();
-      Policy decided = version == 0 ? Policy.EMPTY : session.admin().policy(version);
-      Why why = Why.of(found.get(0), decided);
+      Map<Long, Policy> fetched = new HashMap<>();
+      AdminClient admin = session.admin();
+      Why why = Why.of(found.get(0), v -> fetched.computeIfAbsent(v, admin::policy), admin::policy);
+      Policy decided = fetched.getOrDefault(version, Policy.EMPTY);
       output.result(why, text(why, writes(session, why, decided)));
       return OK;
     }

@@ -28,6 +28,7 @@ final class StatusText {
             .allMatch(
                 node ->
                     node.getReachable()
+                        && !node.getStalled()
                         && (!node.hasAsWarden() || node.getAudit().getWritable())
                         && (!node.hasRoot()
                             || node.getRoot().getPhase() == RootReport.Phase.MEMBER));
@@ -104,12 +105,11 @@ final class StatusText {
     if (!node.getReachable()) {
       return ROW.formatted(name, address, "unreachable", "", "", "", "", "");
     }
-    RootReport root = node.getRoot();
     GrantorStatus grantor = node.hasAsWarden() ? node.getAsWarden() : node.getAsRoot();
     return ROW.formatted(
         name,
         address,
-        !node.hasRoot() ? "-" : root.getLeader() ? "leader" : lower(root.getPhase()),
+        node.hasRoot() ? root(node) : "-",
         node.hasAsWarden() ? node.getCell() : "-",
         grantor.getVersion(),
         grantor.getGrantMillis() == 0 ? "none" : grantor.getGrantMillis() + " ms",
@@ -118,6 +118,13 @@ final class StatusText {
             .entrySet().stream()
                 .map(held -> held.getValue() + " at version " + held.getKey())
                 .collect(Collectors.joining(", ")));
+  }
+
+  private static String root(NodeStatus node) {
+    if (node.getStalled()) {
+      return "stalled";
+    }
+    return node.getRoot().getLeader() ? "leader" : lower(node.getRoot().getPhase());
   }
 
   private static String audit(AuditStatus audit) {

@@ -61,6 +61,11 @@ public final class ColdStart {
             || (comparable && backup.getVersion() > log.getVersion()));
   }
 
+  /** So many logs that each commit is on two of them. */
+  static int quorum(int roots) {
+    return roots - Rosters.majority(roots) + 2;
+  }
+
   /** The founding that these reports call for. Roots that see the same reports get the same one. */
   static Optional<Founding> plan(int roots, Collection<RootReport> reports) {
     if (reports.stream().anyMatch(report -> report.getPhase() != RootReport.Phase.WAITING)) {
@@ -79,7 +84,7 @@ public final class ColdStart {
     // Rule 7: a mere majority is not enough, since its one copy of a commit may be an old disk.
     // Either all roots are heard, or so many that each commit is on two of the disks heard from.
     // With no policy yet there is nothing to serve, and the root not heard may have the backup.
-    if (reports.size() < roots && (witnesses < roots - majority + 2 || isBlank(from))) {
+    if (reports.size() < roots && (witnesses < quorum(roots) || isBlank(from))) {
       return Optional.empty();
     }
     boolean lossy = witnesses < majority;

@@ -1,7 +1,7 @@
 package dev.pmesh.protocol.internal.lease;
 
 /** The allowance for clocks that run at different rates: 1%, twenty times what NTP may slew. */
-final class Drift {
+public final class Drift {
   private static final long PARTS = 100;
 
   private Drift() {}
@@ -10,7 +10,7 @@ final class Drift {
     return nanos - nanos / PARTS;
   }
 
-  static long lengthen(long nanos) {
+  public static long lengthen(long nanos) {
     return nanos + nanos / PARTS;
   }
 }

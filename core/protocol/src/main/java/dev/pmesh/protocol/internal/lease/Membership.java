@@ -52,6 +52,9 @@ public final class Membership {
   }
 
   public Action next() {
+    if (others.stream().anyMatch(this::hasMovedMySeat)) {
+      return Action.REPLACED;
+    }
     if (self.getPhase() == Phase.WAITING) {
       return self.hasPledge() ? whilePledged() : whileFree();
     }
@@ -165,6 +168,16 @@ public final class Membership {
         && roster.getRevision() >= self.getRoster().getRevision()
         && Rosters.seat(roster, self.getSeat().getName()).isPresent()
         && !seatsMe(roster);
+  }
+
+  /** A process that was replaced may have to restart before it hears so. It must not come back. */
+  private boolean hasMovedMySeat(RootReport other) {
+    return self.getSeatedAt() > 0
+        && isMember(other)
+        && other.getRoster().getRevision() > self.getSeatedAt()
+        && Rosters.seat(other.getRoster(), self.getSeat().getName())
+            .filter(seat -> !seat.getAddress().equals(self.getSeat().getAddress()))
+            .isPresent();
   }
 
   private boolean seatsMe(Roster roster) {

@@ -23,6 +23,14 @@ public final class Rosters {
     return roster.getSeatsList().stream().anyMatch(seat -> seat.getIncarnation() == incarnation);
   }
 
+  /** What a root's next incarnation reports as {@code seated_at}, given this one's last report. */
+  public static long seatedAt(RootReport last) {
+    return last.getPhase() == RootReport.Phase.MEMBER
+            && seats(last.getRoster(), last.getSeat().getIncarnation())
+        ? last.getRoster().getRevision()
+        : last.getSeatedAt();
+  }
+
   /**
    * Rule 5: the newest version that a majority of the roster is clear for.
    *

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.Empty;
+import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.LeasesGrpc;
 import io.grpc.Channel;
 import io.grpc.Context;
@@ -21,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -125,9 +127,9 @@ public final class Failover {
   /**
    * Pings all nodes, so that a frozen one costs no timeout. It keeps to its node if that answers
    * promptly, since a root compiles faster what it has seen before, and otherwise prefers the first
-   * to answer.
+   * to answer. Each answer is a directory, which {@code onAnswer} is given.
    */
-  public void preferQuickest() {
+  public void preferQuickest(Consumer<Directory> onAnswer) {
     List<String> known = addresses.get();
     BlockingQueue<Integer> answers = new LinkedBlockingQueue<>();
     CompletableFuture<Boolean> kept = new CompletableFuture<>();
@@ -142,6 +144,9 @@ public final class Failover {
       ping.addListener(
           () -> {
             boolean answered = succeeded(ping);
+            if (answered) {
+              onAnswer.accept(Futures.getUnchecked(ping));
+            }
             if (index == before) {
               kept.complete(answered);
             }

@@ -82,6 +82,39 @@ class MembershipTest {
         .isFalse();
   }
 
+  @Test
+  void twoOfFiveGiveUpOnASilentThirdOnlyIfTheOtherTwoWaitWithTheirDisks() {
+    Roster roster = roster(1, A, B, C, D, seat("e", 5));
+    RootReport self = member(A, roster).setTermMillis(1_000).build();
+    RootReport b = member(B, roster).build();
+    RootReport c = waiting(NEW_C).build();
+    RootReport.Builder d = waiting(seat("d", 44));
+
+    assertThat(isStuckInTheEnd(self, b, c, d.build())).isTrue();
+    assertThat(isStuckInTheEnd(self, b, c, d.clearDisk().build())).isFalse();
+    assertThat(isStuckInTheEnd(self, b, c, member(D, roster).build())).isFalse();
+    assertThat(isStuckInTheEnd(self, b, c)).isFalse();
+  }
+
+  @Test
+  void aReplacedProcessThatHasStartedOverStillStopsAndANewProcessDoesNot() {
+    Roster moved = roster(5, A, B, NEW_C.toBuilder().setAddress("elsewhere").build());
+    RootReport.Builder[] group = {
+      member(A, moved).setLeader(true), member(B, moved),
+    };
+    Seat again = seat("c", 34);
+
+    assertThat(decide(3, waiting(again).setSeatedAt(4), group).next()).isEqualTo(Action.REPLACED);
+    assertThat(decide(3, waiting(again), group).next()).isEqualTo(Action.JOIN);
+    assertThat(decide(3, waiting(again).setSeatedAt(6), group).next()).isEqualTo(Action.JOIN);
+  }
+
+  private static boolean isStuckInTheEnd(RootReport self, RootReport... others) {
+    LeaderWatch watch = new LeaderWatch(5);
+    assertThat(watch.isStuck(self, List.of(others), 0)).isFalse();
+    return watch.isStuck(self, List.of(others), SECONDS.toNanos(3));
+  }
+
   private static Membership decide(
       int roots, RootReport.Builder self, RootReport.Builder... others) {
     return new Membership(
