@@ -1,6 +1,7 @@
 package dev.pmesh.kafka;
 
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.internal.carry.Errand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One call of a handler, with what it has sent through any producer and what it has written to any
  * keyed state. Its input is done only when all of that is stored.
  */
-final class Attempt implements AutoCloseable {
+final class Attempt implements AutoCloseable, Errand.Sender {
   /** Writes to one keyed state, which nobody else sees until the call has succeeded. */
   interface Draft {
     /** Stores the writes in the open transaction that commits the call's input. */
@@ -29,7 +30,7 @@ final class Attempt implements AutoCloseable {
     UNKNOWN
   }
 
-  private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   final Zone zone;
   final @Nullable GuardedProducer<?, ?> transactions;
@@ -43,6 +44,7 @@ final class Attempt implements AutoCloseable {
   /** The application's own transactions that hold outputs of the call, and have not ended. */
   private List<Uncommitted> open = List.of();
 
+  private final Errands errands = new Errands();
   private boolean aborted;
   private int pending;
   private boolean returned;
@@ -77,6 +79,20 @@ final class Attempt implements AutoCloseable {
   synchronized List<Draft> returned() {
     returned = true;
     return drafts;
+  }
+
+  @Override
+  public synchronized void sentOn(Errand errand) {
+    errands.add(errand);
+  }
+
+  /** Stops waiting for the call's tasks, though not for what they have sent. */
+  synchronized void leaveTasks() {
+    errands.leave();
+  }
+
+  synchronized boolean wasOutlastedByATask() {
+    return errands.outlasted();
   }
 
   synchronized void sending() {
@@ -118,12 +134,12 @@ final class Attempt implements AutoCloseable {
   }
 
   private synchronized boolean isAnswered() {
-    return pending == 0 && (open.isEmpty() || failure() != null);
+    return pending == 0 && ((!errands.remain() && open.isEmpty()) || failure() != null);
   }
 
-  /** Whether all that was sent is stored. */
+  /** Whether the call's tasks have ended, and all that was sent is stored. */
   synchronized boolean isConfirmed() {
-    return pending == 0 && open.isEmpty() && failure() == null;
+    return !errands.remain() && pending == 0 && open.isEmpty() && failure() == null;
   }
 
   /** The first send that failed without the handler having taken that from its future. */
@@ -147,7 +163,7 @@ final class Attempt implements AutoCloseable {
     long deadline = System.nanoTime() + limit.toNanos();
     try {
       while (!isAnswered() && deadline - System.nanoTime() > 0) {
-        // Nobody tells when a transaction becomes overdue.
+        // Nobody tells when a task ends, or a transaction becomes overdue.
         TimeUnit.NANOSECONDS.timedWait(this, Math.min(deadline - System.nanoTime(), LOOK_NANOS));
       }
     } catch (InterruptedException e) {

@@ -21,11 +21,15 @@ import org.apache.kafka.common.serialization.BytesDeserializer;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Forms batches from the backlog, checks them and calls the handler. A record is a batch of one.
  */
 final class Delivery<K, V> implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
+
   static final String UNSENDABLE =
       "an output is too large or invalid for its topic, and the consumer has no dead-letter topic";
 
@@ -223,6 +227,11 @@ final class Delivery<K, V> implements AutoCloseable {
       lanes.unconfirmed.add(attempt, batch);
       return true;
     }
+    if (!drafts.isEmpty()) {
+      // A task that writes to the same state waits for the draft.
+      attempt.leaveTasks();
+      lanes.unconfirmed.leaveTasks();
+    }
     // If an earlier input has to come again, so does this one, and it must not count twice.
     while (!lanes.unconfirmed.await(OUTPUT_WAIT)) {
       if (lanes.unconfirmed.failed() != null || lanes.isClosing()) {
@@ -274,7 +283,7 @@ final class Delivery<K, V> implements AutoCloseable {
         throw notTheRecordsFault;
       }
       if (parking == null) {
-        throw new HandlerFailed(first.reference(), failure);
+        return tryAgainLater(failure);
       }
     }
     if (batch.size() > 1) {
@@ -283,6 +292,7 @@ final class Delivery<K, V> implements AutoCloseable {
     }
     try {
       // However the call ends, its input is done only after what it has sent.
+      attempt.leaveTasks();
       attempt.confirm();
     } catch (Output.Lost lost) {
       if (!Output.isUnsendable(lost)) {
@@ -307,6 +317,22 @@ final class Delivery<K, V> implements AutoCloseable {
       parking.park(first, failure);
     }
     return true;
+  }
+
+  /** Holds up the failing record's partition alone. A batch of several is first taken apart. */
+  private boolean tryAgainLater(Exception failure) {
+    Fetched first = batch.get(0);
+    if (first.lane.isTimeToLog()) {
+      LOG.warn(
+          "{} will be tried again", first.lane.name, new HandlerFailed(first.reference(), failure));
+    }
+    if (batch.stream().allMatch(record -> record.lane == first.lane)) {
+      backlog.fetchAgain(first);
+      lanes.rest(first.lane);
+    } else {
+      singles = batch.size();
+    }
+    return false;
   }
 
   private ConsumerRecord<K, V> deserialize(ConsumerRecord<byte[], byte[]> fetched) {

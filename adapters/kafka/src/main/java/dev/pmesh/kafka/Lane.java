@@ -8,6 +8,8 @@ import org.apache.kafka.common.TopicPartition;
 /** One partition that a consumer holds, and how far it has got there. */
 final class Lane {
   static final long NONE = -1;
+  private static final long FIRST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long LONGEST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long LOG_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   final TopicPartition partition;
@@ -30,6 +32,8 @@ final class Lane {
   boolean resting;
 
   long restsUntilNanos;
+  private long restNanos;
+  private long restedAt = NONE;
 
   /** Up to this offset, an output has failed before, so the consumer waits for each call's. */
   long waryThrough = NONE;
@@ -64,6 +68,16 @@ final class Lane {
   void doneUpTo(OffsetAndMetadata position) {
     done = position.offset();
     epoch = position.leaderEpoch();
+  }
+
+  /** Each rest at one place is twice as long as the last. */
+  void rest() {
+    restNanos =
+        Math.min(
+            LONGEST_REST_NANOS, Math.max(FIRST_REST_NANOS, restedAt == done ? 2 * restNanos : 0));
+    restedAt = done;
+    resting = true;
+    restsUntilNanos = System.nanoTime() + restNanos;
   }
 
   boolean fetches() {

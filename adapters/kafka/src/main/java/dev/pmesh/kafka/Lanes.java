@@ -26,7 +26,6 @@ final class Lanes implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Lanes.class);
   private static final Duration COMMIT_LIMIT = Duration.ofSeconds(10);
   private static final Duration OFFSETS_LIMIT = Duration.ofSeconds(5);
-  private static final Duration REST = Duration.ofMillis(500);
 
   final @Nullable GuardedProducer<?, ?> transactions;
   final GuardedKafka kafka;
@@ -145,8 +144,7 @@ final class Lanes implements AutoCloseable {
 
   /** Leaves a partition alone for a moment, while the others go on. */
   void rest(Lane lane) {
-    lane.resting = true;
-    lane.restsUntilNanos = System.nanoTime() + REST.toNanos();
+    lane.rest();
     consumer.pause(List.of(lane.partition));
   }
 

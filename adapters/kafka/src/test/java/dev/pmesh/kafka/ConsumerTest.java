@@ -287,11 +287,11 @@ class ConsumerTest extends KafkaScenario {
     List<String> seen = new CopyOnWriteArrayList<>();
     closing(
         consumer("worker", events)
-            .settings(Map.of("max.poll.interval.ms", 3000))
+            .settings(Map.of("max.poll.interval.ms", 15_000))
             .start(
                 record -> {
                   seen.add(record.value());
-                  Thread.sleep(200);
+                  Thread.sleep(1000);
                 }));
     until(() -> seen.size() > 25 || broker.committed(group("worker", events), events) == 25);
     assertThat(seen).hasSize(25);

@@ -112,7 +112,7 @@ class DecisionTest extends KafkaScenario {
 
   @Test
   void aTransactionTooLargeToLabelAgainCommitsOnlyUnderTheLabelItWasSentWith() {
-    producer = transactional(Map.of("compression.type", "lz4"));
+    producer = transactional(Map.of("compression.type", "lz4", "transaction.timeout.ms", 60_000));
     String part = "x".repeat(1_000_000);
     for (boolean rises : List.of(true, false)) {
       try (Scope scope = zone("worker")) {

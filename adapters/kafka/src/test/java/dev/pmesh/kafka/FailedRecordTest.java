@@ -173,6 +173,34 @@ class FailedRecordTest extends KafkaScenario {
     throw new IllegalStateException("after the write");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void withNoDeadLetterTopicAFailingRecordHoldsUpItsPartitionAlone(int batchSize) {
+    events = broker.topic("events", 2);
+    AtomicBoolean failed = new AtomicBoolean();
+    AtomicBoolean mended = new AtomicBoolean();
+    emit(new ProducerRecord<>(events, 0, "key", "poison"));
+    closing(
+        consumer("worker", events)
+            .startBatches(
+                batchSize,
+                Duration.ofMillis(50),
+                batch -> {
+                  if (values(batch).contains("poison") && !mended.get()) {
+                    failed.set(true);
+                    throw new IllegalStateException("a bug");
+                  }
+                  seen.addAll(values(batch));
+                }));
+    until(failed::get);
+    emit(new ProducerRecord<>(events, 0, "key", "behind"));
+    emit(new ProducerRecord<>(events, 1, "key", "other"));
+    expect(seen, "other");
+    assertThat(broker.committed(group("worker", events), events)).isZero();
+    mended.set(true);
+    expect(seen, "other", "poison", "behind");
+  }
+
   @Test
   void aDeadLetterCarriesWhatItsHandlerRead() {
     String dead = broker.topic("dead", 1);

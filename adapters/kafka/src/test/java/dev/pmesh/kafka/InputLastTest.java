@@ -3,12 +3,18 @@ package dev.pmesh.kafka;
 import static dev.pmesh.kafka.SharedBroker.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.admin.Calls;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,6 +26,9 @@ class InputLastTest extends KafkaScenario {
 
   private final List<String> seen = new CopyOnWriteArrayList<>();
   private final String out = broker.topic("out", 1);
+  private final ExecutorService pool = Executors.newSingleThreadExecutor();
+  private final CompletableFuture<Void> free = new CompletableFuture<>();
+  private final List<Runnable> wrapped = new CopyOnWriteArrayList<>();
 
   private long committed() {
     return broker.committed(group("worker", events), events);
@@ -124,6 +133,62 @@ class InputLastTest extends KafkaScenario {
     producer.commitTransaction();
     awaitCommitted(2);
     expect(watch("ads", out), "a []", "b []");
+  }
+
+  private void handOn(String way, Runnable task) {
+    switch (way) {
+      case "execute" -> pool.execute(task);
+      case "submit" -> pool.submit(task);
+      case "async" -> CompletableFuture.runAsync(task, pool);
+      case "callback" -> free.thenRun(task);
+      default -> wrapped.add(Zone.current().wrap(task));
+    }
+  }
+
+  private void startSendingLate(ConsumerBuilder<String, String> builder, String way) {
+    var producer = producer("worker");
+    pool.execute(free::join);
+    emit("a");
+    closing(
+        builder.start(
+            record -> {
+              handOn(way, () -> producer.send(new ProducerRecord<>(out, record.value())));
+              seen.add(record.value());
+            }));
+    expect(seen, "a");
+  }
+
+  @AfterEach
+  void endPool() {
+    pool.shutdownNow();
+    free.complete(null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"execute", "submit", "async", "callback", "wrap"})
+  void anInputWaitsForATaskThatHasYetToSend(String way) {
+    startSendingLate(consumer("worker", events), way);
+    forAWhile(() -> committed() == 0);
+    free.complete(null);
+    wrapped.forEach(Runnable::run);
+    awaitCommitted(1);
+    assertThat(values(broker.readRaw(out))).containsExactly("a");
+  }
+
+  @Test
+  void aTaskThatNeverRunsHoldsUpTheCommitForALimitedTimeAndNoRecord() {
+    startSendingLate(consumer("worker", events), "wrap");
+    emit("b");
+    expect(seen, "a", "b");
+    awaitCommitted(2);
+  }
+
+  @Test
+  void aTransactionDoesNotWaitForATask() {
+    startSendingLate(consumer("worker", events).transactions(transactional(Map.of())), "execute");
+    awaitCommitted(1);
+    var stored = values(broker.readRaw(out));
+    ExpectedFailure.of("K3", () -> assertThat(stored).containsExactly("a"));
   }
 
   @Test

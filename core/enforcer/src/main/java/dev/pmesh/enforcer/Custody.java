@@ -1,5 +1,6 @@
 package dev.pmesh.enforcer;
 
+import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.policy.Label;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,14 @@ public final class Custody {
   private final @Nullable Zone zone;
   private final Label unzoned;
 
+  private final @Nullable Errand errand;
+
   private Custody(@Nullable Zone zone, Label unzoned) {
+    this(zone, unzoned, null);
+  }
+
+  private Custody(@Nullable Zone zone, Label unzoned, @Nullable Errand errand) {
+    this.errand = errand;
     this.zone = zone;
     this.unzoned = unzoned;
   }
@@ -33,6 +41,12 @@ public final class Custody {
     return Label.PUBLIC.covers(label) ? NONE : new Custody(null, label);
   }
 
+  /** For a task that is to run once. An adapter may wait until its scope has been closed. */
+  public Custody forTask(Object task) {
+    Errand begun = Errand.begin(zone, task);
+    return begun == null ? this : new Custody(zone, unzoned, begun);
+  }
+
   public boolean hasZone() {
     return zone != null;
   }
@@ -44,7 +58,12 @@ public final class Custody {
 
   /** For work that may be either this one's or the other's. */
   public Custody or(Custody other) {
-    return zone != null && zone == other.zone ? this : of(label().join(other.label()));
+    Errand.end(other.errand);
+    if (zone != null && zone == other.zone) {
+      return this;
+    }
+    Errand.end(errand);
+    return of(label().join(other.label()));
   }
 
   /** For work on data with the given label, apart from any request. It has a zone if this has. */
@@ -54,7 +73,7 @@ public final class Custody {
 
   /** Binds it to this thread in place of the thread's own, until the scope is closed. */
   public Scope resume(Tenure tenure) {
-    return Scope.resume(zone, unzoned, tenure);
+    return Scope.resume(zone, unzoned, tenure).running(errand);
   }
 
   /** Whether this thread has the zone already, and for good. */

@@ -3,6 +3,7 @@ package dev.pmesh.enforcer;
 import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.internal.carry.CacheLibrary;
+import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.policy.Label;
 import io.grpc.Context;
 import java.util.Map;
@@ -59,6 +60,7 @@ public final class Scope implements AutoCloseable {
   /** The label of the zones that it has been in and left, which its result may come from. */
   private Label visited = Label.PUBLIC;
 
+  private @Nullable Errand errand;
   private boolean kept;
   private boolean consulted;
   private boolean closed;
@@ -117,6 +119,12 @@ public final class Scope implements AutoCloseable {
     scope.unzoned = unzoned;
     scope.tenure = tenure;
     return scope;
+  }
+
+  /** Has closing this scope end an errand. */
+  Scope running(@Nullable Errand errand) {
+    this.errand = errand;
+    return this;
   }
 
   static void bequeath(Thread thread, @Nullable Zone zone, Label unzoned, Tenure tenure) {
@@ -266,6 +274,7 @@ public final class Scope implements AutoCloseable {
       return;
     }
     closed = true;
+    Errand.end(errand);
     if (opener == Opener.ENTRY) {
       zone().markOver();
     }

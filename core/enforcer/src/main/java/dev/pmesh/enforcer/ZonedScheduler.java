@@ -27,12 +27,14 @@ final class ZonedScheduler extends ZonedExecutorService implements ScheduledExec
   @Override
   public ScheduledFuture<?> scheduleAtFixedRate(
       Runnable task, long delay, long period, TimeUnit unit) {
-    return scheduler.scheduleAtFixedRate(Zones.bind(Scope.boundZone(), task), delay, period, unit);
+    return scheduler.scheduleAtFixedRate(
+        Zones.bind(Scope.boundZone(), task, null), delay, period, unit);
   }
 
   @Override
   public ScheduledFuture<?> scheduleWithFixedDelay(
       Runnable task, long delay, long gap, TimeUnit unit) {
-    return scheduler.scheduleWithFixedDelay(Zones.bind(Scope.boundZone(), task), delay, gap, unit);
+    return scheduler.scheduleWithFixedDelay(
+        Zones.bind(Scope.boundZone(), task, null), delay, gap, unit);
   }
 }

@@ -1,5 +1,6 @@
 package dev.pmesh.enforcer;
 
+import dev.pmesh.enforcer.internal.carry.Errand;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -41,8 +42,12 @@ public final class Zones {
   }
 
   static Runnable bind(@Nullable Zone zone, Runnable task) {
+    return bind(zone, task, Errand.begin(zone, task));
+  }
+
+  static Runnable bind(@Nullable Zone zone, Runnable task, @Nullable Errand errand) {
     return () -> {
-      try (Scope scope = new Scope(zone, Scope.Opener.WRAPPER)) {
+      try (Scope scope = new Scope(zone, Scope.Opener.WRAPPER).running(errand)) {
         try {
           task.run();
         } catch (RuntimeException | Error failure) {
@@ -54,8 +59,9 @@ public final class Zones {
   }
 
   static <T> Callable<T> bind(@Nullable Zone zone, Callable<T> task) {
+    Errand errand = Errand.begin(zone, task);
     return () -> {
-      try (Scope scope = new Scope(zone, Scope.Opener.WRAPPER)) {
+      try (Scope scope = new Scope(zone, Scope.Opener.WRAPPER).running(errand)) {
         try {
           return task.call();
         } finally {

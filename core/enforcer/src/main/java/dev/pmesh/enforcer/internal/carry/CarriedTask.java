@@ -10,7 +10,7 @@ record CarriedTask(Runnable task, Ticket ticket) implements Runnable {
 
   static @Nullable Runnable wrap(@Nullable Runnable task) {
     Ticket ticket = task == null ? null : Ticket.issue(task, false);
-    return task == null || ticket == null ? task : new CarriedTask(task, ticket);
+    return task == null || ticket == null ? task : new CarriedTask(task, ticket.handedOn(task));
   }
 
   static Runnable unwrap(Runnable queued) {

@@ -11,6 +11,7 @@ import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
 import java.util.List;
@@ -88,6 +89,8 @@ public final class Stages implements Weaving {
     static void exit(@Advice.Enter @Nullable Object callback, @Advice.Return Object dependent) {
       if (callback instanceof Callback wrapped) {
         Mark.assign(dependent, wrapped.outcome());
+        // The stage ends whether or not its callback is called.
+        Errand unused = Errand.begin(Zone.find().orElse(null), dependent);
       }
     }
   }

@@ -26,7 +26,7 @@ record Ticket(Custody custody, boolean periodic, int waiting) {
   static void attach(@Nullable Object task, boolean periodic) {
     Ticket ticket = task == null ? null : issue(task, periodic);
     if (task != null && ticket != null) {
-      Mark.of(task).enqueue(ticket);
+      Mark.of(task).enqueue(ticket.handedOn(task));
     }
   }
 
@@ -50,6 +50,12 @@ record Ticket(Custody custody, boolean periodic, int waiting) {
             ? carried.ticket()
             : mark == null ? null : mark.ticket();
     return ticket == null ? Label.PUBLIC : ticket.custody.label();
+  }
+
+  /** For a task that is in a pool's hands, and so will run. A callback may never be called. */
+  Ticket handedOn(Object task) {
+    Custody counted = periodic ? custody : custody.forTask(task);
+    return counted == custody ? this : new Ticket(counted, false, waiting);
   }
 
   Scope open() {

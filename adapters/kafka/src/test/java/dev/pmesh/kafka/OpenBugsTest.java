@@ -1,0 +1,100 @@
+package dev.pmesh.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.kafka.admin.Calls;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.junit.jupiter.api.Test;
+
+/** Each of these shows a bug that is still open. */
+class OpenBugsTest extends KafkaScenario {
+  private static final Map<String, Object> PATIENT = Map.of("transaction.timeout.ms", 200_000);
+
+  @Test
+  void aLetterThatIsTooLargeLosesItsValue() {
+    String dead = broker.topicOfAtMost(1000);
+    String value = FailedOutputTest.noise(2000);
+    emit(value);
+    closing(
+        consumer("worker", events)
+            .deadLetters(dead)
+            .start(
+                record -> {
+                  throw new IllegalStateException("cannot parse it");
+                }));
+    awaitCommitted(1);
+    List<String> letters = values(broker.readRaw(dead));
+    ExpectedFailure.of("K4", () -> assertThat(letters).containsExactly(value));
+  }
+
+  @Test
+  void aHeaderThatIsAddedToASealedRecordGoesUnnoticed() {
+    emit("weather");
+    var sealed = broker.readRaw(events).get(0);
+    var changed = new ProducerRecord<>(events, 0, sealed.key(), sealed.value(), sealed.headers());
+    changed.headers().add("faith", "quaker".getBytes(UTF_8));
+    broker.sendRaw(changed);
+    List<String> heard = new CopyOnWriteArrayList<>();
+    closing(
+        consumer("ads", events)
+            .onStopped(stop -> heard.add("stopped"))
+            .start(record -> heard.add("delivered")));
+    until(() -> heard.size() == 2);
+    ExpectedFailure.of("K29", () -> assertThat(heard).containsExactly("delivered", "stopped"));
+  }
+
+  @Test
+  void aTransactionThatIsMadeAgainHasOtherOffsetsThanItsFuturesGave() {
+    var producer = transactional(PATIENT);
+    long told;
+    try (Scope scope = zone("worker")) {
+      producer.beginTransaction();
+      told = Calls.await(producer.send(new ProducerRecord<>(events, "ann"))).offset();
+      readReligion();
+      producer.commitTransaction();
+    }
+    long stored = broker.readRaw(events).get(0).offset();
+    ExpectedFailure.of("K37", () -> assertThat(stored).isEqualTo(told));
+  }
+
+  @Test
+  void anAdapterMayShortenAnyTopicsRetention() {
+    var change = new AlterConfigOp(new ConfigEntry("retention.ms", "1"), AlterConfigOp.OpType.SET);
+    Map<ConfigResource, Collection<AlterConfigOp>> changes =
+        Map.of(new ConfigResource(ConfigResource.Type.TOPIC, events), List.of(change));
+    try (var admin = kafka("ads").clients().admin()) {
+      Throwable answer =
+          catchThrowable(() -> Calls.await(admin.incrementalAlterConfigs(changes).all()));
+      ExpectedFailure.of(
+          "K49", () -> assertThat(answer).isInstanceOf(AuthorizationException.class));
+    }
+  }
+
+  @Test
+  void aLargeTransactionCannotCommitOnceItsLabelHasRisen() {
+    var producer =
+        transactional(Map.of("compression.type", "lz4", "transaction.timeout.ms", 200_000));
+    String part = "x".repeat(1_000_000);
+    try (Scope scope = zone("worker")) {
+      producer.beginTransaction();
+      for (int bytes = 0; bytes <= Uncommitted.MAX_KEPT_BYTES; bytes += part.length()) {
+        Calls.await(producer.send(new ProducerRecord<>(events, part)));
+      }
+      readReligion();
+      Throwable answer = catchThrowable(producer::commitTransaction);
+      ExpectedFailure.of("K70", () -> assertThat(answer).isNull());
+    }
+  }
+}
