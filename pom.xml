@@ -208,7 +208,6 @@
         <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-expected</artifactId>
         <version>${project.version}</version>
-        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>dev.pmesh</groupId>

@@ -192,6 +192,7 @@
     <dependency>
       <groupId>dev.pmesh</groupId>
       <artifactId>pmesh-expected</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -38,7 +38,7 @@ public final class CachedCheck {
     for (String sql : statements) {
       long start = System.nanoTime();
       ReadPlan plan = (ReadPlan) guard.plans().analyze(sql, guard.database().spare());
-      verify(plan.isKeyed() && plan.labelled().parameters().size() == 2);
+      verify(plan.isKeyed() && plan.bare().parameters().size() == 2);
       millis.add((System.nanoTime() - start) / 1e6);
     }
     return Quantiles.median().compute(millis);
