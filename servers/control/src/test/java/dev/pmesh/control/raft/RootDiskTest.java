@@ -1,15 +1,20 @@
 package dev.pmesh.control.raft;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.protocol.wire.DiskPosition;
 import dev.pmesh.protocol.wire.RootState;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +78,47 @@ class RootDiskTest {
     assertThat(disk.recover().position().getBranch()).isEqualTo(77);
     disk.keepOnly(3, 77);
     assertThat(snapshots()).singleElement().matches(file -> file.endsWith("snapshot.1_9"));
+  }
+
+  @Test
+  void aLogThatIsDamagedBeforeItsEndVouchesForNothing() throws IOException {
+    snapshot(1, 1, state);
+    change(log(1, "first", "second", "third"), "second");
+
+    DiskPosition found = disk.recover().position();
+    assertThat(found.getVersion()).isEqualTo(2);
+    assertThat(found.getWitness()).isFalse();
+  }
+
+  @Test
+  void aLogWhoseLastEntryIsTornVouchesForTheRest() throws IOException {
+    snapshot(1, 1, state);
+    change(log(1, "first", "second", "third"), "third");
+
+    DiskPosition found = disk.recover().position();
+    assertThat(found.getIndex()).isEqualTo(3);
+    assertThat(found.getWitness()).isTrue();
+  }
+
+  /** An open segment that starts at index 2, with an entry that holds each text. */
+  private Path log(long incarnation, String... texts) throws IOException {
+    Path folder = Files.createDirectories(disk.storeOf(incarnation).resolve("group/current"));
+    Path file = folder.resolve("log_inprogress_2");
+    try (var out =
+        new SegmentedRaftLogOutputStream(
+            file.toFile(), false, 4096, 4096, ByteBuffer.allocateDirect(4096))) {
+      long index = 2;
+      for (String text : texts) {
+        LogEntryProto.Builder entry = LogEntryProto.newBuilder().setTerm(1).setIndex(index++);
+        entry.getConfigurationEntryBuilder().addPeersBuilder().setAddress(text);
+        out.write(entry.build());
+      }
+    }
+    return Files.write(file, new byte[1000], StandardOpenOption.APPEND);
+  }
+
+  private static void change(Path file, String text) throws IOException {
+    change(file, Files.readString(file, ISO_8859_1).indexOf(text), 0);
   }
 
   private Path snapshot(long incarnation, long index, RootState content) throws IOException {

@@ -1,0 +1,108 @@
+package dev.pmesh.control;
+
+import static dev.pmesh.control.Policies.LOOSE;
+import static dev.pmesh.control.Policies.TIGHT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.audit.query.AuditReader;
+import dev.pmesh.audit.query.AuditRecord;
+import dev.pmesh.audit.report.RecordView;
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.protocol.audit.AuditId;
+import dev.pmesh.protocol.tls.Role;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Open bugs of roots whose disks have all gone back in time. */
+class OpenBugsTest {
+  private static final Duration TERM = Duration.ofSeconds(2);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path dir;
+
+  @Test
+  void rootsWhoseFoldersAreAllCopiedBackServeNoOldPolicy() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      plane.admin.apply(LOOSE);
+      plane.roots.forEach(root -> plane.node(root).kill());
+      for (String root : plane.roots) {
+        Plane.copy(plane.folder(root), dir.resolve("old-" + root));
+      }
+      startAll(plane);
+      long tight = plane.admin.apply(TIGHT).getVersion();
+
+      plane.roots.forEach(root -> plane.node(root).kill());
+      for (String root : plane.roots) {
+        Plane.wipe(plane.folder(root));
+        Files.move(dir.resolve("old-" + root), plane.folder(root));
+      }
+      startAll(plane);
+
+      boolean safe = plane.admin.status().getSuspended() || plane.admin.policy().version() == tight;
+      ExpectedFailure.of("K58", () -> assertThat(safe).isTrue());
+    }
+  }
+
+  @Test
+  void aRecordOfAnEarlierControlPlaneShowsNoOtherCategory() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      plane.admin.apply(TIGHT);
+      Enforcer gateway = plane.enforcer("gateway");
+      AuditId id = block(gateway);
+      gateway.close();
+      assertThat(categories(plane, id)).containsExactly("religion");
+
+      plane.roots.forEach(root -> plane.node(root).kill());
+      for (String root : plane.roots) {
+        Plane.wipe(plane.folder(root).resolve("root"));
+      }
+      startAll(plane);
+      plane.admin.apply(TIGHT.replace("religion", "health"));
+
+      List<String> shown = categories(plane, id);
+      ExpectedFailure.of("K36", () -> assertThat(shown).doesNotContain("health"));
+    }
+  }
+
+  private static void startAll(Plane plane) {
+    plane.roots.forEach(plane::start);
+    plane.awaitWhole();
+  }
+
+  private static AuditId block(Enforcer enforcer) {
+    Throwable denial =
+        await()
+            .atMost(Plane.LONG)
+            .until(() -> catchThrowable(() -> toAds(enforcer)), BlockedException.class::isInstance);
+    return ((BlockedException) denial).auditId();
+  }
+
+  private static void toAds(Enforcer enforcer) {
+    try (Scope request = enforcer.enter("profile")) {
+      enforcer.gate().send(enforcer.gate().target("ads"));
+    }
+  }
+
+  private static List<String> categories(Plane plane, AuditId id) {
+    try (AuditReader reader =
+        new AuditReader(plane.credentials(Role.AUDITOR, "auditor"), plane.admin::cells)) {
+      List<AuditRecord> found = new ArrayList<>();
+      await()
+          .atMost(Plane.LONG)
+          .until(() -> reader.find(Set.of(id), found::add).complete() && !found.isEmpty());
+      return RecordView.of(found.get(0), plane.admin.policy()).categories();
+    }
+  }
+}
