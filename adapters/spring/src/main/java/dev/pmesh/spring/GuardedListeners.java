@@ -18,9 +18,13 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
+import org.springframework.boot.context.properties.bind.Bindable;
 import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.context.ApplicationContext;
+import org.springframework.core.MethodIntrospector;
+import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.core.env.Environment;
+import org.springframework.kafka.annotation.RetryableTopic;
 import org.springframework.kafka.config.AbstractKafkaListenerEndpoint;
 import org.springframework.kafka.config.KafkaListenerContainerFactory;
 import org.springframework.kafka.config.KafkaListenerEndpoint;
@@ -33,10 +37,12 @@ import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.ConsumerSeekAware;
 import org.springframework.kafka.listener.RecordInterceptor;
 import org.springframework.kafka.listener.adapter.RecordFilterStrategy;
+import org.springframework.kafka.retrytopic.RetryTopicConfiguration;
 import org.springframework.kafka.support.Acknowledgment;
 import org.springframework.kafka.support.TopicPartitionOffset;
 import org.springframework.kafka.support.converter.BatchMessagingMessageConverter;
 import org.springframework.kafka.support.converter.RecordMessageConverter;
+import org.springframework.util.ReflectionUtils.MethodFilter;
 
 /** Makes a guarded consumer for each {@code @KafkaListener}, and refuses what that cannot do. */
 final class GuardedListeners implements KafkaListenerContainerFactory<GuardedContainer> {
@@ -92,9 +98,22 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
   private Map<String, Object> settings(KafkaListenerEndpoint endpoint) {
     ConsumerFactory<?, ?> stock = beans.getBean(ConsumerFactory.class);
     Map<String, Object> settings = new HashMap<>(stock.getConfigurationProperties());
+    if (!choosesIsolation()) {
+      // Boot fills in read_uncommitted, also for a factory that is built from its properties.
+      settings.remove(ConsumerConfig.ISOLATION_LEVEL_CONFIG);
+    }
     Optional.ofNullable(endpoint.getConsumerProperties())
         .ifPresent(own -> own.forEach((name, value) -> settings.put(name.toString(), value)));
     return settings;
+  }
+
+  private boolean choosesIsolation() {
+    Binder binder = Binder.get(beans.getEnvironment());
+    return binder.bind("spring.kafka.consumer.isolation-level", String.class).isBound()
+        || binder
+            .bind("spring.kafka.consumer.properties", Bindable.mapOf(String.class, String.class))
+            .orElseGet(Map::of)
+            .containsKey(ConsumerConfig.ISOLATION_LEVEL_CONFIG);
   }
 
   private String group(KafkaListenerEndpoint endpoint) {
@@ -158,6 +177,21 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
       } else {
         requireDoneOnReturn(requireNonNull(listener.getMethod()));
       }
+    }
+  }
+
+  /** Spring sets these up before it asks for a container, and needs a factory of its own class. */
+  static void refuseRetryTopics(Object bean) {
+    Class<?> type = bean.getClass();
+    if (bean instanceof RetryTopicConfiguration
+        || AnnotatedElementUtils.hasAnnotation(type, RetryableTopic.class)
+        || !MethodIntrospector.selectMethods(
+                type,
+                (MethodFilter) it -> AnnotatedElementUtils.hasAnnotation(it, RetryableTopic.class))
+            .isEmpty()) {
+      throw unsupported(
+          "@RetryableTopic or Spring's retry topics",
+          "call the consumer's retries and deadLetters in a ListenerCustomizer bean");
     }
   }
 

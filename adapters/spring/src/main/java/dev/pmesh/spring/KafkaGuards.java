@@ -47,6 +47,7 @@ public final class KafkaGuards {
                   + " would read records unchecked: remove"
                   + " it, and set up consumers with a ListenerCustomizer bean");
         }
+        GuardedListeners.refuseRetryTopics(bean);
         return bean instanceof DefaultKafkaProducerFactory<?, ?> stock
             ? new GuardedProducers<>(kafka.getObject(), stock)
             : bean;

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.kafka.GuardedKafka;
 import dev.pmesh.kafka.admin.Brokers;
+import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.local.kafka.LocalKafka;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.testkit.TestMesh;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
@@ -33,6 +36,7 @@ import org.springframework.kafka.annotation.EnableKafka;
 import org.springframework.kafka.annotation.KafkaListener;
 import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.core.DefaultKafkaConsumerFactory;
+import org.springframework.kafka.core.ProducerFactory;
 import org.springframework.kafka.support.KafkaHeaders;
 import org.springframework.kafka.support.serializer.ErrorHandlingDeserializer;
 import org.springframework.kafka.support.serializer.ParseStringDeserializer;
@@ -82,6 +86,26 @@ class ListenersTest {
     }
   }
 
+  /** Has Boot's own consumer factory, and sets nothing. */
+  @EnableAutoConfiguration
+  static class Payments {
+    final List<String> paid = new CopyOnWriteArrayList<>();
+    final List<String> tried = new CopyOnWriteArrayList<>();
+
+    @KafkaListener(topics = "t-payments")
+    void paid(String payment) {
+      paid.add(payment);
+    }
+
+    @KafkaListener(
+        topics = "t-payments",
+        groupId = "tried-${random.uuid}",
+        properties = "isolation.level=read_uncommitted")
+    void tried(String payment) {
+      tried.add(payment);
+    }
+  }
+
   @BeforeAll
   static void start(@TempDir Path dir) {
     broker = LocalKafka.start(dir, 1, mesh::credentials);
@@ -89,16 +113,32 @@ class ListenersTest {
         Brokers.connect(mesh.credentials(Role.OPERATOR, "test"), broker.bootstrap())) {
       admin.awaitReady(1, PATIENCE);
       admin.applyAcls(mesh.policy());
-      admin.createTopics(Map.of("t-ages", 1, "t-scores", 1, "t-failed", 1));
+      admin.createTopics(Map.of("t-ages", 1, "t-scores", 1, "t-failed", 1, "t-payments", 1));
     }
-    app =
-        new SpringApplicationBuilder(Application.class)
-            .initializers(
-                it -> it.getBeanFactory().registerSingleton("enforcer", mesh.enforcer("profiles")))
-            .properties(
-                "spring.main.web-application-type=none", "pmesh.kafka=" + broker.bootstrap())
-            .run();
+    app = run(Application.class);
     send("t-scores", "ann", "7");
+    try (Scope request = mesh.enforcer("profiles").enter("job");
+        var producer =
+            app.getBean(GuardedKafka.class)
+                .producer(
+                    new StringSerializer(),
+                    new StringSerializer(),
+                    Map.of("transactional.id", "payer", "transaction.timeout.ms", 200_000))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      Calls.await(producer.send(new ProducerRecord<>("t-payments", "aborted")));
+      producer.abortTransaction();
+    }
+    send("t-payments", "ann", "made");
+  }
+
+  private static ConfigurableApplicationContext run(Class<?> application, String... properties) {
+    return new SpringApplicationBuilder(application)
+        .initializers(
+            it -> it.getBeanFactory().registerSingleton("enforcer", mesh.enforcer("profiles")))
+        .properties("spring.main.web-application-type=none", "pmesh.kafka=" + broker.bootstrap())
+        .properties(properties)
+        .run();
   }
 
   @AfterAll
@@ -134,6 +174,42 @@ class ListenersTest {
   @Test
   void aBatchListenerCanTakeConsumerRecords() {
     await().atMost(PATIENCE).until(() -> polled.contains(7));
+  }
+
+  @Test
+  void onlyAListenerThatAsksForAbortedRecordsGetsThem() {
+    try (var plain = run(Payments.class)) {
+      Payments got = plain.getBean(Payments.class);
+      await().atMost(PATIENCE).until(() -> got.paid.contains("made") && got.tried.contains("made"));
+      assertThat(got.paid).containsOnly("made");
+      assertThat(got.tried).containsOnly("aborted", "made");
+
+      // A later Boot may bring more defaults that replace the adapter's.
+      ConsumerFactory<?, ?> consumers = plain.getBean(ConsumerFactory.class);
+      ProducerFactory<?, ?> producers = plain.getBean(ProducerFactory.class);
+      assertThat(ClientSettings.forAdapter(consumers.getConfigurationProperties()))
+          .containsOnlyKeys("isolation.level");
+      assertThat(ClientSettings.forAdapter(producers.getConfigurationProperties())).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "consumer.isolation-level",
+        "consumer.properties.isolation.level",
+        "consumer.properties[isolation.level]"
+      })
+  void anApplicationCanAskForAbortedRecords(String property) {
+    try (var asking =
+        run(
+            Payments.class,
+            "spring.kafka." + property + "=read_uncommitted",
+            "spring.kafka.consumer.group-id=" + property)) {
+      Payments got = asking.getBean(Payments.class);
+      await().atMost(PATIENCE).until(() -> got.paid.contains("made"));
+      assertThat(got.paid).containsOnly("aborted", "made");
+    }
   }
 
   private static void send(String topic, String key, String value) {

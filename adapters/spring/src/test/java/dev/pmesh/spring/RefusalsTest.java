@@ -10,11 +10,13 @@ import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
+import org.springframework.boot.kafka.autoconfigure.KafkaAutoConfiguration;
 import org.springframework.boot.test.context.runner.ApplicationContextRunner;
 import org.springframework.boot.test.context.runner.ReactiveWebApplicationContextRunner;
 import org.springframework.core.env.StandardEnvironment;
 import org.springframework.kafka.annotation.EnableKafka;
 import org.springframework.kafka.annotation.KafkaListener;
+import org.springframework.kafka.annotation.RetryableTopic;
 import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
 import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
 import org.springframework.kafka.listener.DefaultErrorHandler;
@@ -56,6 +58,21 @@ class RefusalsTest {
     CompletableFuture<Void> on(String value) {
       return new CompletableFuture<>();
     }
+  }
+
+  static class Retrying {
+    @RetryableTopic
+    @KafkaListener(topics = "views")
+    void on(String value) {}
+  }
+
+  @Test
+  void springsRetryTopics() {
+    var booted = application.withConfiguration(AutoConfigurations.of(KafkaAutoConfiguration.class));
+    assertRefused(booted.withBean(Retrying.class), "retries and deadLetters");
+    assertRefused(
+        booted.withBean(Plain.class).withPropertyValues("spring.kafka.retry.topic.enabled=true"),
+        "retries and deadLetters");
   }
 
   @Test
