@@ -97,6 +97,7 @@ class ThreeCopiesTest {
     Connection chatty = source.getConnection();
     try (var guard = new GuardedDataSource(site.mesh.enforcer("app"), source)) {
       assertThat(readThrough(guard)).hasSize(1);
+      Connection idle = guard.getConnection();
       // As a pool's checks do, this keeps the old primary from ever seeming silent.
       CompletableFuture<Void> checks = CompletableFuture.runAsync(() -> check(chatty));
       copies.get(old).handle().destroyForcibly();
@@ -105,6 +106,8 @@ class ThreeCopiesTest {
           .atMost(PATIENCE)
           .ignoreExceptionsInstanceOf(SQLException.class)
           .until(() -> readThrough(guard).size() == 1 && checks.isDone());
+      idle.close();
+      assertThat(idle.isClosed()).isTrue();
     } finally {
       // It ends the server that its predecessor left.
       copies.get(old).start();

@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.internal.store;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.postgresql.jdbc.PgConnection;
@@ -53,11 +54,26 @@ public final class GuardRole {
 
   /** Closes a connection. If a pool lent it, the next borrower does not get the role. */
   public static void close(Connection connection) throws SQLException {
+    if (connection instanceof PgConnection) {
+      hangUp(connection);
+      return;
+    }
     try (connection) {
-      if (!(connection instanceof PgConnection) && !connection.isClosed()) {
+      if (!connection.isClosed()) {
         Queries.run(connection, "ROLLBACK");
         connection.setAutoCommit(true);
         Queries.run(connection, "RESET ROLE; SELECT pg_advisory_unlock_all()");
+      }
+    }
+  }
+
+  /** The driver fails if it cannot say goodbye, but then the session has ended already. */
+  private static void hangUp(Connection connection) throws SQLException {
+    try {
+      connection.close();
+    } catch (SQLException e) {
+      if (!(e.getCause() instanceof IOException)) {
+        throw e;
       }
     }
   }
