@@ -9,6 +9,7 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.exits.Readers;
 import dev.pmesh.policy.Label;
+import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -16,6 +17,7 @@ import io.grpc.Status;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,15 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
   /** A single response's metadata, which shares the label of whatever comes next. */
   private @Nullable Metadata heldHeaders;
 
+  private final boolean blocking;
+  private volatile @Nullable FetchedMessage fetched;
+
+  /**
+   * Messages asked for and not yet here. While some are left, the reader is inside its {@code
+   * next}.
+   */
+  private final AtomicInteger wanted = new AtomicInteger();
+
   private boolean accepted;
 
   ClientListener(
@@ -55,7 +66,8 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
       Attempts attempts,
       MethodDescriptor<?, R> method,
       ClientCall.Listener<R> application,
-      @Nullable Zone zone) {
+      @Nullable Zone zone,
+      CallOptions options) {
     this.call = call;
     this.attempts = attempts;
     this.method = method;
@@ -63,6 +75,7 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
     this.zone = zone;
     this.readers =
         zone == null || method.getType().serverSendsOneMessage() ? null : new Readers(zone);
+    this.blocking = readers != null && FetchedMessage.isKeptBy(options);
   }
 
   /** A blocking stub asks for one more each time it gives out a message, on the reader's thread. */
@@ -70,6 +83,17 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
     if (readers != null) {
       readers.follow();
     }
+  }
+
+  /** Keeps a blocking stub from giving out a message that has been forbidden while it waited. */
+  void checkFetched(int more) {
+    FetchedMessage message = fetched;
+    if (message != null && message.needsAnotherCheck() && !accept(message)) {
+      FlowException outcome = requireNonNull(attempts.denial()).await();
+      throw Outcomes.status(outcome).asRuntimeException(Outcomes.trailers(outcome));
+    }
+    fetched = null;
+    wanted.addAndGet(more);
   }
 
   Zone zone() {
@@ -90,7 +114,9 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
   @Override
   public void onMessage(Incoming envelope) {
     try (envelope) {
-      if (!accept(envelope)) {
+      boolean waits = blocking && wanted.decrementAndGet() == 0;
+      FetchedMessage kept = waits ? new FetchedMessage(attempts.peer().gate(), envelope) : null;
+      if (!accept(kept != null ? kept : envelope)) {
         return;
       }
       if (!envelope.hasMessage()) {
@@ -99,6 +125,7 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
       }
       try (Scope scope = enter()) {
         releaseHeaders();
+        fetched = kept;
         application.onMessage(method.parseResponse(envelope.message(attempts.peer())));
       }
     }

@@ -36,7 +36,7 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
   private final Context context = Context.current();
   private final Attempts attempts;
   private final ClientCall<Outgoing, Incoming> wire;
-  private @Nullable ClientListener<R> responses;
+  private volatile @Nullable ClientListener<R> responses;
   private @Nullable Metadata heldHeaders;
   private Label heldLabel = Label.PUBLIC;
   private int heldRequests;
@@ -68,7 +68,7 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
   public synchronized void start(Listener<R> listener, Metadata headers) {
     Preconditions.checkState(responses == null, "already started");
     Zone zone = Zone.find().orElse(null);
-    responses = new ClientListener<>(this, attempts, method, listener, zone);
+    responses = new ClientListener<>(this, attempts, method, listener, zone, options);
     if (zone == null) {
       refuseForNoZone();
       return;
@@ -195,6 +195,10 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
 
   @Override
   public void request(int count) {
+    ClientListener<R> started = responses;
+    if (started != null) {
+      started.checkFetched(count);
+    }
     synchronized (this) {
       if (responses != null) {
         responses.asked();

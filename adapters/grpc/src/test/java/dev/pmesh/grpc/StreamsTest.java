@@ -2,7 +2,6 @@ package dev.pmesh.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterators;
@@ -11,7 +10,6 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -135,8 +133,22 @@ class StreamsTest extends MeshFixture {
       assertThat(Iterators.advance(feed, 49)).isEqualTo(49);
       assertThat(feed.hasNext()).isTrue();
       forbidReligion();
-      Throwable denial = catchThrowable(feed::next);
-      ExpectedFailure.of("K57", () -> assertThat(denial).isNotNull());
+      assertThatThrownBy(feed::next).hasCauseInstanceOf(BlockedException.class);
+      assertThatThrownBy(feed::next).hasCauseInstanceOf(BlockedException.class);
+    }
+    assertThat(mesh.audit()).isNotEmpty();
+  }
+
+  @Test
+  void oneThatTheNewPolicyAllowsIsGivenOut() throws IOException {
+    try (Scope scope = matchmaking.enter("entry")) {
+      Iterator<String> feed =
+          ClientCalls.blockingServerStreamingCall(
+              rig.connect(matchmaking, profiles, feed()), Rig.DOWNLOAD, CallOptions.DEFAULT, "");
+      assertThat(Iterators.advance(feed, 48)).isEqualTo(48);
+      assertThat(feed.hasNext()).isTrue();
+      forbidReligion();
+      assertThat(feed.next()).isNotNull();
     }
   }
 
