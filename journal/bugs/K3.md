@@ -7,16 +7,24 @@
 **Cause.** A call knew only of sends that had begun.
 
 **Fix.** A zone tells its call of each task that it hands to a pool or timer, wraps, or adds to a `CompletableFuture`. The commit
-waits until they have ended, for at most 30 s, while the consumer goes on. A handler whose tasks have outlasted that once is no
-longer slowed down for them. The first version missed `runAsync`, which brings its zone by another way. Watching the stage and not
-its callback mended that, and also ends the wait for a callback that is never called.
+waits until they have ended, for at most 30 s, while the consumer goes on. The first version missed `runAsync`, which brings its zone
+by another way. Watching the stage and not its callback mended that, and also ends the wait for a callback that is never called.
 
-Still open: a consumer with `transactions`, one that writes keyed state, and a record that is parked. There the commit comes
-before the next call, so a task that never ends would cost each record the whole limit, and a task that writes state waits for the
-very draft that would wait for it. Nor are threads, queue items, periodic tasks or tasks of over 30 s waited for.
+That left out transactions, keyed state and parked records, where the commit comes before the next call. Two things stood in the way.
 
-**Cost.** Commits lag by up to 30 s behind a task that is dropped, and a rebalance waits up to 10 s for it and then repeats those
-inputs.
+- A task that wrote state waited for the very draft that would wait for it. Now the call lasts until its tasks have ended, also if the handler threw, so
+  they write into its draft and send in its transaction. A consumer's first write lets the tasks of earlier calls end first.
+- A task that never ends would cost each record the whole limit. Now only the first from each place in the code does. That place is excused until one of its
+  tasks ends, and for longer each time. Giving up on all of a consumer's tasks was turned down: one worker that is started lazily would end the protection for good.
 
-**Test.** `InputLastTest.anInputWaitsForATaskThatHasYetToSend` and `aTaskThatNeverRunsHoldsUpTheCommitForALimitedTimeAndNoRecord`.
-`aTransactionDoesNotWaitForATask` is expected to fail.
+A task that was rejected, run by its caller, removed from its pool, or cancelled in a `Timer` or `Zones.scheduler` never counted as ended. Now it does.
+A task in a pool that is not the JDK's, such as Netty's, was never waited for, and now is.
+Guava's `ExecutionSequencer` needed no change. An excused task that sends through the consumer's transactional producer gets an error. It used to join a later call's transaction.
+
+Still open: threads, queue items, periodic tasks and tasks of over 30 s are not waited for. Nothing tells a late one from an endless one.
+
+**Cost.** With transactions or state, tasks of different calls no longer overlap, and a delayed task holds up the consumer for its delay. Each task costs a stack trace.
+A rebalance waits up to 10 s for a dropped task, and then repeats those inputs.
+
+**Test.** `HandlerTasksTest`, and `InputLastTest.anInputWaitsForATaskThatHasYetToSend` and `aTaskThatNeverRunsHoldsUpTheCommitForALimitedTimeAndNoRecord`.
+`InputLastTest.anInputDoesNotWaitForAThread` is expected to fail.

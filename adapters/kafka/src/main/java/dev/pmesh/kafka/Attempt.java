@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   }
 
   private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long FIRST_LOOK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
   final Zone zone;
   final @Nullable GuardedProducer<?, ?> transactions;
@@ -44,16 +47,20 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   /** The application's own transactions that hold outputs of the call, and have not ended. */
   private List<Uncommitted> open = List.of();
 
-  private final Errands errands = new Errands();
+  private final Tasks tasks;
+  private final Errands errands;
   private boolean aborted;
   private int pending;
   private boolean returned;
+  private volatile boolean finished;
   private Outcome outcome = Outcome.UNDONE;
 
-  Attempt(Zone zone, @Nullable GuardedProducer<?, ?> transactions, boolean parks) {
+  Attempt(Zone zone, @Nullable GuardedProducer<?, ?> transactions, boolean parks, Tasks tasks) {
     this.zone = zone;
     this.transactions = transactions;
     this.decides = parks || transactions != null;
+    this.tasks = tasks;
+    this.errands = new Errands(tasks);
     zone.belongTo(this);
   }
 
@@ -62,7 +69,7 @@ final class Attempt implements AutoCloseable, Errand.Sender {
     return zone.owner() instanceof Attempt attempt ? attempt : null;
   }
 
-  /** Whether the handler is still running. A task that it leaves behind writes on its own. */
+  /** Whether the call is not over yet. A task that it leaves behind writes on its own. */
   synchronized boolean isRunning() {
     return !returned;
   }
@@ -86,13 +93,56 @@ final class Attempt implements AutoCloseable, Errand.Sender {
     errands.add(errand);
   }
 
-  /** Stops waiting for the call's tasks, though not for what they have sent. */
-  synchronized void leaveTasks() {
-    errands.leave();
+  /**
+   * Call when the handler has returned or thrown. With transactions or keyed state, the call goes
+   * on until its tasks have ended, so that what they send and write stands or falls with it.
+   */
+  void finish() {
+    await(this::tryFinish);
   }
 
-  synchronized boolean wasOutlastedByATask() {
-    return errands.outlasted();
+  private synchronized boolean tryFinish() {
+    finished =
+        (transactions == null && !tasks.expectsState()) || !errands.remain(tasks.inCallNanos);
+    returned = finished;
+    return finished;
+  }
+
+  /** Whether a send in the consumer's transaction would now go into that of another call. */
+  boolean isFinished() {
+    return finished;
+  }
+
+  /** An earlier call's task would wait for this call's draft, and this call for that task. */
+  void prepareToWrite() {
+    tasks.expectState();
+    if (isRunning()) {
+      tasks.awaitPassed();
+    }
+  }
+
+  synchronized boolean hasTasks() {
+    return errands.remain(Tasks.LIMIT.toNanos());
+  }
+
+  /** For a thread that keeps the consumer from polling meanwhile. */
+  void awaitTasks() {
+    await(this::tasksHaveEnded);
+  }
+
+  private synchronized boolean tasksHaveEnded() {
+    return !errands.remain(tasks.inCallNanos);
+  }
+
+  /** Nobody tells when a task ends. */
+  private static void await(BooleanSupplier done) {
+    for (long nanos = FIRST_LOOK_NANOS; !done.getAsBoolean(); nanos += nanos / 2) {
+      nanos = Math.min(nanos, LOOK_NANOS);
+      LockSupport.parkNanos(nanos);
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptException("while a call waited for its tasks");
+      }
+    }
   }
 
   synchronized void sending() {
@@ -134,16 +184,19 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   }
 
   private synchronized boolean isAnswered() {
-    return pending == 0 && ((!errands.remain() && open.isEmpty()) || failure() != null);
+    return pending == 0 && ((!hasTasks() && open.isEmpty()) || failure() != null);
   }
 
   /** Whether the call's tasks have ended, and all that was sent is stored. */
   synchronized boolean isConfirmed() {
-    return !errands.remain() && pending == 0 && open.isEmpty() && failure() == null;
+    return !hasTasks() && pending == 0 && open.isEmpty() && failure() == null;
   }
 
   /** The first send that failed without the handler having taken that from its future. */
   synchronized @Nullable Exception failure() {
+    if (errands.areAbandoned()) {
+      return new KafkaException("the consumer was closed before a task of the handler had ended");
+    }
     for (Output output : failed) {
       Exception failure = output.unheardFailure();
       if (failure != null) {

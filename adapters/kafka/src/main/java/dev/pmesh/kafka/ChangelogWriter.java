@@ -23,6 +23,9 @@ final class ChangelogWriter implements AutoCloseable {
     this.kafka = kafka;
     this.log = log;
     this.owner = Membership.ofThread(kafka.clients());
+    if (owner != null) {
+      owner.tasks.expectState();
+    }
     this.id =
         owner == null
             ? GuardedKafka.newTransactionalId()

@@ -176,12 +176,12 @@ final class Delivery<K, V> implements AutoCloseable {
   /** Whether the batch is done with. */
   private boolean run(Label joined) {
     Zone zone = gate.open(joined, batch.get(0).lane.topic.name, null);
-    Attempt attempt = new Attempt(zone, lanes.transactions, parking != null);
+    Attempt attempt = new Attempt(zone, lanes.transactions, parking != null, lanes.tasks);
     try (Scope scope = zone.bind();
         attempt) {
       return lanes.transactions == null
           ? runPlainly(attempt)
-          : Transaction.run(lanes, lanes.transactions, attempt, batch, this::handOver);
+          : Transaction.run(lanes, lanes.transactions, attempt, batch, () -> handOver(attempt));
     } catch (Transaction.Failed notTheRecordsFault) {
       if (notTheRecordsFault.overdue) {
         makeRoomInTime();
@@ -210,7 +210,7 @@ final class Delivery<K, V> implements AutoCloseable {
 
   private boolean runPlainly(Attempt attempt) throws Exception {
     try {
-      if (!handOver()) {
+      if (!handOver(attempt)) {
         return false;
       }
     } catch (Exception failure) {
@@ -225,12 +225,8 @@ final class Delivery<K, V> implements AutoCloseable {
     }
     if (drafts.isEmpty() && attempt.failure() == null && mayGoOnBefore(attempt)) {
       lanes.unconfirmed.add(attempt, batch);
+      lanes.tasks.pass(attempt);
       return true;
-    }
-    if (!drafts.isEmpty()) {
-      // A task that writes to the same state waits for the draft.
-      attempt.leaveTasks();
-      lanes.unconfirmed.leaveTasks();
     }
     // If an earlier input has to come again, so does this one, and it must not count twice.
     while (!lanes.unconfirmed.await(OUTPUT_WAIT)) {
@@ -252,7 +248,7 @@ final class Delivery<K, V> implements AutoCloseable {
   }
 
   /** Gives false, and calls nothing, if the policy has changed. */
-  private boolean handOver() throws Exception {
+  private boolean handOver(Attempt attempt) throws Exception {
     List<ConsumerRecord<K, V>> records = new ArrayList<>(batch.size());
     for (Fetched record : batch) {
       records.add(deserialize(record.raw));
@@ -264,7 +260,13 @@ final class Delivery<K, V> implements AutoCloseable {
     for (Fetched record : batch) {
       backlog.check(record);
     }
-    handler.handle(records);
+    try {
+      handler.handle(records);
+    } catch (Exception failure) {
+      attempt.finish();
+      throw failure;
+    }
+    attempt.finish();
     return true;
   }
 
@@ -292,7 +294,7 @@ final class Delivery<K, V> implements AutoCloseable {
     }
     try {
       // However the call ends, its input is done only after what it has sent.
-      attempt.leaveTasks();
+      attempt.awaitTasks();
       attempt.confirm();
     } catch (Output.Lost lost) {
       if (!Output.isUnsendable(lost)) {

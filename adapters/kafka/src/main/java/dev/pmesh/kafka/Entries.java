@@ -68,6 +68,9 @@ final class Entries implements AutoCloseable {
    */
   View view(Zone zone, boolean writes) {
     Attempt attempt = Attempt.of(zone);
+    if (attempt != null && writes) {
+      attempt.prepareToWrite();
+    }
     lock.lock();
     try {
       long patience = TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS);

@@ -1,27 +1,29 @@
 package dev.pmesh.kafka;
 
 import dev.pmesh.enforcer.internal.carry.Errand;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/**
- * The tasks that one call has handed on, which may yet send. A late task cannot be told from an
- * endless or a dropped one, so the wait for them has a limit. The call's lock guards this.
- */
+/** The tasks that one call has handed on, which may yet send. The call's lock guards this. */
 final class Errands {
-  static final Duration LIMIT = Duration.ofSeconds(30);
-
-  private final Deque<Errand> running = new ArrayDeque<>(0);
-  private long deadlineNanos;
-  private boolean limited;
+  private final Tasks tasks;
+  private final Deque<Tasks.Task> running = new ArrayDeque<>(0);
+  private long sinceNanos;
+  private boolean waiting;
   private boolean left;
-  private boolean outlasted;
+  private boolean abandoned;
+
+  Errands(Tasks tasks) {
+    this.tasks = tasks;
+  }
 
   void add(Errand errand) {
     if (!left) {
       dropOver();
-      running.add(errand);
+      Tasks.Task task = new Tasks.Task(errand);
+      if (tasks.isWorthWaitingFor(task)) {
+        running.add(task);
+      }
     }
   }
 
@@ -32,28 +34,26 @@ final class Errands {
   }
 
   /** Whether any is still waited for. The first call starts the clock. */
-  boolean remain() {
+  boolean remain(long limitNanos) {
     dropOver();
     if (running.isEmpty()) {
-      leave();
-    } else if (!limited) {
-      limited = true;
-      deadlineNanos = System.nanoTime() + LIMIT.toNanos();
-    } else if (System.nanoTime() - deadlineNanos > 0) {
-      outlasted = true;
-      leave();
+      left = true;
+    } else if (!waiting) {
+      waiting = true;
+      sinceNanos = System.nanoTime();
+    } else if (System.nanoTime() - sinceNanos > limitNanos) {
+      abandoned = tasks.isClosing();
+      if (!abandoned) {
+        running.forEach(tasks::outlasted);
+      }
+      running.clear();
+      left = true;
     }
     return !left;
   }
 
-  /** Waits for none any more. */
-  void leave() {
-    left = true;
-    running.clear();
-  }
-
-  /** Whether the limit ended the wait. */
-  boolean outlasted() {
-    return outlasted;
+  /** Whether the wait ran out while the consumer was closing, as their pool may have too. */
+  boolean areAbandoned() {
+    return abandoned;
   }
 }

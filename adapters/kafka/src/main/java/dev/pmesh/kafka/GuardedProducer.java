@@ -118,8 +118,12 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
     Denial denial = trySeal(zone, label, record);
     if (denial == null) {
       Uncommitted transaction = uncommitted;
+      Attempt attempt = Attempt.of(zone);
+      if (attempt != null && attempt.transactions == this && attempt.isFinished()) {
+        throw new IllegalStateException(
+            "a task cannot send in the consumer's transaction once its handler's call has ended");
+      }
       if (transaction != null) {
-        Attempt attempt = Attempt.of(zone);
         Attempt waiting = attempt == null || attempt.transactions == this ? null : attempt;
         transaction.add(waiting, zone, label, kafka.topic(record.topic()), record, output);
       }
@@ -203,10 +207,13 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
     return String.valueOf(settings.get(ProducerConfig.TRANSACTIONAL_ID_CONFIG)).trim();
   }
 
+  @Nullable Object chosenTransactionMillis() {
+    return settings.get(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG);
+  }
+
   Duration transactionTimeout() {
     Object millis =
-        settings.getOrDefault(
-            ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, KafkaSettings.TRANSACTION_MILLIS);
+        Objects.requireNonNullElse(chosenTransactionMillis(), KafkaSettings.TRANSACTION_MILLIS);
     return Duration.ofMillis(Long.parseLong(String.valueOf(millis).trim()));
   }
 

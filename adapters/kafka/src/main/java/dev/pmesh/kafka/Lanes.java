@@ -1,12 +1,15 @@
 package dev.pmesh.kafka;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -30,6 +33,7 @@ final class Lanes implements AutoCloseable {
   final @Nullable GuardedProducer<?, ?> transactions;
   final GuardedKafka kafka;
   final Unconfirmed unconfirmed = new Unconfirmed();
+  final Tasks tasks;
   private final String group;
   private final Map<String, Object> settings;
   private final Map<TopicPartition, Lane> held = new HashMap<>();
@@ -48,6 +52,17 @@ final class Lanes implements AutoCloseable {
     this.settings = new HashMap<>(settings);
     this.consumer = kafka.clients().member(group, settings);
     this.transactions = transactions;
+    this.tasks = new Tasks(timeForTasks(), this::isClosing);
+  }
+
+  /** A call that overran a timeout which the application has set would come again for ever. */
+  private Duration timeForTasks() {
+    return Stream.of(
+            settings.get(ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG),
+            transactions == null ? null : transactions.chosenTransactionMillis())
+        .filter(Objects::nonNull)
+        .map(millis -> Duration.ofMillis(Long.parseLong(millis.toString().trim()) / 2))
+        .reduce(Tasks.LIMIT, Comparators::min);
   }
 
   Consumer<byte[], byte[]> consumer() {

@@ -8,10 +8,12 @@ final class Membership {
   private static final ThreadLocal<Membership> OF_THREAD = new ThreadLocal<>();
 
   private final Clients clients;
+  final Tasks tasks;
   private volatile ConsumerGroupMetadata place;
 
-  Membership(Clients clients, ConsumerGroupMetadata place) {
+  Membership(Clients clients, ConsumerGroupMetadata place, Tasks tasks) {
     this.clients = clients;
+    this.tasks = tasks;
     this.place = place;
   }
 

@@ -120,7 +120,7 @@ final class Parking implements AutoCloseable {
       return;
     }
     // With the input's offset, or a crash would leave both the letter and the input to be handled.
-    Attempt letter = new Attempt(Zone.current(), producer, true);
+    Attempt letter = new Attempt(Zone.current(), producer, true, lanes.tasks);
     letter.close();
     Transaction.run(
         lanes,

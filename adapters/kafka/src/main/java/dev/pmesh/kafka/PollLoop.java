@@ -94,7 +94,8 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     this.delivery = delivery;
     this.positions = positions;
     this.announcer = new Announcer(lanes, listener);
-    this.membership = new Membership(lanes.kafka.clients(), lanes.consumer().groupMetadata());
+    this.membership =
+        new Membership(lanes.kafka.clients(), lanes.consumer().groupMetadata(), lanes.tasks);
   }
 
   void run() {

@@ -106,8 +106,6 @@ final class Transaction {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     batch.forEach(record -> offsets.put(record.lane.partition, record.at(1)));
     List<Attempt.Draft> drafts = attempt.returned();
-    // A task may be waiting for a draft, or for longer than a transaction may last.
-    attempt.leaveTasks();
     // The handler may have used other producers as well.
     attempt.confirm();
     // This may make the transaction again, and a changelog has to know its records' offsets.

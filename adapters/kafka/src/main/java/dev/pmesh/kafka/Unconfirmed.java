@@ -9,24 +9,18 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The calls of a handler that have returned while their outputs are on their way, oldest first. The
  * consumer goes on meanwhile, but commits none of their input.
  */
 final class Unconfirmed {
-  private static final Logger LOG = LoggerFactory.getLogger(Unconfirmed.class);
   private static final int MAX_CALLS = 10_000;
 
   /** The first and the last offset of a call's input in each partition. */
   record Call(Attempt attempt, Map<TopicPartition, Long> first, Map<TopicPartition, Long> last) {}
 
   private final Deque<Call> calls = new ArrayDeque<>();
-
-  /** Whether this handler leaves tasks that do not end, so that it must not be slowed for them. */
-  private boolean tasksOutlast;
 
   void add(Attempt attempt, List<Fetched> input) {
     Call call = new Call(attempt, new HashMap<>(2), new HashMap<>(2));
@@ -37,15 +31,7 @@ final class Unconfirmed {
     calls.add(call);
   }
 
-  void leaveTasks() {
-    calls.forEach(call -> call.attempt.leaveTasks());
-  }
-
   boolean isFull() {
-    if (tasksOutlast && calls.size() >= MAX_CALLS) {
-      leaveTasks();
-      forgetConfirmed();
-    }
     return calls.size() >= MAX_CALLS;
   }
 
@@ -58,15 +44,7 @@ final class Unconfirmed {
 
   private void forgetConfirmed() {
     while (!calls.isEmpty() && calls.element().attempt.isConfirmed()) {
-      Call done = calls.remove();
-      if (!tasksOutlast && done.attempt.wasOutlastedByATask()) {
-        tasksOutlast = true;
-        LOG.warn(
-            "A task of the call for {} has not ended in {} s. The input is committed all the same,"
-                + " so what such a task sends can be lost in a crash",
-            done.first,
-            Errands.LIMIT.toSeconds());
-      }
+      calls.remove();
     }
   }
 

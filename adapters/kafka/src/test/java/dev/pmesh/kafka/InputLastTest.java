@@ -141,6 +141,13 @@ class InputLastTest extends KafkaScenario {
       case "submit" -> pool.submit(task);
       case "async" -> CompletableFuture.runAsync(task, pool);
       case "callback" -> free.thenRun(task);
+      case "thread" ->
+          new Thread(
+                  () -> {
+                    free.join();
+                    task.run();
+                  })
+              .start();
       default -> wrapped.add(Zone.current().wrap(task));
     }
   }
@@ -184,8 +191,8 @@ class InputLastTest extends KafkaScenario {
   }
 
   @Test
-  void aTransactionDoesNotWaitForATask() {
-    startSendingLate(consumer("worker", events).transactions(transactional(Map.of())), "execute");
+  void anInputDoesNotWaitForAThread() {
+    startSendingLate(consumer("worker", events), "thread");
     awaitCommitted(1);
     var stored = values(broker.readRaw(out));
     ExpectedFailure.of("K3", () -> assertThat(stored).containsExactly("a"));

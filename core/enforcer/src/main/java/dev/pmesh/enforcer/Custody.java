@@ -47,6 +47,11 @@ public final class Custody {
     return begun == null ? this : new Custody(zone, unzoned, begun);
   }
 
+  /** For a task that will not be resumed after all, so that no adapter waits for it. */
+  public void dropTask() {
+    Errand.end(errand);
+  }
+
   public boolean hasZone() {
     return zone != null;
   }

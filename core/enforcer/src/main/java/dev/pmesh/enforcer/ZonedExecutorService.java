@@ -15,7 +15,7 @@ class ZonedExecutorService extends AbstractExecutorService {
 
   @Override
   public void execute(Runnable task) {
-    executor.execute(Zones.bind(Scope.boundZone(), task));
+    Zones.execute(executor, task);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.pmesh.enforcer;
 
+import dev.pmesh.enforcer.internal.carry.Errand;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
@@ -16,12 +17,18 @@ final class ZonedScheduler extends ZonedExecutorService implements ScheduledExec
 
   @Override
   public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
-    return scheduler.schedule(Zones.bind(Scope.boundZone(), task), delay, unit);
+    Zone zone = Scope.boundZone();
+    Errand errand = Errand.begin(zone, task);
+    return Errand.handIn(
+        errand, () -> scheduler.schedule(Zones.bind(zone, task, errand), delay, unit));
   }
 
   @Override
   public <V> ScheduledFuture<V> schedule(Callable<V> task, long delay, TimeUnit unit) {
-    return scheduler.schedule(Zones.bind(Scope.boundZone(), task), delay, unit);
+    Zone zone = Scope.boundZone();
+    Errand errand = Errand.begin(zone, task);
+    return Errand.handIn(
+        errand, () -> scheduler.schedule(Zones.bind(zone, task, errand), delay, unit));
   }
 
   @Override

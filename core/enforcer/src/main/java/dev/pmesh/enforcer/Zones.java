@@ -5,6 +5,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
@@ -19,7 +20,7 @@ public final class Zones {
   private Zones() {}
 
   public static Executor executor(Executor executor) {
-    return task -> executor.execute(bind(Scope.boundZone(), task));
+    return task -> execute(executor, task);
   }
 
   public static ExecutorService executorService(ExecutorService executor) {
@@ -41,6 +42,17 @@ public final class Zones {
     return CompletableFuture.supplyAsync(task, executor);
   }
 
+  static void execute(Executor executor, Runnable task) {
+    Zone zone = Scope.boundZone();
+    Errand errand = Errand.begin(zone, task);
+    try {
+      executor.execute(bind(zone, task, errand));
+    } catch (RejectedExecutionException e) {
+      Errand.end(errand);
+      throw e;
+    }
+  }
+
   static Runnable bind(@Nullable Zone zone, Runnable task) {
     return bind(zone, task, Errand.begin(zone, task));
   }
@@ -59,7 +71,10 @@ public final class Zones {
   }
 
   static <T> Callable<T> bind(@Nullable Zone zone, Callable<T> task) {
-    Errand errand = Errand.begin(zone, task);
+    return bind(zone, task, Errand.begin(zone, task));
+  }
+
+  static <T> Callable<T> bind(@Nullable Zone zone, Callable<T> task, @Nullable Errand errand) {
     return () -> {
       try (Scope scope = new Scope(zone, Scope.Opener.WRAPPER).running(errand)) {
         try {

@@ -2,6 +2,7 @@ package dev.pmesh.enforcer.internal.carry;
 
 import dev.pmesh.enforcer.Zone;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A task that a zone has handed on to run once, for an adapter whose work includes such tasks. */
@@ -11,7 +12,7 @@ public final class Errand {
     void sentOn(Errand errand);
   }
 
-  private final @Nullable Future<?> result;
+  private volatile @Nullable Future<?> result;
   private volatile boolean ended;
 
   private Errand(@Nullable Future<?> result) {
@@ -34,8 +35,23 @@ public final class Errand {
     }
   }
 
+  /** For a task whose future is made only as it is handed in. If that fails, the task is over. */
+  public static <F extends Future<?>> F handIn(@Nullable Errand errand, Supplier<F> submission) {
+    try {
+      F result = submission.get();
+      if (errand != null) {
+        errand.result = result;
+      }
+      return result;
+    } catch (RuntimeException | Error rejected) {
+      end(errand);
+      throw rejected;
+    }
+  }
+
   /** Whether the task has run, or was cancelled. One that is merely dropped is never over. */
   public boolean isOver() {
-    return ended || (result != null && result.isDone());
+    Future<?> known = result;
+    return ended || (known != null && known.isDone());
   }
 }

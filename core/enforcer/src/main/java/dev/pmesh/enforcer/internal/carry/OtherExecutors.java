@@ -97,7 +97,8 @@ public final class OtherExecutors implements Weaving {
           }
         } else if (isATask(task, i == 0 ? parameters : "")) {
           Class<?> type = task.getClass();
-          Carrier carrier = new Carrier(task, new Ticket(Custody.current(), periodic, 1));
+          Carrier carrier =
+              new Carrier(task, new Ticket(Custody.current(), periodic, 1).handedOn(task));
           arguments[i] = Proxy.newProxyInstance(type.getClassLoader(), FACES.get(type), carrier);
         }
       }

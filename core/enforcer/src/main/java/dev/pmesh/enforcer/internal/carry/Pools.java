@@ -59,6 +59,7 @@ public final class Pools implements Weaving {
         DelayInForkJoin.class);
 
     weaver.advise("java.util.Timer", named("sched"), AddToTimer.class);
+    weaver.advise("java.util.TimerTask", named("cancel"), CancelInTimer.class);
     weaver.advise("java.util.TaskQueue", namedOneOf("removeMin", "rescheduleMin"), Fire.class);
     weaver.advise("java.util.TaskQueue", named("isEmpty"), TimerLooks.class);
   }
@@ -151,8 +152,16 @@ public final class Pools implements Weaving {
     }
 
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
-    static void exit(@Advice.Enter Runnable task, @Advice.This ThreadPoolExecutor pool) {
-      if (pool.getRejectedExecutionHandler().getClass().getNestHost() == ThreadPoolExecutor.class) {
+    static void exit(
+        @Advice.Enter Runnable task,
+        @Advice.This ThreadPoolExecutor pool,
+        @Advice.Thrown @Nullable Throwable thrown) {
+      boolean stock =
+          pool.getRejectedExecutionHandler().getClass().getNestHost() == ThreadPoolExecutor.class;
+      if (stock || thrown != null) {
+        Ticket.giveUp(task);
+      }
+      if (stock) {
         Ticket unused = Ticket.detach(task);
       }
     }
@@ -172,6 +181,22 @@ public final class Pools implements Weaving {
         }
       }
       return task;
+    }
+
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Enter @Nullable Runnable task, @Advice.Return boolean removed) {
+      if (removed && task instanceof CarriedTask carried) {
+        carried.ticket().custody().dropTask();
+      }
+    }
+  }
+
+  static final class CancelInTimer {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object task, @Advice.Return boolean stopped) {
+      if (stopped) {
+        Ticket.giveUp(task);
+      }
     }
   }
 

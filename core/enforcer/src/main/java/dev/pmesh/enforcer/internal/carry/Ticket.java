@@ -36,6 +36,15 @@ record Ticket(Custody custody, boolean periodic, int waiting) {
     return mark == null ? null : mark.dequeue();
   }
 
+  /** Ends the wait for a task that was turned down or cancelled, unless another run of it waits. */
+  static void giveUp(Object task) {
+    Mark mark = Mark.find(task);
+    Ticket ticket = mark == null ? null : mark.ticket();
+    if (ticket != null && ticket.waiting == 1) {
+      ticket.custody.dropTask();
+    }
+  }
+
   /** The scope for a task that starts on this thread, if it has a ticket. */
   static @Nullable Scope redeem(@Nullable Object task) {
     Ticket ticket = detach(task);

@@ -1,0 +1,152 @@
+package dev.pmesh.kafka;
+
+import dev.pmesh.enforcer.internal.carry.Errand;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How one consumer waits for the tasks that its handler hands on. A late task cannot be told from
+ * an endless or a dropped one, so the wait has a limit. Tasks from a place in the code whose task
+ * has outlasted that are not waited for, until one from there ends.
+ */
+final class Tasks {
+  static final Duration LIMIT = Duration.ofSeconds(30);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Tasks.class);
+  private static final int FRAMES_OF_A_PLACE = 4;
+  private static final List<String> PLUMBING =
+      List.of("java.", "jdk.", "dev.pmesh.enforcer.", "com.google.common.util.concurrent.");
+
+  /** The limit for a call that the consumer does not go past. */
+  final long inCallNanos;
+
+  private final BooleanSupplier closing;
+
+  private final Map<List<StackTraceElement>, Excuse> excuses = new ConcurrentHashMap<>();
+
+  /** The calls that the consumer has gone past, oldest first, while their tasks may remain. */
+  private final Queue<Attempt> passed = new ConcurrentLinkedQueue<>();
+
+  private volatile boolean stateful;
+
+  static final class Task {
+    private final Errand errand;
+    private final long bornNanos = System.nanoTime();
+
+    /** Cheap until it is read. */
+    private final Throwable origin = new Throwable();
+
+    Task(Errand errand) {
+      this.errand = errand;
+    }
+
+    boolean isOver() {
+      return errand.isOver();
+    }
+
+    private List<StackTraceElement> place() {
+      return Arrays.stream(origin.getStackTrace())
+          .dropWhile(frame -> !isPlumbing(frame))
+          .filter(frame -> !isPlumbing(frame))
+          .limit(FRAMES_OF_A_PLACE)
+          .toList();
+    }
+
+    private static boolean isPlumbing(StackTraceElement frame) {
+      return PLUMBING.stream().anyMatch(frame.getClassName()::startsWith);
+    }
+  }
+
+  /** Whether the tasks from one place are left to themselves. */
+  private static final class Excuse {
+    private static final int MOST_DOUBLINGS = 6;
+
+    /** One of them, which shows whether they end. Null while they are waited for. */
+    private @Nullable Task witness;
+
+    private int grants;
+    private long untilNanos;
+
+    /** Each time for longer, since some tasks end only because the consumer has gone on. */
+    synchronized boolean grant(Task outlasting) {
+      if (witness != null) {
+        return false;
+      }
+      witness = outlasting;
+      untilNanos = System.nanoTime() + LIMIT.toNanos() * ((1L << grants) - 1);
+      grants = Math.min(grants + 1, MOST_DOUBLINGS);
+      return true;
+    }
+
+    synchronized boolean covers(Task task) {
+      if (witness != null && task.bornNanos - untilNanos > 0) {
+        if (witness.isOver()) {
+          witness = null;
+        } else if (task.bornNanos - witness.bornNanos > LIMIT.toNanos()) {
+          witness = task; // The last may have been the only one that was dropped.
+        }
+      }
+      return witness != null;
+    }
+  }
+
+  Tasks(Duration inCall, BooleanSupplier closing) {
+    this.inCallNanos = inCall.toNanos();
+    this.closing = closing;
+  }
+
+  boolean isClosing() {
+    return closing.getAsBoolean();
+  }
+
+  boolean isWorthWaitingFor(Task task) {
+    Excuse excuse = excuses.isEmpty() ? null : excuses.get(task.place());
+    return excuse == null || !excuse.covers(task);
+  }
+
+  void outlasted(Task task) {
+    if (!task.isOver() && excuses.computeIfAbsent(task.place(), at -> new Excuse()).grant(task)) {
+      LOG.warn(
+          "A handler's task has not ended in time. Its input is committed all the same, and tasks"
+              + " from {} are not waited for until one ends. What they send can be lost in a crash",
+          task.place());
+    }
+  }
+
+  /** From now on tasks may write keyed state, which must be stored with their call's input. */
+  void expectState() {
+    stateful = true;
+  }
+
+  boolean expectsState() {
+    return stateful;
+  }
+
+  /** Call on the consumer's thread. */
+  void pass(Attempt call) {
+    for (Attempt oldest = passed.peek();
+        oldest != null && !oldest.hasTasks();
+        oldest = passed.peek()) {
+      passed.remove(oldest);
+    }
+    if (call.hasTasks()) {
+      passed.add(call);
+    }
+  }
+
+  void awaitPassed() {
+    for (Attempt oldest = passed.peek(); oldest != null; oldest = passed.peek()) {
+      oldest.awaitTasks();
+      passed.remove(oldest);
+    }
+  }
+}

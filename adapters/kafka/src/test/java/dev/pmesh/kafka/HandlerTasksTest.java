@@ -1,0 +1,354 @@
+package dev.pmesh.kafka;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.common.util.concurrent.ExecutionSequencer;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.Zones;
+import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultEventExecutorGroup;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Timer;
+import java.util.TimerTask;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The tasks that a handler hands on are part of its call, however that is committed. */
+@SuppressWarnings("FutureReturnValueIgnored")
+class HandlerTasksTest extends KafkaScenario {
+  private static final Map<String, Object> PATIENT = Map.of("transaction.timeout.ms", 200_000);
+
+  /** Makes a call give its tasks 3 s. */
+  private static final Map<String, Object> HASTY = Map.of("max.poll.interval.ms", 6000);
+
+  private final List<String> seen = new CopyOnWriteArrayList<>();
+  private final String out = broker.topic("out", 1);
+  private final TopicPartition log = new TopicPartition(broker.topic("log", 1), 0);
+  private final ThreadPoolExecutor pool =
+      new ThreadPoolExecutor(1, 1, 1, HOURS, new LinkedBlockingQueue<>());
+  private final CompletableFuture<Void> free = new CompletableFuture<>();
+
+  private final Tasks tasks = new Tasks(Duration.ZERO, () -> false);
+
+  @BeforeEach
+  void occupyPool() {
+    pool.execute(free::join);
+  }
+
+  @AfterEach
+  void endPool() {
+    free.complete(null);
+    pool.shutdown();
+  }
+
+  private long committed() {
+    return broker.committed(group("worker", events), events);
+  }
+
+  private KeyedState<String, Long> open() {
+    return closing(kafka("worker").state(log, Serdes.String(), Serdes.Long()));
+  }
+
+  private static void count(KeyedState<String, Long> state, String key) {
+    state.put(key, state.get(key).orElse(0L) + 1);
+  }
+
+  private long stored(String key) {
+    var state = open();
+    try (Scope scope = zone("worker")) {
+      return state.get(key).orElse(0L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"in the transaction", "beside it", "state", "parked", "blocked"})
+  void anInputWaitsForItsTask(String kind) {
+    var builder = consumer("worker", events).deadLetters(broker.topic("dead", 1));
+    var producer = kind.equals("in the transaction") ? transactional(PATIENT) : producer("worker");
+    if (kind.equals("in the transaction")) {
+      builder.transactions(producer);
+    } else if (kind.equals("beside it") || kind.equals("blocked")) {
+      builder.transactions(transactional(PATIENT));
+    }
+    var state = open();
+    String ads = broker.topic("ads", 1);
+    emit("a", RELIGION);
+    closing(
+        builder.start(
+            record -> {
+              pool.execute(() -> producer.send(new ProducerRecord<>(out, record.value())));
+              seen.add(record.value());
+              switch (kind) {
+                case "state" -> count(state, "calls");
+                case "parked" -> throw new IllegalStateException("a bug");
+                case "blocked" -> producer.send(new ProducerRecord<>(ads, record.value()));
+                default -> {}
+              }
+            }));
+    expect(seen, "a");
+    forAWhile(() -> committed() == 0);
+    forAWhile(() -> committed() == 0);
+    free.complete(null);
+    awaitCommitted(1);
+    assertThat(values(broker.readRaw(out))).containsExactly("a");
+  }
+
+  @Test
+  void whatATaskSendsAndWritesIsUndoneWithItsCall() {
+    var producer = transactional(PATIENT);
+    var state = open();
+    emit("a");
+    closing(
+        consumer("worker", events)
+            .transactions(producer)
+            .start(
+                record -> {
+                  String call = "call " + seen.size();
+                  pool.execute(
+                      () -> {
+                        count(state, "a");
+                        producer.send(new ProducerRecord<>(out, call));
+                      });
+                  seen.add(call);
+                  if (call.equals("call 0")) {
+                    throw new IllegalStateException("once");
+                  }
+                }));
+    expect(seen, "call 0");
+    forAWhile(() -> seen.size() == 1);
+    free.complete(null);
+    awaitCommitted(1);
+    expect(watch("ads", out), "call 1 []");
+    assertThat(stored("a")).isEqualTo(1);
+  }
+
+  @Test
+  void aStateOfTheConsumersOwnTakesATasksWriteOnlyWithItsInput() {
+    var state = new AtomicReference<KeyedState<String, Long>>();
+    emit("a");
+    closing(
+        consumer("worker", events)
+            .onPartitions(
+                new PartitionListener() {
+                  @Override
+                  public void assigned(Collection<TopicPartition> partitions) {
+                    state.set(open());
+                  }
+                })
+            .start(
+                record -> {
+                  pool.execute(() -> count(state.get(), "a"));
+                  seen.add(record.value());
+                  if (seen.size() == 1) {
+                    throw new IllegalStateException("once");
+                  }
+                }));
+    until(() -> !seen.isEmpty());
+    free.complete(null);
+    awaitCommitted(1);
+    assertThat(stored("a")).isEqualTo(1);
+  }
+
+  @Test
+  void aFirstWriteLetsTheTasksOfEarlierCallsGoFirst() {
+    var state = open();
+    emit("by a task");
+    emit("at once");
+    closing(
+        consumer("worker", events)
+            .start(
+                record -> {
+                  seen.add(record.value());
+                  if (record.offset() == 0) {
+                    pool.execute(() -> state.put("last", 1L));
+                  } else {
+                    state.put("last", 2L);
+                  }
+                }));
+    expect(seen, "by a task", "at once");
+    forAWhile(() -> committed() == 0);
+    forAWhile(() -> committed() == 0);
+    free.complete(null);
+    awaitCommitted(2);
+    assertThat(stored("last")).isEqualTo(2);
+  }
+
+  @Test
+  void tasksThatNeverRunAreWaitedForOnceAndOthersStillAre() {
+    var producer = transactional(PATIENT);
+    List<Runnable> dropped = new CopyOnWriteArrayList<>();
+    // More than the test has time for, if each call waited.
+    int inputs = 40;
+    for (int i = 0; i < inputs; i++) {
+      emit("drop");
+    }
+    emit("send");
+    closing(
+        consumer("worker", events)
+            .settings(HASTY)
+            .transactions(producer)
+            .start(
+                record -> {
+                  Runnable send = () -> producer.send(new ProducerRecord<>(out, record.value()));
+                  if (record.value().equals("drop")) {
+                    dropped.add(Zone.current().wrap(send));
+                  } else {
+                    pool.execute(send);
+                    seen.add("too late: " + catchThrowable(dropped.get(0)::run));
+                    free.complete(null);
+                  }
+                }));
+    awaitCommitted(inputs + 1);
+    assertThat(seen).first().asString().contains("its handler's call has ended");
+    expect(watch("ads", out), "send []");
+  }
+
+  @Test
+  void aConsumerThatClosesLeavesAnInputWhoseTaskHasNotRun() {
+    var producer = producer("worker");
+    var closed = new AtomicReference<GuardedConsumer>();
+    closed.set(
+        consumer("worker", events)
+            .settings(HASTY)
+            .transactions(transactional(PATIENT))
+            .start(
+                record -> {
+                  pool.execute(() -> producer.send(new ProducerRecord<>(out, record.value())));
+                  closed.get().close();
+                }));
+    emit("a");
+    closed.get().ended().join();
+    assertThat(committed()).isZero();
+  }
+
+  @Test
+  void aTaskThatWasCancelledOrTurnedDownIsNotWaitedFor() {
+    ScheduledExecutorService timers = Executors.newSingleThreadScheduledExecutor();
+    Timer timer = new Timer(true);
+    timer.schedule(timerTask(free::join), 0);
+    var full = new ThreadPoolExecutor(1, 1, 1, HOURS, new SynchronousQueue<>());
+    full.execute(free::join);
+    Runnable task = () -> {};
+    Map<String, Runnable> ways =
+        Map.ofEntries(
+            Map.entry("cancel", () -> pool.submit(task).cancel(false)),
+            Map.entry("stage", () -> CompletableFuture.runAsync(task, pool).cancel(false)),
+            Map.entry("schedule", () -> timers.schedule(task, 1, HOURS).cancel(false)),
+            Map.entry(
+                "zoned schedule",
+                () -> Zones.scheduler(timers).schedule(task, 1, HOURS).cancel(false)),
+            Map.entry(
+                "zoned call",
+                () -> Zones.scheduler(timers).schedule(() -> 1, 1, HOURS).cancel(false)),
+            Map.entry(
+                "timer",
+                () -> {
+                  TimerTask alarm = timerTask(task);
+                  timer.schedule(alarm, HOURS.toMillis(1));
+                  alarm.cancel();
+                }),
+            Map.entry(
+                "sequencer",
+                () -> {
+                  var sequencer = ExecutionSequencer.create();
+                  var first = sequencer.submit(() -> 1, pool);
+                  sequencer.submit(() -> 2, pool).cancel(false);
+                  first.cancel(false);
+                }),
+            Map.entry(
+                "remove",
+                () -> {
+                  pool.execute(task);
+                  pool.remove(task);
+                }),
+            Map.entry(
+                "reject",
+                () -> {
+                  full.setRejectedExecutionHandler(new ThreadPoolExecutor.AbortPolicy());
+                  var unused = catchThrowable(() -> full.execute(task));
+                  unused = catchThrowable(() -> full.submit(task));
+                  unused = catchThrowable(() -> CompletableFuture.runAsync(task, full));
+                  unused = catchThrowable(() -> Zones.executor(full).execute(task));
+                }),
+            Map.entry(
+                "caller runs",
+                () -> {
+                  full.setRejectedExecutionHandler(new ThreadPoolExecutor.CallerRunsPolicy());
+                  full.execute(task);
+                }));
+    try {
+      assertThat(ways.keySet()).filteredOn(way -> isWaitedFor(ways.get(way))).isEmpty();
+      assertThat(isWaitedFor(() -> ExecutionSequencer.create().submit(() -> 1, pool).isDone()))
+          .isTrue();
+    } finally {
+      timers.shutdownNow();
+      timer.cancel();
+      full.shutdown();
+    }
+  }
+
+  private static TimerTask timerTask(Runnable task) {
+    return new TimerTask() {
+      @Override
+      public void run() {
+        task.run();
+      }
+    };
+  }
+
+  @Test
+  void aLibrarysOwnPoolIsWaitedForToo() {
+    var netty = new DefaultEventExecutorGroup(1);
+    try (Scope scope = zone("worker");
+        Attempt call = new Attempt(scope.zone(), null, false, tasks)) {
+      netty.execute(free::join);
+      assertThat(call.isConfirmed()).isFalse();
+      free.complete(null);
+      until(call::isConfirmed);
+    } finally {
+      netty.shutdownGracefully();
+    }
+  }
+
+  @Test
+  void tasksFromOnePlaceAreWaitedForAgainOnceOneHasEnded() {
+    List<Runnable> late = new CopyOnWriteArrayList<>();
+    List<Boolean> waited = new CopyOnWriteArrayList<>();
+    for (int call = 0; call < 3; call++) {
+      if (call == 2) {
+        late.forEach(Runnable::run);
+      }
+      waited.add(isWaitedFor(() -> late.add(Zone.current().wrap(() -> {}))));
+    }
+    assertThat(waited).containsExactly(true, false, true);
+  }
+
+  private boolean isWaitedFor(Runnable handler) {
+    try (Scope scope = zone("worker");
+        Attempt call = new Attempt(scope.zone(), null, false, tasks)) {
+      handler.run();
+      boolean waited = !call.isConfirmed();
+      call.awaitTasks();
+      return waited;
+    }
+  }
+}
