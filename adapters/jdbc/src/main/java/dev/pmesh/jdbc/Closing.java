@@ -70,7 +70,7 @@ public final class Closing {
     return "SELECT pmesh.close_table(" + oid + ")";
   }
 
-  private static void impatiently(Connection operator, String sql) throws SQLException {
+  static void impatiently(Connection operator, String sql) throws SQLException {
     try {
       Queries.inTransaction(operator, () -> Queries.run(operator, IMPATIENT + sql));
     } catch (SQLException e) {

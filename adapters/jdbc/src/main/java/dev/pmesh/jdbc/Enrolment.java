@@ -9,6 +9,7 @@ import dev.pmesh.jdbc.internal.store.HighWater;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Queries.Work;
+import dev.pmesh.jdbc.internal.store.Renamings;
 import dev.pmesh.policy.Policy;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -130,7 +131,9 @@ public final class Enrolment {
     for (Map.Entry<String, Set<String>> origin : namesByDatabase.entrySet()) {
       new HighWater(new Control(registry, () -> policy), origin.getKey())
           .expectBack(Access.on(operator), origin.getValue());
+      new Renamings(registry, origin.getKey()).recall(Access.on(operator));
     }
+    new Renamings(registry, name).registerAll(Access.on(operator));
     return enrolWaiting(operator, operators);
   }
 

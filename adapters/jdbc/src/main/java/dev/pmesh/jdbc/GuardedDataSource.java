@@ -58,12 +58,20 @@ public final class GuardedDataSource implements DataSource, AutoCloseable {
 
   @Override
   public Connection getConnection() throws SQLException {
-    return guard.guard(GuardRole.take(source().getConnection()));
+    return guarded(source().getConnection());
   }
 
   @Override
   public Connection getConnection(String user, String password) throws SQLException {
-    return guard.guard(GuardRole.take(source().getConnection(user, password)));
+    return guarded(source().getConnection(user, password));
+  }
+
+  private Connection guarded(Connection connection) throws SQLException {
+    GuardRole.take(connection);
+    if (!standby) {
+      database.check(connection);
+    }
+    return guard.guard(connection);
   }
 
   private DataSource source() {

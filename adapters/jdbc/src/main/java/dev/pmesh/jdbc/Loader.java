@@ -27,7 +27,9 @@ public final class Loader {
   }
 
   /**
-   * Announces rows, before they are loaded.
+   * Announces rows, before they are loaded. Those that come on this connection count as new. On any
+   * other they may be earlier ones, and have their table read under the labels of all its lost
+   * rows.
    *
    * @param labels for each enrolled table, a label that covers all its new rows
    */
@@ -50,5 +52,6 @@ public final class Loader {
       byKey.put(key, table.getValue());
     }
     new HighWater(control, database).raise(access, byKey);
+    Queries.run(operator, "SET pmesh.loading = on");
   }
 }

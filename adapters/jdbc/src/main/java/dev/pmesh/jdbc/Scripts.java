@@ -20,6 +20,7 @@ final class Scripts {
           "epoch.sql",
           "catalog.sql",
           "returns.sql",
+          "bypass.sql",
           "fills.sql",
           "printing.sql",
           "migrations.sql",
@@ -49,6 +50,12 @@ final class Scripts {
       """
       SELECT format('GRANT SELECT, INSERT, UPDATE, DELETE ON %s TO pmesh_guard', rel)
       FROM pmesh.tables JOIN pg_class c ON c.oid = rel WHERE relacl IS NULL""";
+
+  private static final String LOST_TRIGGERS =
+      """
+      SELECT format('SELECT pmesh.watch(%s)', c.oid) FROM pmesh.tables JOIN pg_class c ON c.oid = rel
+      WHERE NOT EXISTS (SELECT FROM pmesh.state WHERE version = 1) AND NOT EXISTS (
+        SELECT FROM pg_trigger WHERE tgrelid = rel AND tgname = 'pmesh_bypass' AND tgenabled = 'A')""";
 
   private Scripts() {}
 
@@ -91,7 +98,7 @@ final class Scripts {
     }
   }
 
-  /** Gives the schema back the event triggers and grants that a restore left out. */
+  /** Gives the schema back the triggers and grants that a restore left out. */
   static void repair(Connection operator) throws SQLException {
     Access access = Access.on(operator);
     if (access.run(FINISHED).isEmpty()) {
@@ -118,6 +125,9 @@ final class Scripts {
     }
     for (String grant : Queries.run(operator, LOST_GRANTS)) {
       Queries.run(operator, grant);
+    }
+    for (String watch : Queries.run(operator, LOST_TRIGGERS)) {
+      Closing.impatiently(operator, watch);
     }
   }
 

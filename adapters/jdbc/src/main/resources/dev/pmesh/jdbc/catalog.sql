@@ -146,6 +146,8 @@ BEGIN
       OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = made.objid AND contype = 'f')) THEN
     RETURN;
   END IF;
+  PERFORM pmesh.watch(tgrelid) FROM pg_event_trigger_ddl_commands()
+  JOIN pg_trigger ON tgrelid = objid AND tgname = 'pmesh_bypass' WHERE TG_TAG = 'ALTER TABLE';
   PERFORM pmesh.follow(objid, objsubid > 0) FROM pg_event_trigger_ddl_commands()
   WHERE classid = 'pg_class'::regclass;
   PERFORM pmesh.follow(c.oid, false) FROM pg_event_trigger_ddl_commands()

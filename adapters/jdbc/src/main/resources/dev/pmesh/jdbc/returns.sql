@@ -15,13 +15,23 @@ CREATE INDEX IF NOT EXISTS tables_names ON pmesh.tables USING gin (names) WITH (
 CREATE OR REPLACE FUNCTION pmesh.changed(columns jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE AS $$
   SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each(columns) WHERE value <> '[]' $$;
 
+-- Gives each column the names of every column in the past that it is or was.
+CREATE OR REPLACE FUNCTION pmesh.with_past(columns jsonb, past jsonb) RETURNS jsonb
+LANGUAGE sql IMMUTABLE AS $$
+  SELECT coalesce(jsonb_object_agg(own.key, (
+    SELECT coalesce(jsonb_agg(DISTINCT entry), '[]') FROM (
+      SELECT own.value UNION ALL SELECT was.value FROM jsonb_each(past) was
+      WHERE was.key = own.key OR was.value ? own.key) lists,
+      jsonb_array_elements(lists.value) entry)), '{}')
+  FROM jsonb_each(columns) own $$;
+
 CREATE OR REPLACE FUNCTION pmesh.remember(known_as text[], its_columns jsonb, its_label text)
 RETURNS void LANGUAGE sql AS $$
   INSERT INTO pmesh.absent AS a
   SELECT DISTINCT n, known_as, pmesh.changed(its_columns), its_label FROM unnest(known_as) n
   ON CONFLICT (name) DO UPDATE SET
     names = ARRAY(SELECT DISTINCT unnest(a.names || excluded.names)),
-    columns = a.columns || excluded.columns,
+    columns = pmesh.with_past(a.columns || excluded.columns, a.columns),
     label = pmesh.merge(a.label, excluded.label) $$;
 
 -- Takes in the control plane's high-water labels, for tables that are enrolled later. A key is a
@@ -92,13 +102,41 @@ BEGIN
     WHERE rel = target;
     UPDATE pmesh.tables t SET
       names = names || ARRAY(SELECT unnest(past.names) EXCEPT SELECT unnest(t.names)),
-      columns = (
-        SELECT coalesce(jsonb_object_agg(own.key, (
-          SELECT coalesce(jsonb_agg(DISTINCT entry), '[]') FROM (
-            SELECT own.value UNION ALL SELECT was.value FROM jsonb_each(past.columns) was
-            WHERE was.key = own.key OR was.value ? own.key) lists,
-            jsonb_array_elements(lists.value) entry)), '{}')
-        FROM jsonb_each(t.columns) own)
+      columns = pmesh.with_past(columns, past.columns)
     WHERE rel = target AND came_labelled;
   END LOOP;
+END $$;
+
+-- Takes in the names that the control plane knows, which a backup from before a renaming lacks. Each
+-- belongs to a column of the table with that key, or to the table itself if the column is empty.
+CREATE OR REPLACE FUNCTION pmesh.recall(keys text[], cols text[], known_as text[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  past record;
+  changed boolean := false;
+BEGIN
+  PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch'));
+  PERFORM pg_advisory_xact_lock(hashtext('pmesh.absent'));
+  FOR past IN
+    SELECT key, EXISTS (SELECT FROM pmesh.tables t WHERE t.key = lists.key) AS found,
+      rtrim(key, '+') || ARRAY(SELECT name FROM unnest(keys, cols, known_as) g (key, col, name)
+        WHERE g.key = lists.key AND col = '') AS names,
+      coalesce(jsonb_object_agg(col, list) FILTER (WHERE col <> ''), '{}') AS columns
+    FROM (SELECT key, col, jsonb_agg(name) AS list
+      FROM unnest(keys, cols, known_as) given (key, col, name) GROUP BY 1, 2) lists
+    GROUP BY key
+  LOOP
+    PERFORM pmesh.remember(past.names, past.columns, '-') WHERE NOT past.found;
+    UPDATE pmesh.tables t SET (names, columns) = (next.names, next.columns) FROM (
+      SELECT id, names || ARRAY(SELECT unnest(past.names) EXCEPT SELECT unnest(own.names)),
+        -- A renaming that the table has had is left out, as a new column may have the old name.
+        pmesh.with_past(columns, (SELECT jsonb_object_agg(key, value) FROM jsonb_each(past.columns) was
+          WHERE NOT EXISTS (SELECT FROM jsonb_each(own.columns) has WHERE has.value @> was.value)))
+      FROM pmesh.tables own
+      WHERE CASE WHEN past.found THEN key = past.key ELSE names && past.names END
+    ) next (id, names, columns)
+    WHERE t.id = next.id AND NOT (t.names @> next.names AND t.columns @> next.columns);
+    changed := changed OR FOUND;
+  END LOOP;
+  PERFORM pmesh.new_epoch() WHERE changed;
 END $$;

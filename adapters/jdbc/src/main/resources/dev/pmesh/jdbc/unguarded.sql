@@ -25,4 +25,6 @@ BEGIN
         target, target);
     END IF;
   END IF;
+  -- Guards of format 1 write no table that has a trigger.
+  PERFORM pmesh.watch(target);
 END $$;

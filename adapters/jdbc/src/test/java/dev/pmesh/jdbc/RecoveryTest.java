@@ -352,18 +352,39 @@ class RecoveryTest {
   @Test
   void rolledBackDiskIsFoundOutByTheToken() throws Exception {
     start(false);
-    site.admin("CREATE TABLE earlier AS TABLE notes; CREATE TABLE tokens AS TABLE pmesh.tokens");
-    loseWrites();
-    site.source("app").renewRestoreToken();
-    // The same folder with its earlier contents, which is what a volume's snapshot gives.
-    site.admin(
-        """
-        DELETE FROM notes; INSERT INTO notes TABLE earlier; DELETE FROM pmesh.tombstones;
-        UPDATE pmesh.tables SET high_water = floor;
-        DELETE FROM pmesh.tokens WHERE id NOT IN (SELECT id FROM tokens)""");
+    loseWritesAndTheirToken();
     onA.kill();
     server.start(a);
     assertLostRowsKeepTheirLabels();
+  }
+
+  /** The server has not restarted, and no writer is left to make another token. */
+  @Test
+  void machineThatWentBackWithItsMemoryIsFoundOutByANewConnection() throws Exception {
+    start(false);
+    String read = "SELECT id FROM notes WHERE id = 1";
+    assertThat(site.ask("ads", read).rows()).hasSize(1);
+    site.reconnect();
+    assertThat(site.ask("ads", read).rows()).hasSize(1);
+    loseWritesAndTheirToken();
+    site.reconnect();
+    assertThatThrownBy(() -> site.ask("ads", read)).isInstanceOf(BlockedException.class);
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+  }
+
+  /** Leaves the same folder with its earlier contents, which is what a volume's snapshot gives. */
+  private void loseWritesAndTheirToken() throws SQLException {
+    site.admin("CREATE TABLE earlier AS TABLE notes; CREATE TABLE tokens AS TABLE pmesh.tokens");
+    loseWrites();
+    site.source("app").renewRestoreToken();
+    site.closeGuard("app");
+    // With that role, no trigger takes it for an operator's restore.
+    site.admin(
+        """
+        GRANT SELECT ON earlier TO pmesh_guard; SET ROLE pmesh_guard;
+        DELETE FROM notes; INSERT INTO notes TABLE earlier; DELETE FROM pmesh.tombstones;
+        RESET ROLE; UPDATE pmesh.tables SET high_water = floor;
+        DELETE FROM pmesh.tokens WHERE id NOT IN (SELECT id FROM tokens)""");
   }
 
   @Test

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.postgres.Binaries;
+import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
@@ -14,10 +14,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
 
@@ -156,14 +158,103 @@ class RestoredTablesTest extends OnDatabase {
     assertThatThrownBy(() -> site.create("SELECT")).hasMessageContaining("restore again");
   }
 
-  @Test
-  void rowsThatASuperuserCopiesBackIntoAnEnrolledTableKeepTheirLabels() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE notes",
+        "DELETE FROM notes",
+        "DROP TABLE notes; CREATE TABLE notes (id bigint PRIMARY KEY, body text, n int)"
+      })
+  void rowsThatASuperuserCopiesBackIntoAnEnrolledTableKeepTheirLabels(String emptying)
+      throws Exception {
     dump("-tnotes", "--data-only");
     site.write(RAISE, "religion");
-    site.admin("TRUNCATE notes");
+    site.create(emptying);
+    assertThat(site.ask("app", NOTE).rows()).isEmpty();
+    restore("-e", "--disable-triggers");
+    assertBlocked(() -> site.ask("ads", NOTE));
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+  }
+
+  @Test
+  void soDoThoseThatAServiceHadDeleted() throws Exception {
+    dump("-tnotes", "--data-only", "--inserts", "--on-conflict-do-nothing");
+    site.write(RAISE, "religion");
+    site.write("DELETE FROM notes WHERE id = 1");
     restore("-e");
-    List<String> label = site.labelOf("notes", 1);
-    ExpectedFailure.of("K61", () -> assertThat(label).contains("religion"));
+    assertBlocked(() -> site.ask("ads", NOTE));
+  }
+
+  @Test
+  void rowsThatComeBackIntoATableThatWasMadeAnewKeepTheirColumnsFormerNames() throws Exception {
+    site.admin("ALTER TABLE members RENAME faith TO belief");
+    dump("-tmembers", "--data-only");
+    site.create(
+        """
+        CREATE TABLE t_shape (LIKE members INCLUDING INDEXES); ALTER TABLE t_shape DROP pmesh_label;
+        DROP TABLE members; ALTER TABLE t_shape RENAME TO members""");
+    restore("-e");
+    assertBlocked(() -> site.ask("ads", "SELECT belief FROM members WHERE id = 1"));
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+  }
+
+  @Test
+  void aKeyKeepsItsLabelThroughATruncation() throws Exception {
+    site.write(RAISE, "no_ads");
+    site.admin("TRUNCATE notes, t_open");
+    site.write("INSERT INTO notes (id) VALUES (1)");
+    site.write("INSERT INTO t_open VALUES (1)");
+    assertBlocked(() -> site.ask("ads", NOTE));
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+  }
+
+  @Test
+  void anOperatorsDeleteAndAnAnnouncedLoadLeaveOtherRowsOpen() throws Exception {
+    site.write(RAISE, "religion");
+    site.admin("DELETE FROM notes WHERE id = 1");
+    try (Connection operator = site.operator()) {
+      new Loader(operator, site.mesh.enforcer("app")).raise(Map.of("notes", Label.PUBLIC));
+      Site.run(operator, "INSERT INTO notes (id, pmesh_label) VALUES (3, '-')");
+    }
+    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id IN (2, 3)").rows()).hasSize(2);
+  }
+
+  /** The column was classified only under its later name. */
+  @ParameterizedTest
+  @CsvSource({
+    "RENAME name TO creed, members, creed",
+    "RENAME TO \"t_x/y\", t_x/y, name",
+  })
+  void aDatabaseFromBeforeARenamingGetsTheSourcesOfTheLaterName(
+      String renaming, String table, String column) throws Exception {
+    dump();
+    site.admin("ALTER TABLE members " + renaming);
+    site.mesh.apply(SOURCES + "  members.name: []\n  %s.%s: [religion]\n".formatted(table, column));
+    assertBlocked(() -> site.ask("ads", "SELECT %s FROM \"%s\"".formatted(column, table)));
+    site.admin("DROP SCHEMA pmesh CASCADE; DROP TABLE notes, ads_picks, t_open, \"" + table + '"');
+    restore("-e");
+    assertBlocked(() -> site.ask("ads", "SELECT name FROM members WHERE id = 1"));
+    assertThat(site.ask("ads", "SELECT id FROM members WHERE id = 1").rows()).hasSize(1);
+  }
+
+  @Test
+  void soDoesATableThatIsEnrolledAfterTheLossOfTheSchema() throws Exception {
+    dump("-tmembers");
+    site.admin("ALTER TABLE members RENAME name TO creed");
+    site.mesh.apply(SOURCES + "  members.name: []\n  members.creed: [religion]\n");
+    enrolWithTheControlPlane();
+    site.admin("DROP SCHEMA pmesh CASCADE; DROP TABLE members");
+    restore();
+    enrolWithTheControlPlane();
+    assertBlocked(() -> site.ask("ads", "SELECT name FROM members WHERE id = 1"));
+    assertThat(site.ask("ads", "SELECT id FROM members WHERE id = 1").rows()).hasSize(1);
+  }
+
+  private void enrolWithTheControlPlane() throws SQLException {
+    try (Connection operator = site.operator()) {
+      Enrolment.enrol(
+          operator, site.database, site::operator, site.mesh.registry(), site.mesh.policy());
+    }
   }
 
   private void dump(String... options) throws IOException, InterruptedException {

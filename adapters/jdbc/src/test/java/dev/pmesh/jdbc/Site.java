@@ -173,6 +173,13 @@ final class Site extends Fixtures implements AutoCloseable {
     }
   }
 
+  /** The service's next statement goes through a new one. */
+  void closeGuard(String service) throws SQLException {
+    connection(service).close();
+    source(service).close();
+    sources.remove(service);
+  }
+
   Scope enter(String service, String... categories) {
     return mesh.enforcer(service).enter("job", mesh.label(categories));
   }

@@ -1,10 +1,16 @@
 package dev.pmesh.jdbc.internal.store;
 
+import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.policy.Label;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -12,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +39,9 @@ public final class Database implements AutoCloseable {
   private final SpareConnection forTokens;
   private final ChoiceLabels choices = new ChoiceLabels();
   private final ServerClock clock = new ServerClock();
+  private final Set<Renamings.Alias> registeredAliases = ConcurrentHashMap.newKeySet();
+  private final Set<PGConnection> checked =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-token").build());
@@ -142,6 +152,39 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /**
+   * Call before a connection to the primary is handed out. A machine that was rolled back with its
+   * memory has the same stamp, but has broken the connections that were in use. So a new one must
+   * find the newest token, or the next statement verifies the server again. Keepers do without.
+   */
+  public void check(Connection connection) {
+    Known now = known;
+    if (now != null && now.lease == null && !findsToken(connection, now.schema)) {
+      synchronized (this) {
+        known = null;
+      }
+    }
+  }
+
+  private boolean findsToken(Connection connection, Schema schema) {
+    try {
+      // A pool below the guard lends the same one again and again.
+      if (!checked.add(connection.unwrap(PGConnection.class))) {
+        return true;
+      }
+      boolean autoCommit = connection.getAutoCommit();
+      connection.setAutoCommit(true);
+      try {
+        return token(schema.database()).isFoundBy(Access.on(connection));
+      } finally {
+        connection.setAutoCommit(autoCommit);
+      }
+    } catch (SQLException | RefusedException e) {
+      log.debug("Could not look for the restore token", e);
+      return false;
+    }
+  }
+
   private synchronized boolean isStillPrimary(Schema schema) throws SQLException {
     Known last = known;
     if (last == null || last.schema != schema) {
@@ -207,7 +250,7 @@ public final class Database implements AutoCloseable {
     }
     // A change of the schema alone needs no word from the control plane.
     if (last != null && server(last.schema.stamp()).equals(server(found.stamp()))) {
-      return last.with(new Schema(found.stamp(), found.name()), last.number);
+      return last.with(schemaAt(found.stamp(), found.name()), last.number);
     }
     int slot = Takeovers.slot(found.name());
     long number = number(slot);
@@ -215,8 +258,20 @@ public final class Database implements AutoCloseable {
     new HighWater(control, found.name()).requireMeanings(access);
     clock.forget();
     verified = true;
-    Schema schema = new Schema(epoch(access) + server(found.stamp()), found.name());
+    Schema schema = schemaAt(epoch(access) + server(found.stamp()), found.name());
     return new Known(schema, run, slot, number, Place.isKept(run) ? new ReadLease() : null);
+  }
+
+  private Schema schemaAt(String stamp, String database) {
+    return new Schema(
+        stamp,
+        database,
+        alias -> {
+          if (!registeredAliases.contains(alias)) {
+            new Renamings(control.registry(), database).register(alias);
+            registeredAliases.add(alias);
+          }
+        });
   }
 
   /** Verifying may start a new epoch. The rest of the stamp must stay as it was verified. */

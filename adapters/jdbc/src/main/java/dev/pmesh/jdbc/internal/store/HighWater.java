@@ -65,6 +65,7 @@ public record HighWater(Control control, String database) {
   void distrustRows(Access access, Commits commits) throws SQLException {
     Map<String, Label> labels = registered();
     access.run("SELECT pg_advisory_xact_lock(hashtext('pmesh.epoch'))");
+    new Renamings(control.registry(), database).recall(access);
     if (commits == Commits.MAY_BE_LOST) {
       send(access, "raise_namesakes", labels);
       raiseInDatabase(access, labels);

@@ -77,6 +77,12 @@ public final class RestoreToken {
     return mark != null && mark.isHeldBy(run) && !registry.mayBeOutdated(key);
   }
 
+  /** Whether the server has the token that was recorded last. */
+  boolean isFoundBy(Access access) throws SQLException {
+    Mark mark = read();
+    return mark != null && Place.read(access, mark).hasToken();
+  }
+
   /**
    * Commits and records a token, unless there is one that is only so many seconds old.
    *
@@ -121,6 +127,7 @@ public final class RestoreToken {
     Place found = Place.read(access, last);
     if (standing(last, found) == Standing.FORGOTTEN) {
       new HighWater(control, database).registerAll(access);
+      new Renamings(registry, database).registerAll(access);
       Token token = begin(access, rolledBack ? Commits.MAY_BE_LOST : Commits.COMPLETE);
       long now = Long.parseLong(access.run(NOW).get(0));
       Place place = Place.read(access, null);

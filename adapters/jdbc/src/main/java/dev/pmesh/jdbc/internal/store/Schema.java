@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * A database's tables between two changes of its schema, on one run of one server. The stamp names
@@ -19,10 +20,18 @@ public final class Schema {
   private final String stamp;
   private final String database;
   private final Dependencies dependencies;
+  private final Consumer<Renamings.Alias> onAlias;
   private final Cache<List<String>, Table> tables =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TABLES).build();
 
+  /** For an operator's tools. */
   public Schema(String stamp, String database) {
+    this(stamp, database, alias -> {});
+  }
+
+  /** The last hears of a renamed table's names before any statement uses it. */
+  Schema(String stamp, String database, Consumer<Renamings.Alias> onAlias) {
+    this.onAlias = onAlias;
     this.stamp = stamp;
     this.database = database;
     this.dependencies = new Dependencies(stamp);
@@ -74,6 +83,7 @@ public final class Schema {
             schema);
     dependencies.resolve(access, found.stream().filter(table -> !table.isPlain()).toList());
     for (Table table : found) {
+      table.aliases().forEach(onAlias);
       // Enrolment does not change the stamp, so a table that waits for it must be asked for again.
       if (table.relation().unreadable() == null) {
         tables.put(List.of(schema, table.relation().name()), table);

@@ -299,6 +299,18 @@ public final class Table {
     return renamings;
   }
 
+  /** All names of it and its columns, where they have had several. */
+  List<Renamings.Alias> aliases() {
+    List<Renamings.Alias> all = new ArrayList<>();
+    if (names.size() > 1) {
+      names.forEach(name -> all.add(new Renamings.Alias(key, "", name)));
+    }
+    formerNames.stream()
+        .filter(pair -> formerNamesOf(pair.get(0)).anyMatch(name -> !name.equals(pair.get(0))))
+        .forEach(pair -> all.add(new Renamings.Alias(key, pair.get(0), pair.get(1))));
+    return all;
+  }
+
   private Stream<String> formerNamesOf(String column) {
     return pairedWith(column, formerNames);
   }

@@ -1,0 +1,91 @@
+package dev.pmesh.jdbc.internal.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.policy.Label;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The control plane's record of what a database's tables and columns have been called. A backup
+ * from before a renaming has only the old name, for which the policy may no longer have a source.
+ */
+public record Renamings(Registry registry, String database) {
+  private static final String ALL =
+      """
+      SELECT key, '', unnest(names) FROM pmesh.tables WHERE cardinality(names) > 1
+      UNION SELECT t.key, c.key, name #>> '{}'
+      FROM pmesh.tables t, jsonb_each(columns) c, jsonb_array_elements(c.value) name
+      WHERE jsonb_typeof(name) = 'string' AND jsonb_path_exists(c.value,
+        '$[*] ? (@.type() == "string" && @ != $own)', jsonb_build_object('own', c.key))""";
+
+  /**
+   * One of several names.
+   *
+   * @param table its key
+   * @param column empty for a name of the table itself
+   */
+  record Alias(String table, String column, String name) {
+    private String encode() {
+      return Stream.of(table, column, name)
+          .map(part -> URLEncoder.encode(part, UTF_8))
+          .collect(Collectors.joining("/"));
+    }
+
+    private static Alias decode(String text) {
+      List<String> parts =
+          Splitter.on('/').splitToStream(text).map(part -> URLDecoder.decode(part, UTF_8)).toList();
+      return new Alias(parts.get(0), parts.get(1), parts.get(2));
+    }
+  }
+
+  /** The key says it all. It is kept as a label, since only those can be listed. */
+  void register(Alias alias) {
+    registry.raise(prefix() + alias.encode(), Label.PUBLIC);
+  }
+
+  /** Gives the control plane all that the database knows. */
+  public void registerAll(Access access) throws SQLException {
+    List<Alias> known = registered();
+    access
+        .list(ALL, row -> new Alias(row.getString(1), row.getString(2), row.getString(3)))
+        .stream()
+        .filter(alias -> !known.contains(alias))
+        .forEach(this::register);
+  }
+
+  /**
+   * Gives the database all that the control plane knows, for tables that it has or enrols later.
+   */
+  public void recall(Access access) throws SQLException {
+    List<Alias> known = registered();
+    if (!known.isEmpty()) {
+      access.run(
+          "SELECT pmesh.recall(?::text[], ?::text[], ?::text[])",
+          each(known, Alias::table),
+          each(known, Alias::column),
+          each(known, Alias::name));
+    }
+  }
+
+  private static String[] each(List<Alias> aliases, Function<Alias, String> part) {
+    return aliases.stream().map(part).toArray(String[]::new);
+  }
+
+  private List<Alias> registered() {
+    return registry.labels(prefix()).keySet().stream()
+        .map(key -> Alias.decode(key.substring(prefix().length())))
+        .toList();
+  }
+
+  private String prefix() {
+    return "sql/" + database + "/names/";
+  }
+}

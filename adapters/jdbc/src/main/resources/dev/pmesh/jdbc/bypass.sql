@@ -1,0 +1,54 @@
+-- Rows that an operator removes or puts back past the guard, which leaves and revives no tombstone.
+
+-- Rows that come into a table which stays enrolled may be earlier ones, with the labels of that time.
+CREATE OR REPLACE FUNCTION pmesh.take_back(target regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  was record;
+  buried text;
+BEGIN
+  SELECT id, names, columns, floor INTO STRICT was FROM pmesh.tables WHERE rel = target;
+  SELECT string_agg(DISTINCT label, ',') INTO buried FROM pmesh.tombstones WHERE tbl = was.id;
+  IF buried IS NULL AND NOT EXISTS (SELECT FROM pmesh.absent WHERE name = ANY (was.names))
+    AND NOT EXISTS (SELECT FROM pmesh.tables WHERE names && was.names AND rel <> target) THEN
+    RETURN;
+  END IF;
+  PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch'));
+  PERFORM pmesh.inherit(target, true, jsonb_build_object('names', was.names));
+  PERFORM pmesh.raise_floor(was.id, buried) WHERE buried IS NOT NULL;
+  IF EXISTS (SELECT FROM pmesh.tables WHERE rel = target AND NOT (
+    pmesh.covers(was.floor || ',-', floor) AND was.names @> names AND was.columns @> columns)) THEN
+    PERFORM pmesh.new_epoch();
+    RAISE WARNING 'reads of % now carry the labels of its earlier rows', target
+      USING HINT = 'See "Restoring single tables" in docs/postgres.md.';
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION pmesh.on_bypass() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  own record;
+BEGIN
+  SELECT id, names, columns, high_water INTO own FROM pmesh.tables WHERE rel = TG_RELID;
+  IF NOT FOUND THEN
+    RETURN NULL;
+  ELSIF TG_OP = 'DELETE' THEN
+    PERFORM pmesh.remember(own.names, own.columns, own.high_water);
+  ELSIF TG_OP = 'TRUNCATE' THEN
+    PERFORM pmesh.raise_floor(own.id, own.high_water);
+  ELSIF current_setting('pmesh.loading', true) IS DISTINCT FROM 'on' THEN
+    PERFORM pmesh.take_back(TG_RELID);
+  END IF;
+  RETURN NULL;
+END $$;
+
+-- A restore may switch triggers off, so this one always fires, and pmesh.on_ddl switches it on again.
+CREATE OR REPLACE FUNCTION pmesh.watch(target regclass) RETURNS void
+LANGUAGE plpgsql SET pmesh.busy = on AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger
+    WHERE tgrelid = target AND tgname = 'pmesh_bypass' AND tgenabled = 'A') THEN
+    EXECUTE format('CREATE OR REPLACE TRIGGER pmesh_bypass AFTER INSERT OR DELETE OR TRUNCATE ON %1$s
+      WHEN (pg_catalog.current_setting(''role'') <> ''pmesh_guard'') EXECUTE FUNCTION pmesh.on_bypass();
+      ALTER TABLE %1$s ENABLE ALWAYS TRIGGER pmesh_bypass', target);
+  END IF;
+END $$;
