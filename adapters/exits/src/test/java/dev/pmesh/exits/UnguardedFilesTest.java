@@ -31,6 +31,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.prefs.Preferences;
 import java.util.zip.GZIPInputStream;
@@ -125,6 +126,39 @@ class UnguardedFilesTest {
   @AfterEach
   void stop() {
     app.close();
+  }
+
+  /**
+   * A hand-over that was open meanwhile would hold up the tightening, and then kill the process.
+   */
+  @Test
+  void aTighteningDoesNotWaitForTheSourceOfADownload() throws Exception {
+    Path file = dir.resolve("matches");
+    InputStream download =
+        new InputStream() {
+          private int reads;
+
+          @Override
+          public int read() {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public int read(byte[] into, int offset, int length) {
+            if (++reads == 2) {
+              assertThat(app.mesh.applyAsync(GuardedProcess.policy(sinks("ads"))))
+                  .succeedsWithin(Duration.ofSeconds(20));
+            }
+            into[offset] = (byte) ('0' + reads);
+            return 1;
+          }
+        };
+    try (FileChannel out = FileChannel.open(file, CREATE, WRITE)) {
+      assertThatThrownBy(
+              () -> app.withFaith(() -> out.transferFrom(Channels.newChannel(download), 0, 3)))
+          .hasCauseInstanceOf(BlockedException.class);
+    }
+    assertThat(file).hasContent("1");
   }
 
   /** Opens and closes in no zone, so that a buffer would be flushed there. */

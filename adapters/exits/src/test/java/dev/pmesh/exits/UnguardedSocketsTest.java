@@ -39,10 +39,14 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
+import java.nio.channels.AsynchronousChannelGroup;
 import java.nio.channels.AsynchronousSocketChannel;
+import java.nio.channels.CompletionHandler;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
@@ -222,6 +226,47 @@ class UnguardedSocketsTest {
       assertRefusedWith(CURE, () -> app.withFaith(() -> line.send(FAITH)));
     }
     unlisted.awaitOnly("home");
+  }
+
+  /** On a thread of the channel's group, the JDK calls the handler from within the write. */
+  @Test
+  void aTighteningDoesNotWaitForACompletionHandler() throws Exception {
+    guard();
+    app.withFaith(() -> {});
+    CompletableFuture<Void> handling = new CompletableFuture<>();
+    CompletableFuture<Void> tightened = new CompletableFuture<>();
+    AsynchronousChannelGroup group =
+        AsynchronousChannelGroup.withFixedThreadPool(1, Executors.defaultThreadFactory());
+    try (AsynchronousSocketChannel channel = AsynchronousSocketChannel.open(group)) {
+      channel.connect(matches.address).get();
+      channel.write(
+          ByteBuffer.wrap(FAITH.getBytes(UTF_8)),
+          true,
+          new CompletionHandler<Integer, Boolean>() {
+            @Override
+            public void completed(Integer count, Boolean first) {
+              if (first) {
+                channel.write(ByteBuffer.wrap(FAITH.getBytes(UTF_8)), false, this);
+              } else {
+                handling.complete(null);
+                tightened.join();
+              }
+            }
+
+            @Override
+            public void failed(Throwable failure, Boolean first) {
+              handling.completeExceptionally(failure);
+            }
+          });
+      await().until(handling::isDone);
+      assertThat(handling).isCompleted();
+      assertThat(app.mesh.applyAsync(GuardedProcess.policy(matches.name, "ads", ads.name, "ads")))
+          .succeedsWithin(Duration.ofSeconds(20));
+    } finally {
+      tightened.complete(null);
+      group.shutdownNow();
+    }
+    matches.awaitOnly(FAITH + FAITH);
   }
 
   @Test

@@ -8,16 +8,17 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.exits.Logs;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
-import jakarta.servlet.ServletRequest;
 import java.io.CharArrayWriter;
+import java.time.Instant;
 import net.bytebuddy.asm.Advice;
+import org.apache.catalina.connector.Request;
 import org.apache.catalina.valves.AccessLogValve;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes Tomcat's access log part of the service's log. Tomcat writes it after the filter has
- * returned, with the request's URL, headers and attributes. Public only so that the agent can
- * create it.
+ * returned, with the request's URL, headers and attributes. A request that the filter did not admit
+ * has no label, so only its status is logged. Public only so that the agent can create it.
  */
 @AutoService(Weaving.class)
 public final class AccessLogs implements Weaving {
@@ -30,18 +31,15 @@ public final class AccessLogs implements Weaving {
   }
 
   static final class InZone {
-    @Advice.OnMethodEnter(inline = false)
-    static @Nullable Object enter(@Advice.Argument(0) Object request) {
-      return request instanceof ServletRequest served
-              && served.getAttribute(Reply.class.getName()) instanceof Reply reply
-          ? reply.zone().bind()
-          : null;
+    @Advice.OnMethodEnter(inline = false, skipOn = Boolean.class)
+    static @Nullable Object enter(@Advice.This Object valve, @Advice.Argument(0) Object request) {
+      return Valve.enter(valve, request);
     }
 
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
-    static void exit(@Advice.Enter @Nullable Object scope) {
-      if (scope != null) {
-        ((Scope) scope).close();
+    static void exit(@Advice.Enter @Nullable Object entered) {
+      if (entered instanceof Scope scope) {
+        scope.close();
       }
     }
   }
@@ -55,6 +53,27 @@ public final class AccessLogs implements Weaving {
 
   /** Apart from the advice, whose methods the agent reads also where there is no Tomcat. */
   private static final class Valve {
+    /** Gives the request's scope, or true if its line must not be written. */
+    static @Nullable Object enter(Object anyValve, Object anyRequest) {
+      Request request = (Request) anyRequest;
+      Reply reply = Reply.to(request);
+      if (reply != null) {
+        return reply.zone().bind();
+      }
+      if (!Filters.guardServerOf(request)) {
+        return null;
+      }
+      if (anyValve instanceof AccessLogValve valve
+          && valve.getState().isAvailable()
+          && valve.getEnabled()) {
+        String notice =
+            "(message withheld) [%s, status %d, a request that MeshFilter did not admit]"
+                .formatted(Instant.now(), request.getResponse().getStatus());
+        valve.log(new CharArrayWriter().append(notice));
+      }
+      return true;
+    }
+
     static boolean divert(Object anyValve, CharArrayWriter line) {
       AccessLogValve valve = (AccessLogValve) anyValve;
       return Logs.divertLine(

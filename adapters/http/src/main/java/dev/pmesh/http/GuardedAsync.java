@@ -1,5 +1,6 @@
 package dev.pmesh.http;
 
+import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import jakarta.servlet.AsyncContext;
@@ -10,16 +11,50 @@ import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An asynchronous request whose tasks run in its zone, and whose completion is checked. */
 record GuardedAsync(AsyncContext container, Reply reply) implements AsyncContext {
+  private static final Logger log = LoggerFactory.getLogger(GuardedAsync.class);
+
+  static GuardedAsync started(AsyncContext container, Reply reply) {
+    GuardedAsync async = new GuardedAsync(container, reply);
+    reply.suspension().begin(container);
+    async.listenLast();
+    return async;
+  }
+
+  private void listenLast() {
+    Ending ending = new Ending(reply);
+    reply.suspension().lastListener(ending);
+    container.addListener(ending);
+  }
+
   @Override
   public void start(Runnable task) {
-    container.start(reply.sendingZone().wrap(task));
+    container.start(reply.sendingZone().wrap(() -> run(task)));
+  }
+
+  /** Tomcat would put a late failure on the response object, which by then is another request's. */
+  private void run(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      if (!reply.suspension().stopped()) {
+        throw e;
+      }
+      if (FlowException.behind(e) == null) {
+        log.error("A task failed after its response was stopped", e);
+      }
+    }
   }
 
   @Override
   public void complete() {
+    if (!reply.suspension().release()) {
+      return;
+    }
     if (reply.awaitsErrorPage()) {
       // The filter shows the page, on a thread of the container.
       container.dispatch();
@@ -31,12 +66,7 @@ record GuardedAsync(AsyncContext container, Reply reply) implements AsyncContext
     } catch (IOException gone) {
       // The container has seen it too, and closes the connection.
     }
-    if (reply.broken()) {
-      // Only a dispatch that throws makes the container close the connection. The filter's does.
-      container.dispatch();
-    } else {
-      container.complete();
-    }
+    reply.suspension().end(container);
   }
 
   @Override
@@ -56,25 +86,25 @@ record GuardedAsync(AsyncContext container, Reply reply) implements AsyncContext
 
   @Override
   public void dispatch() {
-    handBack();
-    container.dispatch();
+    handBack(container::dispatch);
   }
 
   @Override
   public void dispatch(String path) {
-    handBack();
-    container.dispatch(path);
+    handBack(() -> container.dispatch(path));
   }
 
   @Override
   public void dispatch(ServletContext context, String path) {
-    handBack();
-    container.dispatch(context, path);
+    handBack(() -> container.dispatch(context, path));
   }
 
   /** Whoever dispatches has left its result where the request will find it. */
-  private void handBack() {
+  private void handBack(Runnable dispatch) {
     reply.zone().join(reply.sendingZone().label(), "an asynchronous result");
+    if (reply.suspension().release()) {
+      dispatch.run();
+    }
   }
 
   @Override
@@ -86,6 +116,7 @@ record GuardedAsync(AsyncContext container, Reply reply) implements AsyncContext
   public void addListener(
       AsyncListener listener, ServletRequest request, ServletResponse response) {
     container.addListener(new Guarded(listener, this), request, response);
+    listenLast();
   }
 
   @Override
@@ -142,23 +173,29 @@ record GuardedAsync(AsyncContext container, Reply reply) implements AsyncContext
   }
 
   /**
-   * After a timeout or error that the application does not handle, the container answers by itself,
-   * with whatever headers are set. So they are dropped first.
+   * After a timeout or error that no listener handles, the container answers by itself, with
+   * whatever headers are set. So they are dropped first. One of these follows each listener of the
+   * application, and the last of them acts.
    */
-  record Failures(Reply reply) implements AsyncListener {
+  private record Ending(Reply reply) implements AsyncListener {
     @Override
     public void onTimeout(AsyncEvent event) {
-      reply.abandon();
+      if (reply.suspension().isLast(this) && reply.suspension().waits()) {
+        reply.abandon();
+      }
     }
 
     @Override
     public void onError(AsyncEvent event) {
-      reply.abandon();
+      onTimeout(event);
     }
 
     @Override
     public void onComplete(AsyncEvent event) {
-      reply.zone().end();
+      if (reply.suspension().isLast(this)) {
+        reply.suspension().over();
+        reply.zone().end();
+      }
     }
 
     @Override

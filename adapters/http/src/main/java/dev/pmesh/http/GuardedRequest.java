@@ -2,13 +2,11 @@ package dev.pmesh.http;
 
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Denial;
-import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.policy.Label;
 import jakarta.servlet.AsyncContext;
-import jakarta.servlet.ReadListener;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletInputStream;
 import jakarta.servlet.ServletRequest;
@@ -19,11 +17,8 @@ import jakarta.servlet.http.HttpSession;
 import jakarta.servlet.http.HttpUpgradeHandler;
 import jakarta.servlet.http.Part;
 import java.io.BufferedReader;
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Enumeration;
 import java.util.Map;
@@ -37,18 +32,15 @@ import org.jspecify.annotations.Nullable;
 final class GuardedRequest extends HttpServletRequestWrapper {
   private final GuardedResponse response;
   private final Reply reply;
-  private final boolean framed;
   private final Label admitted;
   private long checkedVersion = -1;
   private @Nullable ServletInputStream body;
   private @Nullable BufferedReader reader;
 
-  GuardedRequest(
-      HttpServletRequest container, GuardedResponse response, Reply reply, boolean framed) {
+  GuardedRequest(HttpServletRequest container, GuardedResponse response, Reply reply) {
     super(container);
     this.response = response;
     this.reply = reply;
-    this.framed = framed;
     this.admitted = reply.zone().label();
   }
 
@@ -59,10 +51,8 @@ final class GuardedRequest extends HttpServletRequestWrapper {
   @Override
   public ServletInputStream getInputStream() throws IOException {
     if (body == null) {
-      body =
-          framed
-              ? new Unframed(super.getInputStream())
-              : new CheckedInput(super.getInputStream(), this::checkAgain);
+      Unframed frames = reply.framedRequest();
+      body = frames != null ? frames : new CheckedInput(super.getInputStream(), this::checkAgain);
     }
     return body;
   }
@@ -98,17 +88,29 @@ final class GuardedRequest extends HttpServletRequestWrapper {
 
   @Override
   public @Nullable Part getPart(String name) throws IOException, ServletException {
-    return checked(super.getPart(name));
+    return parsed(super.getPart(name));
   }
 
   @Override
   public Collection<Part> getParts() throws IOException, ServletException {
-    return checked(super.getParts());
+    return parsed(super.getParts());
+  }
+
+  private <T extends @Nullable Object> T parsed(T parts) throws IOException {
+    Unframed frames = reply.framedRequest();
+    if (frames != null) {
+      frames.afterParsing();
+    }
+    return checked(parts);
   }
 
   /** The container reads a form's body only when it is asked for a field. */
   private <T extends @Nullable Object> T checked(T fields) {
     checkAgain();
+    if (reply.framedRequest() != null) {
+      // Parts become fields too, and their frames have raised only the request's own zone.
+      Zone.find().ifPresent(reader -> reader.join(reply.zone().label(), reply.caller().name()));
+    }
     return fields;
   }
 
@@ -156,13 +158,13 @@ final class GuardedRequest extends HttpServletRequestWrapper {
 
   @Override
   public HttpSession getSession() {
-    return new GuardedSession(super.getSession(), reply.caller().gate());
+    return GuardedSession.of(super.getSession(), reply.caller().gate());
   }
 
   @Override
   public @Nullable HttpSession getSession(boolean create) {
     HttpSession session = super.getSession(create);
-    return session == null ? null : new GuardedSession(session, reply.caller().gate());
+    return session == null ? null : GuardedSession.of(session, reply.caller().gate());
   }
 
   @Override
@@ -173,8 +175,7 @@ final class GuardedRequest extends HttpServletRequestWrapper {
   @Override
   public AsyncContext startAsync(ServletRequest outerRequest, ServletResponse outerResponse) {
     AsyncContext context = super.startAsync(outerRequest, outerResponse);
-    context.addListener(new GuardedAsync.Failures(reply));
-    return new GuardedAsync(context, reply);
+    return GuardedAsync.started(context, reply);
   }
 
   @Override
@@ -185,77 +186,5 @@ final class GuardedRequest extends HttpServletRequestWrapper {
   @Override
   public <T extends HttpUpgradeHandler> T upgrade(Class<T> handler) {
     throw unsupported("an upgraded connection");
-  }
-
-  /** A read throws a {@link FlowException} at the first frame that may not come in. */
-  private final class Unframed extends ServletInputStream {
-    private final InputStream in;
-    private final Frame.Reader frames = new Frame.Reader();
-    private final ByteBuffer raw = ByteBuffer.allocate(16 * 1024).limit(0);
-    private ByteBuffer data = ByteBuffer.allocate(0);
-    private @Nullable FlowException outcome;
-    private boolean complete;
-
-    Unframed(InputStream in) {
-      this.in = in;
-    }
-
-    @Override
-    public int read() throws IOException {
-      return fill() ? Byte.toUnsignedInt(data.get()) : -1;
-    }
-
-    @Override
-    public int read(byte[] into, int offset, int length) throws IOException {
-      if (length == 0 || !fill()) {
-        return length == 0 ? 0 : -1;
-      }
-      int count = Math.min(length, data.remaining());
-      data.get(into, offset, count);
-      return count;
-    }
-
-    private boolean fill() throws IOException {
-      while (outcome == null && !complete && !data.hasRemaining()) {
-        Frame frame = nextFrame();
-        Denial denial = reply.caller().receive(reply.zone(), getMethod(), frame::label);
-        outcome = denial != null ? denial.await() : frame.outcome();
-        complete = frame.last();
-        data = ByteBuffer.wrap(frame.payload());
-      }
-      if (outcome != null) {
-        throw outcome;
-      }
-      // The reader may be in a sub-zone, which does not rise with the request's.
-      Zone.current().join(reply.zone().label(), reply.caller().name());
-      return !complete;
-    }
-
-    private Frame nextFrame() throws IOException {
-      Frame frame;
-      while ((frame = frames.next(raw)) == null) {
-        int count = in.read(raw.array());
-        if (count < 0) {
-          throw new EOFException("the body ended before its last frame");
-        }
-        raw.position(0).limit(count);
-      }
-      return frame;
-    }
-
-    @Override
-    public boolean isFinished() {
-      return complete;
-    }
-
-    @Override
-    public boolean isReady() {
-      return true;
-    }
-
-    @Override
-    public void setReadListener(ReadListener listener) {
-      throw unsupported("non-blocking input");
-    }
   }
 }

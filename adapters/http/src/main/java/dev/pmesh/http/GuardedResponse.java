@@ -25,6 +25,9 @@ final class GuardedResponse extends HttpServletResponseWrapper {
   private final Reply reply;
   private @Nullable PrintWriter writer;
 
+  /** The writer's, which the response must go on naming. */
+  private @Nullable String fixedCharset;
+
   GuardedResponse(HttpServletResponse container, Reply reply) {
     super(container);
     this.reply = reply;
@@ -39,10 +42,26 @@ final class GuardedResponse extends HttpServletResponseWrapper {
   public PrintWriter getWriter() {
     if (writer == null) {
       String charset = getCharacterEncoding();
-      setCharacterEncoding(charset);
       writer = new PrintWriter(new Text(reply, Charset.forName(charset)));
+      fixedCharset = charset;
+      setCharacterEncoding(charset);
     }
     return writer;
+  }
+
+  /** Once the response has gone, the container may be using its own for another request. */
+  private void header(Runnable set) {
+    if (reply.beforeHeader()) {
+      set.run();
+      if (fixedCharset != null) {
+        reply.container().setCharacterEncoding(fixedCharset);
+      }
+    }
+  }
+
+  /** For an include, Tomcat puts a wrapper under this one, which ignores all but the body. */
+  private boolean isIncluded() {
+    return getResponse() != reply.container();
   }
 
   @Override
@@ -52,7 +71,7 @@ final class GuardedResponse extends HttpServletResponseWrapper {
 
   @Override
   public boolean isCommitted() {
-    return reply.awaitsErrorPage() || super.isCommitted();
+    return reply.awaitsErrorPage() || reply.committed() || super.isCommitted();
   }
 
   @Override
@@ -62,8 +81,12 @@ final class GuardedResponse extends HttpServletResponseWrapper {
 
   @Override
   public void reset() {
+    if (isIncluded()) {
+      return;
+    }
     reply.discard();
     writer = null;
+    fixedCharset = null;
     super.reset();
   }
 
@@ -75,8 +98,8 @@ final class GuardedResponse extends HttpServletResponseWrapper {
   /** With no page of the application's, plain text: the container's own would go unchecked. */
   @Override
   public void sendError(int status, @Nullable String message) throws IOException {
-    if (status == EARLY_HINTS) {
-      // It would send the headers before their check, and a client may do without it.
+    // Early hints would send the headers before their check, and a client may do without them.
+    if (status == EARLY_HINTS || isIncluded()) {
       return;
     }
     reply.discard();
@@ -84,6 +107,8 @@ final class GuardedResponse extends HttpServletResponseWrapper {
     if (reply.awaitErrorPage(status, message, null)) {
       return;
     }
+    fixedCharset = null;
+    setContentLengthLong(-1);
     setContentType("text/plain");
     setCharacterEncoding(UTF_8.name());
     setHeader("X-Content-Type-Options", "nosniff");
@@ -108,8 +133,12 @@ final class GuardedResponse extends HttpServletResponseWrapper {
 
   @Override
   public void sendRedirect(String location, int status, boolean clearBuffer) throws IOException {
+    if (isIncluded()) {
+      return;
+    }
     if (clearBuffer) {
       reply.discard();
+      setContentLengthLong(-1);
     }
     setStatus(status);
     setHeader("Location", location);
@@ -123,56 +152,52 @@ final class GuardedResponse extends HttpServletResponseWrapper {
 
   @Override
   public void setHeader(String name, String value) {
-    reply.beforeHeader();
-    super.setHeader(name, value);
+    header(() -> super.setHeader(name, value));
   }
 
   @Override
   public void addHeader(String name, String value) {
-    reply.beforeHeader();
-    super.addHeader(name, value);
+    header(() -> super.addHeader(name, value));
   }
 
   @Override
   public void setIntHeader(String name, int value) {
-    reply.beforeHeader();
-    super.setIntHeader(name, value);
+    header(() -> super.setIntHeader(name, value));
   }
 
   @Override
   public void addIntHeader(String name, int value) {
-    reply.beforeHeader();
-    super.addIntHeader(name, value);
+    header(() -> super.addIntHeader(name, value));
   }
 
   @Override
   public void setDateHeader(String name, long value) {
-    reply.beforeHeader();
-    super.setDateHeader(name, value);
+    header(() -> super.setDateHeader(name, value));
   }
 
   @Override
   public void addDateHeader(String name, long value) {
-    reply.beforeHeader();
-    super.addDateHeader(name, value);
+    header(() -> super.addDateHeader(name, value));
   }
 
   @Override
   public void addCookie(Cookie cookie) {
-    reply.beforeHeader();
-    super.addCookie(cookie);
+    header(() -> super.addCookie(cookie));
   }
 
   @Override
   public void setContentType(String type) {
-    reply.beforeHeader();
-    super.setContentType(type);
+    header(() -> super.setContentType(type));
   }
 
   @Override
   public void setCharacterEncoding(String charset) {
-    reply.beforeHeader();
-    super.setCharacterEncoding(charset);
+    header(() -> super.setCharacterEncoding(charset));
+  }
+
+  @Override
+  public void setCharacterEncoding(Charset charset) {
+    header(() -> super.setCharacterEncoding(charset));
   }
 
   @Override
@@ -182,23 +207,22 @@ final class GuardedResponse extends HttpServletResponseWrapper {
 
   @Override
   public void setContentLengthLong(long length) {
-    reply.beforeHeader();
-    super.setContentLengthLong(length);
+    header(() -> super.setContentLengthLong(length));
   }
 
   @Override
   public void setLocale(Locale locale) {
-    reply.beforeHeader();
-    super.setLocale(locale);
+    header(() -> super.setLocale(locale));
   }
 
   @Override
   public void setStatus(int status) {
     // The container sets this one itself, in no zone, after an asynchronous timeout or error.
-    if (status != SC_INTERNAL_SERVER_ERROR || !reply.abandoned()) {
-      reply.beforeHeader();
+    if (status == SC_INTERNAL_SERVER_ERROR && reply.abandoned()) {
+      super.setStatus(status);
+    } else {
+      header(() -> super.setStatus(status));
     }
-    super.setStatus(status);
   }
 
   /** Encodes each write at once, so that its bytes count for the zone that wrote them. */

@@ -1,84 +1,54 @@
 package dev.pmesh.http;
 
+import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Gate;
-import dev.pmesh.enforcer.Zone;
-import dev.pmesh.enforcer.internal.carry.SharedValue;
-import dev.pmesh.policy.Label;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.http.HttpSession;
-import java.util.Collections;
 import java.util.Enumeration;
-import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A session whose attributes keep the label of the requests that set or changed them. Each label is
- * an attribute of its own, so it is stored and replicated with its value, and lasts as the session
- * does.
- */
+/** A session that keeps its {@link SessionLabels}, on a container that the agent does not know. */
 record GuardedSession(HttpSession container, Gate gate) implements HttpSession {
-  private static final String LABEL = "pmesh.label:";
-  private static final String ORIGIN = "the session";
+  /** Code that locks a session must get the same object as all others that do. */
+  private static final Map<HttpSession, HttpSession> IN_USE =
+      new MapMaker().weakKeys().weakValues().makeMap();
+
+  static HttpSession of(HttpSession container, Gate gate) {
+    SessionLabels.serve(container, gate);
+    return container.getClass().getName().equals(TomcatSessions.FACADE)
+        ? container
+        : IN_USE.computeIfAbsent(container, first -> new GuardedSession(first, gate));
+  }
 
   @Override
   public @Nullable Object getAttribute(String name) {
-    // The value first, as a writer raises the label before it sets the value.
     Object value = container.getAttribute(name);
-    Label changes = SharedValue.hold(value);
-    raise(name, changes);
-    read(name);
+    SessionLabels.of(container).afterRead(name, value);
     return value;
   }
 
   @Override
   public Enumeration<String> getAttributeNames() {
-    List<String> names = Collections.list(container.getAttributeNames());
-    names.stream()
-        .filter(name -> name.startsWith(LABEL))
-        .forEach(name -> read(name.substring(LABEL.length())));
-    return Collections.enumeration(names.stream().filter(name -> !name.startsWith(LABEL)).toList());
+    return SessionLabels.of(container).afterListing(container.getAttributeNames());
   }
 
   @Override
   public void setAttribute(String name, @Nullable Object value) {
-    raise(name, gate.zone().label().join(SharedValue.hold(value)));
+    SessionLabels.of(container).beforeWrite(name, value);
     container.setAttribute(name, value);
   }
 
   @Override
   public void removeAttribute(String name) {
-    raise(name, gate.zone().label());
+    SessionLabels.of(container).beforeWrite(name, null);
     container.removeAttribute(name);
-  }
-
-  private void read(String name) {
-    Zone zone = gate.zone();
-    Label label = label(name);
-    if (!label.equals(Label.PUBLIC)) {
-      gate.check(label, gate.self(), gate.self().name(), zone.id());
-      zone.join(label, ORIGIN);
-    }
-  }
-
-  private void raise(String name, Label written) {
-    synchronized (container) {
-      Label held = label(name);
-      if (!held.covers(written)) {
-        container.setAttribute(LABEL + name, held.join(written).encode());
-      }
-    }
-  }
-
-  private Label label(String name) {
-    return container.getAttribute(LABEL + name) instanceof byte[] encoded
-        ? Label.decode(encoded)
-        : Label.PUBLIC;
   }
 
   @Override
   public Accessor getAccessor() {
     Accessor accessor = container.getAccessor();
-    return use -> accessor.access(session -> use.accept(new GuardedSession(session, gate)));
+    return use -> accessor.access(session -> use.accept(of(session, gate)));
   }
 
   @Override

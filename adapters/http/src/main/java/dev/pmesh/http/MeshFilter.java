@@ -15,9 +15,11 @@ import dev.pmesh.protocol.tls.Identity;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.FilterRegistration;
+import jakarta.servlet.RequestDispatcher;
 import jakarta.servlet.ServletConnection;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.http.HttpFilter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -43,7 +45,6 @@ import org.slf4j.LoggerFactory;
 public final class MeshFilter extends HttpFilter {
   private static final Logger log = LoggerFactory.getLogger(MeshFilter.class);
   private static final String CERTIFICATES = "jakarta.servlet.request.X509Certificate";
-  private static final String REPLY = Reply.class.getName();
 
   private final transient Enforcer enforcer;
   private final transient @Nullable Peer anonymous;
@@ -84,21 +85,26 @@ public final class MeshFilter extends HttpFilter {
   public void init() {
     errorPages = TomcatErrorPages.of(getServletContext());
     leave = Accepted.filterServlets();
+    Filters.add(getServletContext(), this);
   }
 
   @Override
   public void destroy() {
     leave.run();
+    Filters.remove(this);
   }
 
   @Override
   protected void doFilter(
       HttpServletRequest request, HttpServletResponse response, FilterChain chain)
       throws IOException, ServletException {
-    if (!(request.getAttribute(REPLY) instanceof Reply reply)) {
-      admit(request, response, chain);
+    Reply reply = Reply.to(request);
+    if (reply == null) {
+      begin(request, response, chain);
     } else if (request.getDispatcherType() == DispatcherType.ASYNC) {
       serve(request, response, reply, chain);
+    } else if (isAppendedErrorPage(request, response)) {
+      reply.abandon();
     } else if (request.getDispatcherType() != DispatcherType.ERROR
         || ErrorPage.isShownBy(request)) {
       // A forward, an include or the filter's own dispatch to an error page.
@@ -113,18 +119,33 @@ public final class MeshFilter extends HttpFilter {
     }
   }
 
-  private void admit(HttpServletRequest request, HttpServletResponse response, FilterChain chain)
-      throws IOException {
+  /** Tomcat includes its error page in a response that has begun, past the check and the frames. */
+  private static boolean isAppendedErrorPage(
+      HttpServletRequest request, HttpServletResponse response) {
+    return request.getDispatcherType() == DispatcherType.INCLUDE
+        && request.getAttribute(RequestDispatcher.ERROR_STATUS_CODE) != null
+        && !(response instanceof GuardedResponse)
+        && !(response instanceof ServletResponseWrapper wrapper
+            && wrapper.isWrapperFor(GuardedResponse.class));
+  }
+
+  /** The outcome of a request's check, which is made once. */
+  record Admission(
+      Peer caller, MeshHeaders headers, Zone zone, boolean framed, @Nullable Denial denial) {}
+
+  /** Checks a request. Null if its caller is unknown. */
+  @Nullable Admission admit(HttpServletRequest request) {
+    if (request.getAttribute(Admission.class.getName()) instanceof Admission earlier) {
+      return earlier;
+    }
     Peer caller = caller(request);
     if (caller == null) {
-      response.setStatus(HttpServletResponse.SC_UNAUTHORIZED);
-      return;
+      return null;
     }
     MeshHeaders headers =
         new MeshHeaders(
             caller.name(), enforcer.service(), request.getMethod(), request.getRequestURI());
     Zone zone = enforcer.gate().open(Label.PUBLIC, caller.name(), null);
-    Reply reply = new Reply(response, caller, zone, headers, errorPages);
     String frames = caller.plain() ? null : request.getHeader(MeshHeaders.FRAMES);
     // The audit gets the method only. A path may hold data.
     Denial denial =
@@ -136,25 +157,43 @@ public final class MeshFilter extends HttpFilter {
                     Direction.REQUEST,
                     Collections.list(request.getHeaders(MeshHeaders.LABEL)),
                     frames));
+    Admission admission = new Admission(caller, headers, zone, frames != null, denial);
+    request.setAttribute(Admission.class.getName(), admission);
+    return admission;
+  }
+
+  private void begin(HttpServletRequest request, HttpServletResponse response, FilterChain chain)
+      throws IOException {
+    Admission admission = admit(request);
+    if (admission == null) {
+      response.setStatus(HttpServletResponse.SC_UNAUTHORIZED);
+      return;
+    }
+    Reply reply =
+        new Reply(response, admission.caller(), admission.zone(), admission.headers(), errorPages);
+    Denial denial = admission.denial();
     if (denial != null) {
       reply.stop(denial.await());
       return;
     }
-    request.setAttribute(REPLY, reply);
+    if (admission.framed()) {
+      reply.expectFrames(request);
+    }
+    request.setAttribute(Reply.class.getName(), reply);
     guardAndServe(request, response, reply, chain);
   }
 
   private static void guardAndServe(
       HttpServletRequest request, HttpServletResponse response, Reply reply, FilterChain chain)
       throws IOException {
-    boolean framed = !reply.caller().plain() && request.getHeader(MeshHeaders.FRAMES) != null;
     GuardedResponse guarded = new GuardedResponse(response, reply);
-    serve(new GuardedRequest(request, guarded, reply, framed), guarded, reply, chain);
+    serve(new GuardedRequest(request, guarded, reply), guarded, reply, chain);
   }
 
   private static void serve(
       HttpServletRequest request, HttpServletResponse response, Reply reply, FilterChain chain)
       throws IOException {
+    reply.suspension().enterDispatch();
     try (Scope scope = reply.zone().bind()) {
       try {
         if (!reply.broken() && !reply.awaitsErrorPage()) {
@@ -167,16 +206,25 @@ public final class MeshFilter extends HttpFilter {
         failed(request, reply, e);
         if (!goesOn(request)) {
           finish(request, reply);
-        } else if (!reply.broken()) {
+        } else {
           request.getAsyncContext().complete();
         }
       }
+    } finally {
+      reply.suspension().leaveDispatch();
     }
     if (!goesOn(request)) {
       reply.zone().end();
     }
-    if (reply.broken()) {
-      throw new IOException("the response was cut short, so its connection must be closed");
+    if (reply.broken() && !goesOn(request)) {
+      throw new CutShort();
+    }
+  }
+
+  /** Makes the container close the connection. */
+  static final class CutShort extends IOException {
+    CutShort() {
+      super("the response was cut short, so its connection must be closed");
     }
   }
 

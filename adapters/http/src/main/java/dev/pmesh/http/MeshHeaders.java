@@ -68,6 +68,6 @@ record MeshHeaders(String client, String server, String method, String path) {
 
   /** Whether the response has no body, whatever its headers say. */
   boolean bodiless(int status) {
-    return method.equals("HEAD") || status == 204 || status == 304;
+    return method.equals("HEAD") || status == 204 || status == 205 || status == 304;
   }
 }

@@ -1,6 +1,7 @@
 package dev.pmesh.http;
 
 import com.google.common.base.Preconditions;
+import com.google.common.primitives.Longs;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
@@ -11,13 +12,16 @@ import dev.pmesh.exits.Peer;
 import dev.pmesh.http.MeshHeaders.Direction;
 import dev.pmesh.policy.Label;
 import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.ServletRequest;
 import jakarta.servlet.WriteListener;
+import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +37,7 @@ final class Reply extends ServletOutputStream {
   private final Map<String, Label> attributeLabels = new ConcurrentHashMap<>();
   private final MeshHeaders headers;
   private final Held held = new Held();
+  private final Suspension suspension = new Suspension(this::broken);
 
   /** Covers every zone that has added to the response. */
   private Label label = Label.PUBLIC;
@@ -45,6 +50,12 @@ final class Reply extends ServletOutputStream {
   private boolean framed;
   private boolean closed;
   private volatile boolean broken;
+  private volatile @Nullable Unframed framedRequest;
+
+  /** The length that the application had declared when the headers went, or -1. */
+  private long declared = -1;
+
+  private long passed;
 
   Reply(
       HttpServletResponse container,
@@ -57,6 +68,11 @@ final class Reply extends ServletOutputStream {
     this.caller = caller;
     this.zone = zone;
     this.headers = headers;
+  }
+
+  /** The reply to a request that the filter has admitted. */
+  static @Nullable Reply to(ServletRequest request) {
+    return (Reply) request.getAttribute(Reply.class.getName());
   }
 
   /** The zone that this thread sends in. If it has none, the response ends with a refusal. */
@@ -90,8 +106,13 @@ final class Reply extends ServletOutputStream {
   /**
    * Headers go straight to the container, which has ways of its own to commit them. An enforcer
    * would block such a response for its missing label, but a plain caller needs the check now.
+   *
+   * @return whether a header can still be set
    */
-  synchronized void beforeHeader() {
+  synchronized boolean beforeHeader() {
+    if (committed) {
+      return false;
+    }
     Label before = label;
     Zone from = touch();
     Denial denial =
@@ -99,6 +120,7 @@ final class Reply extends ServletOutputStream {
     if (denial != null) {
       stopIfOpen(denial.await());
     }
+    return !committed;
   }
 
   @Override
@@ -114,7 +136,8 @@ final class Reply extends ServletOutputStream {
     if (!isOpen()) {
       return;
     }
-    if (length > Frame.MAX_PAYLOAD && isAllThatWasDeclared(length)) {
+    boolean completes = length > 0 && passed + held.size() + length == declared();
+    if (completes && !committed && held.size() == 0) {
       send(bytes, offset, length, true);
     }
     for (int done = 0; done < length && !closed; ) {
@@ -126,13 +149,14 @@ final class Reply extends ServletOutputStream {
       held.write(bytes, offset + done, count);
       done += count;
     }
+    if (completes) {
+      close();
+    }
   }
 
-  /** Such a write completes the response, so it needs neither a copy nor frames. */
-  private boolean isAllThatWasDeclared(int length) {
-    return !committed
-        && held.size() == 0
-        && Integer.toString(length).equals(container.getHeader("Content-Length"));
+  private long declared() {
+    String length = committed ? null : container.getHeader("Content-Length");
+    return length == null ? declared : Objects.requireNonNullElse(Longs.tryParse(length), -1L);
   }
 
   @Override
@@ -204,14 +228,17 @@ final class Reply extends ServletOutputStream {
   }
 
   private void pass(byte[] bytes, int offset, int length, boolean last) throws IOException {
+    passed += length;
+    boolean cut = last && passed < declared() && !headers.bodiless(container.getStatus());
+    boolean complete = last && !cut;
     if (!committed) {
-      commit(last, length);
+      commit(complete, length);
     }
     closed = last;
     ServletOutputStream out = container.getOutputStream();
     if (framed) {
       out.write(Frame.data(label, ByteBuffer.wrap(bytes, offset, length)));
-      if (last) {
+      if (complete) {
         out.write(Frame.end(label));
       }
     } else if (length > 0) {
@@ -219,14 +246,24 @@ final class Reply extends ServletOutputStream {
       out.write(bytes, offset, length);
     }
     held.reset();
-    if (last) {
+    if (complete) {
       out.close();
     } else {
       out.flush();
     }
+    if (cut) {
+      cut();
+    }
+  }
+
+  /** Ends a response that has begun so that its reader fails: frames then lack their last one. */
+  private void cut() {
+    closed = true;
+    broken = !framed;
   }
 
   private void commit(boolean whole, int length) {
+    declared = declared();
     committed = true;
     for (String copied : MeshHeaders.ALL) {
       if (container.containsHeader(copied)) {
@@ -250,6 +287,14 @@ final class Reply extends ServletOutputStream {
   synchronized void stop(FlowException denied) throws IOException {
     outcome = denied;
     closed = true;
+    try {
+      tell(denied);
+    } finally {
+      suspension.stop();
+    }
+  }
+
+  private void tell(FlowException denied) throws IOException {
     if (!committed) {
       committed = true;
       boolean blocked = denied instanceof BlockedException;
@@ -263,7 +308,7 @@ final class Reply extends ServletOutputStream {
       container.getOutputStream().write(Frame.stop(denied));
       container.getOutputStream().close();
     } else {
-      broken = true;
+      cut();
     }
   }
 
@@ -276,24 +321,25 @@ final class Reply extends ServletOutputStream {
     if (passedOn != null) {
       stop(passedOn);
     } else if (committed) {
-      closed = true;
-      broken = true;
+      cut();
     } else {
       abandon();
       int status = HttpServletResponse.SC_INTERNAL_SERVER_ERROR;
-      container.setStatus(status);
       if (!awaitErrorPage(status, failure.getMessage(), failure)) {
         finish();
       }
     }
   }
 
-  /** Drops the headers and body so far, unless some have gone. */
+  /** Turns the response into a bare 500, or cuts it if some of it has gone. */
   synchronized void abandon() {
     abandoned = true;
     if (!committed) {
       container.reset();
+      container.setStatus(HttpServletResponse.SC_INTERNAL_SERVER_ERROR);
       held.reset();
+    } else if (!closed) {
+      cut();
     }
   }
 
@@ -314,6 +360,19 @@ final class Reply extends ServletOutputStream {
 
   synchronized boolean committed() {
     return committed;
+  }
+
+  Suspension suspension() {
+    return suspension;
+  }
+
+  /** The request's body, if it is in frames. All dispatches of the request share it. */
+  @Nullable Unframed framedRequest() {
+    return framedRequest;
+  }
+
+  void expectFrames(HttpServletRequest request) {
+    framedRequest = new Unframed(request, this);
   }
 
   HttpServletResponse container() {

@@ -6,6 +6,7 @@ import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
+import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -32,7 +33,7 @@ final class RequestBodies {
 
   private RequestBodies() {}
 
-  /** Small bodies need no frames. Forms cannot have any, as the server's container parses them. */
+  /** Small bodies need no frames. Forms cannot have any, as getParameter reads them raw. */
   static boolean goesWhole(HttpRequest request, BodyPublisher body) {
     if (body.contentLength() >= 0 && body.contentLength() <= MAX_WHOLE) {
       return true;
@@ -106,7 +107,7 @@ final class RequestBodies {
                 piece -> ByteBuffer.wrap(Frame.end(check.get())))));
   }
 
-  /** Maps each piece of a body that is not empty. If that throws, the body fails. */
+  /** Maps each piece that is not empty. The body fails if that throws, or its length is wrong. */
   private record Pieces<T>(Flow.Publisher<ByteBuffer> body, Zone zone, Function<ByteBuffer, T> map)
       implements Flow.Publisher<T> {
     @Override
@@ -120,12 +121,15 @@ final class RequestBodies {
   private static final class Mapping<T> implements Flow.Subscriber<ByteBuffer>, Flow.Subscription {
     private final Pieces<T> pieces;
     private final Flow.Subscriber<? super T> downstream;
+    private final long declared;
     private Flow.@Nullable Subscription upstream;
+    private long given;
     private boolean failed;
 
     Mapping(Pieces<T> pieces, Flow.Subscriber<? super T> downstream) {
       this.pieces = pieces;
       this.downstream = downstream;
+      this.declared = pieces.body() instanceof BodyPublisher body ? body.contentLength() : -1;
     }
 
     @Override
@@ -144,7 +148,9 @@ final class RequestBodies {
 
     @Override
     public void cancel() {
-      requireNonNull(upstream).cancel();
+      try (Scope scope = pieces.zone().bind()) {
+        requireNonNull(upstream).cancel();
+      }
     }
 
     @Override
@@ -155,6 +161,12 @@ final class RequestBodies {
       if (!piece.hasRemaining()) {
         // An empty chunk would end a chunked body.
         request(1);
+        return;
+      }
+      given += piece.remaining();
+      if (declared >= 0 && given > declared) {
+        cancel();
+        onError(new IOException("the body is longer than its declared " + declared + " bytes"));
         return;
       }
       T mapped;
@@ -178,7 +190,9 @@ final class RequestBodies {
 
     @Override
     public void onComplete() {
-      if (!failed) {
+      if (given < declared) {
+        onError(new IOException("the body ended after " + given + " of " + declared + " bytes"));
+      } else if (!failed) {
         downstream.onComplete();
       }
     }

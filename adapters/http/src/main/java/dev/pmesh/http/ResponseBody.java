@@ -79,9 +79,12 @@ final class ResponseBody<T> implements BodySubscriber<T> {
         });
   }
 
+  /** A mapping subscriber may run its function in here. */
   @Override
   public CompletionStage<T> getBody() {
-    return application.getBody();
+    try (Scope scope = zone.bind()) {
+      return application.getBody();
+    }
   }
 
   @Override

@@ -13,10 +13,14 @@ record TomcatErrorPages(Context context) implements ErrorPage.Finder {
   private static final int ANY_STATUS = 0;
 
   static ErrorPage.Finder of(ServletContext application) {
+    Context context = contextOf(application);
+    return context == null ? NONE : new TomcatErrorPages(context);
+  }
+
+  /** Null on another container. */
+  static @Nullable Context contextOf(ServletContext application) {
     Object resources = application.getAttribute(Globals.RESOURCES_ATTR);
-    return resources == null
-        ? NONE
-        : new TomcatErrorPages(((WebResourceRoot) resources).getContext());
+    return resources == null ? null : ((WebResourceRoot) resources).getContext();
   }
 
   @Override

@@ -25,8 +25,7 @@ public final class UnfilteredServlets implements Weaving {
   static final class Serve {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.Argument(0) Object request) {
-      if (request instanceof ServletRequest served
-          && served.getAttribute(Reply.class.getName()) == null) {
+      if (request instanceof ServletRequest served && Reply.to(served) == null) {
         Accepted.unfiltered(served.getLocalPort());
       }
     }

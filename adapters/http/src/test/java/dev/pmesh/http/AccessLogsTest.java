@@ -1,5 +1,6 @@
 package dev.pmesh.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,13 +11,19 @@ import dev.pmesh.testkit.TestMesh;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
+import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import org.apache.catalina.Context;
 import org.apache.catalina.startup.Tomcat;
 import org.apache.catalina.valves.AccessLogValve;
+import org.apache.juli.logging.LogFactory;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +62,46 @@ class AccessLogsTest {
         tomcat.stop();
         tomcat.destroy();
       }
+    }
+  }
+
+  @Test
+  void aRequestThatIsNotAdmittedIsInNoLog(@TempDir Path dir) throws Exception {
+    ByteArrayOutputStream messages = new ByteArrayOutputStream();
+    StreamHandler handler = new StreamHandler(messages, new SimpleFormatter());
+    Logger coyote = Logger.getLogger("org.apache.coyote");
+    coyote.addHandler(handler);
+    try (TestMesh mesh = TestMesh.start(POLICY.formatted("ads"))) {
+      Tomcat tomcat = start(mesh, dir);
+      try {
+        URI site = URI.create("http://127.0.0.1:" + tomcat.getConnector().getLocalPort());
+        HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        Web.get(client, site.resolve("/home"));
+        assertThat(Web.get(client, site.resolve("/quaker?a[b]=quaker")).statusCode())
+            .isEqualTo(400);
+        assertThat(Web.get(client, site.resolve("/quaker%2Fann")).statusCode()).isEqualTo(400);
+        mesh.apply(
+            POLICY
+                .formatted("ads")
+                .replace("browser: []", "browser: [religion]")
+                .replace("carrier: true", "purposes: [ads]"));
+        assertThat(Web.get(client, site.resolve("/quaker")).statusCode()).isEqualTo(403);
+        Path log = dir.resolve("access_log");
+        await().until(() -> Files.readAllLines(log).size() == 4);
+        assertThat(Files.readString(log))
+            .contains("/home -", "status 400", "status 403")
+            .doesNotContain("quaker");
+        LogFactory.getLog("org.apache.coyote").warn("outside any request");
+        handler.flush();
+        assertThat(messages.toString(UTF_8))
+            .contains("outside any request", "IllegalArgumentException", "parseRequestLine")
+            .doesNotContain("quaker");
+      } finally {
+        tomcat.stop();
+        tomcat.destroy();
+      }
+    } finally {
+      coyote.removeHandler(handler);
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closeables;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
@@ -13,6 +14,8 @@ import dev.pmesh.http.MeshHeaders.Direction;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.WebServer;
 import dev.pmesh.testkit.contract.Mutations;
+import dev.pmesh.testkit.contract.TransferContract.Step;
+import jakarta.servlet.AsyncContext;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -22,16 +25,20 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A body's label can rise after its headers have gone. */
@@ -57,6 +64,141 @@ class StreamedBodiesTest extends WebFixture {
       assertThat(scope.zone().label()).isEqualTo(religion);
     }
     assertThat(lines).hasSize(100).contains("pastafarian");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10_000})
+  void aMappingFunctionRunsInTheCallersZone(int times) throws Exception {
+    URI uri = web.guarded(profiles, (in, out) -> out.getWriter().print(readFaith().repeat(times)));
+    try (Scope scope = matchmaking.enter("entry")) {
+      HttpResponse<Optional<Label>> response =
+          client(matchmaking, "profiles", uri)
+              .send(
+                  HttpRequest.newBuilder(uri).build(),
+                  info ->
+                      BodySubscribers.mapping(
+                          BodySubscribers.ofInputStream(),
+                          body -> {
+                            Closeables.closeQuietly(body);
+                            return Zone.find().map(Zone::label);
+                          }));
+      assertThat(response.body()).contains(religion);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2_000_000})
+  void aRequestOfAnotherLengthThanDeclaredFails(int declared) throws Exception {
+    URI uri =
+        web.guarded(
+            profiles,
+            (in, out) -> {
+              lines.add("" + Web.body(in).length());
+            });
+    try (Scope scope = ads.enter("entry")) {
+      HttpClient client = client(ads, "profiles", uri);
+      IntFunction<BodyPublisher> body =
+          size -> BodyPublishers.fromPublisher(BodyPublishers.ofString("x".repeat(size)), declared);
+      for (int size : List.of(declared - 1, declared + 1)) {
+        assertThatThrownBy(() -> Web.post(client, uri, body.apply(size)))
+            .isInstanceOf(IOException.class)
+            .hasMessageContaining(declared + " bytes");
+      }
+      Web.post(client, uri, body.apply(declared));
+    }
+    assertThat(lines).containsExactly("" + declared);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mixed", "related"})
+  void aStreamedPartArrivesWholeAndWithItsLabel(String kind) throws Exception {
+    WebServer.Handler echo =
+        (in, out) -> {
+          byte[] part = in.getPart("file").getInputStream().readAllBytes();
+          lines.add(new String(part, UTF_8) + Zone.current().label().covers(religion));
+        };
+    String filler = "x".repeat(200_000);
+    IntFunction<String> pieces =
+        i ->
+            i == 0
+                ? "--cut\r\nContent-Disposition: form-data; name=file; filename=f\r\n\r\n" + filler
+                : readFaith() + "\r\n--cut--\r\n";
+    HttpRequest.Builder upload =
+        HttpRequest.newBuilder()
+            .header("Content-Type", "multipart/" + kind + "; boundary=cut")
+            .POST(Web.lazily(2, pieces));
+    URI allowed = web.full(matchmaking.credentials(), new MeshFilter(matchmaking)::register, echo);
+    URI forbidden = web.full(ads.credentials(), new MeshFilter(ads)::register, echo);
+    try (Scope scope = profiles.enter("entry")) {
+      assertThatThrownBy(
+              () ->
+                  client(profiles, "ads", forbidden)
+                      .send(upload.uri(forbidden).build(), BodyHandlers.discarding()))
+          .isInstanceOf(BlockedException.class);
+    }
+    try (Scope scope = profiles.enter("entry")) {
+      client(profiles, "matchmaking", allowed)
+          .send(upload.uri(allowed).build(), BodyHandlers.discarding());
+    }
+    assertThat(lines).map(line -> line.replace(filler, "")).containsExactly("pastafariantrue");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCutBodyFailsAtAPlainCallerAndGetsNoErrorPage(HttpClient.Version version) throws Exception {
+    URI uri = web.full(profiles.credentials(), new MeshFilter(profiles)::register, this::feed);
+    HttpRequest get = HttpRequest.newBuilder(uri).version(version).build();
+    var collecting =
+        BodyHandlers.ofByteArrayConsumer(
+            piece -> piece.ifPresent(bytes -> lines.add(new String(bytes, UTF_8))));
+    assertThatThrownBy(() -> plain("banner").send(get, collecting)).isInstanceOf(IOException.class);
+    assertThat(String.join("", lines)).doesNotContain("pastafarian", "error page");
+    HttpResponse<String> whole = plain("legacy").send(get, BodyHandlers.ofString());
+    assertThat(whole.version()).isEqualTo(version);
+    assertThat(whole.body().lines()).hasSize(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBlockEndsAnAsynchronousRequestThatNobodyCompletes(boolean begun) throws Exception {
+    List<AsyncContext> ended = new CopyOnWriteArrayList<>();
+    URI uri =
+        web.guarded(
+            profiles,
+            (in, out) -> {
+              if (in.getRequestURI().equals("/ping")) {
+                out.getWriter().print("pong");
+                return;
+              }
+              AsyncContext async = in.startAsync();
+              async.setTimeout(0);
+              async.addListener(new OnAsync(event -> {}, event -> ended.add(async)));
+              if (begun) {
+                out.flushBuffer();
+              }
+              async.start(
+                  () ->
+                      ((Step)
+                              () -> {
+                                out.getOutputStream().print(readFaith());
+                                assertThatThrownBy(out::flushBuffer)
+                                    .isInstanceOf(BlockedException.class);
+                              })
+                          .runUnchecked());
+            });
+    try (Scope scope = ads.enter("entry")) {
+      HttpClient client = client(ads, "profiles", uri);
+      assertThatThrownBy(() -> Web.get(client, uri)).isInstanceOf(BlockedException.class);
+      await().atMost(PATIENCE).until(() -> ended.size() == 1);
+      ended.get(0).complete();
+      assertThat(Web.get(client, uri.resolve("/ping")).body()).isEqualTo("pong");
+    }
+    if (begun) {
+      assertThatThrownBy(() -> Web.get(plain("banner"), uri)).isInstanceOf(IOException.class);
+    } else {
+      assertThat(Web.get(plain("banner"), uri).statusCode()).isEqualTo(403);
+    }
+    await().atMost(PATIENCE).until(() -> ended.size() == 2);
   }
 
   @Test

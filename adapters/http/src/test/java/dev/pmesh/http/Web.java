@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.testkit.WebServer;
+import jakarta.servlet.RequestDispatcher;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.http.HttpServletRequest;
 import java.io.IOException;
@@ -18,9 +19,16 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.apache.catalina.Context;
+import org.apache.catalina.Engine;
+import org.apache.catalina.Service;
+import org.apache.catalina.connector.Connector;
+import org.apache.coyote.http2.Http2Protocol;
 
 /** The servers of a test, and short ways to call them. */
 final class Web implements AutoCloseable {
@@ -40,6 +48,44 @@ final class Web implements AutoCloseable {
 
   URI guarded(Enforcer enforcer, WebServer.Handler handler) throws Exception {
     return start(enforcer.credentials(), new MeshFilter(enforcer)::register, handler);
+  }
+
+  /**
+   * A server that compresses, parses uploads and has an error page, and that also speaks HTTP/2.
+   */
+  URI full(Credentials credentials, Consumer<ServletContext> setUp, WebServer.Handler handler)
+      throws Exception {
+    AtomicReference<Context> started = new AtomicReference<>();
+    start(
+        credentials,
+        application -> {
+          Context context = TomcatErrorPages.contextOf(application);
+          context.setAllowCasualMultipartParsing(true);
+          var page = new org.apache.tomcat.util.descriptor.web.ErrorPage();
+          page.setLocation("/error");
+          context.addErrorPage(page);
+          started.set(context);
+          setUp.accept(application);
+        },
+        (in, out) -> {
+          if (in.getAttribute(RequestDispatcher.ERROR_STATUS_CODE) == null) {
+            handler.handle(in, out);
+          } else {
+            out.getOutputStream().print("an error page");
+          }
+        });
+    Service service = ((Engine) started.get().getParent().getParent()).getService();
+    Connector both = new Connector();
+    both.setPort(0);
+    both.setScheme("https");
+    both.setSecure(true);
+    both.setMaxPostSize(8 << 20);
+    Map.of("address", "127.0.0.1", "SSLEnabled", "true", "compression", "on")
+        .forEach(both::setProperty);
+    both.addSslHostConfig(service.findConnectors()[0].findSslHostConfigs()[0]);
+    both.addUpgradeProtocol(new Http2Protocol());
+    service.addConnector(both);
+    return URI.create("https://127.0.0.1:" + both.getLocalPort() + "/");
   }
 
   URI outside(WebServer.Handler handler) throws Exception {

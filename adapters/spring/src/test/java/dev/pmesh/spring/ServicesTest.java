@@ -9,10 +9,12 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.pki.Authority;
+import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.testkit.TestMesh;
 import jakarta.servlet.Filter;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -55,11 +57,14 @@ import org.springframework.scheduling.annotation.Scheduled;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RequestBody;
+import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.client.ResourceAccessException;
 import org.springframework.web.client.RestClient;
 import org.springframework.web.client.RestTemplate;
+import org.springframework.web.context.request.async.DeferredResult;
 import org.springframework.web.reactive.function.client.WebClient;
+import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
 
 /** Three Spring services in one process, which call each other with Boot's own clients. */
 class ServicesTest {
@@ -118,6 +123,31 @@ class ServicesTest {
     @GetMapping("/faith")
     String faith() {
       return background.faith().join();
+    }
+
+    /** Another request has its news before Spring has attached a handler. */
+    @GetMapping("/poll")
+    DeferredResult<String> poll(@RequestParam("about") String about) {
+      DeferredResult<String> result = new DeferredResult<>();
+      try (Scope other = anotherRequest(about)) {
+        result.setResult("news");
+      }
+      return result;
+    }
+
+    @GetMapping("/events")
+    SseEmitter events(@RequestParam("about") String about) throws IOException {
+      SseEmitter emitter = new SseEmitter();
+      try (Scope other = anotherRequest(about)) {
+        emitter.send("news");
+      }
+      emitter.complete();
+      return emitter;
+    }
+
+    private static Scope anotherRequest(String about) {
+      Label label = about.equals("faith") ? mesh.label("religion") : Label.PUBLIC;
+      return Zone.current().gate().open(label, "a test", null).bind();
     }
 
     @GetMapping("/moved")
@@ -189,6 +219,16 @@ class ServicesTest {
     assertThat(rest(ranker, "/faith")).isEqualTo("quaker");
     assertThatThrownBy(() -> rest(ads, "/faith")).isInstanceOf(BlockedException.class);
     assertThat(rest(ads, "/name")).isEqualTo("Ann");
+  }
+
+  @Test
+  void aResultThatComesBeforeItsHandlerKeepsItsLabel() {
+    for (String path : List.of("/poll", "/events")) {
+      assertThatThrownBy(() -> rest(ads, path + "?about=faith"))
+          .isInstanceOf(BlockedException.class);
+      assertThat(rest(ranker, path + "?about=faith")).contains("news");
+      assertThat(rest(ads, path + "?about=weather")).contains("news");
+    }
   }
 
   @Test

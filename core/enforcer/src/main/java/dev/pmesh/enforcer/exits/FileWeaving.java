@@ -16,6 +16,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.AsynchronousCloseException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
@@ -29,10 +30,8 @@ public final class FileWeaving implements Weaving {
   public void declare(Weaver weaver) {
     String stream = "java.io.FileOutputStream";
     weaver.advise(stream, named("write").and(isPublic()), StreamWrite.class);
-    weaver.advise(
-        "sun.nio.ch.FileChannelImpl",
-        namedOneOf("write", "transferFrom").and(isPublic()),
-        Write.class);
+    weaver.advise("sun.nio.ch.FileChannelImpl", named("write").and(isPublic()), Write.class);
+    weaver.advise("sun.nio.ch.FileChannelImpl", named("transferFrom").and(isPublic()), Copy.class);
     weaver.advise("sun.nio.ch.FileChannelImpl", namedOneOf("map", "transferTo"), Bulk.class);
     weaver.advise(
         "java.io.RandomAccessFile",
@@ -126,6 +125,41 @@ public final class FileWeaving implements Weaving {
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
     static void exit(@Advice.Enter @Nullable Object after) {
       Sockets.finish(after);
+    }
+  }
+
+  /**
+   * Only from a regular file can the kernel copy by itself. Any other source may keep the thread
+   * waiting, and the JDK passes each piece of it to {@code write}.
+   */
+  static final class Copy {
+    @Advice.OnMethodEnter(inline = false)
+    static @Nullable Object enter(
+        @Advice.This Closeable file,
+        @Advice.FieldValue("fd") FileDescriptor descriptor,
+        @Advice.FieldValue("path") @Nullable String path,
+        @Advice.Argument(0) Object source)
+        throws IOException {
+      return source instanceof FileChannel from && from.size() > 0
+          ? Write.enter(file, descriptor, path)
+          : null;
+    }
+
+    /** Once a piece has been written, the JDK takes a failure for the end of the source. */
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(
+        @Advice.This FileChannel file,
+        @Advice.FieldValue("fd") FileDescriptor descriptor,
+        @Advice.FieldValue("path") @Nullable String path,
+        @Advice.Enter @Nullable Object after,
+        @Advice.Thrown @Nullable Throwable failure)
+        throws IOException {
+      Sockets.finish(after);
+      if (failure == null && !file.isOpen() && Exits.unchecked() != null) {
+        // The check says why the guard closed the file, unless the reason has passed.
+        Sockets.finish(Write.enter(file, descriptor, path));
+        throw new AsynchronousCloseException();
+      }
     }
   }
 

@@ -47,6 +47,7 @@ public final class SocketWeaving implements Weaving {
     weaver.advise(async, isConstructor().and(takesArguments(3)), ChannelAccept.class);
     weaver.advise(async, named("implWrite"), AsyncWrite.class);
     weaver.advise(async, named("finishWrite"), AsyncRest.class);
+    weaver.advise("sun.nio.ch.Invoker", named("invokeUnchecked"), Completion.class);
 
     weaver.advise(
         "sun.nio.ch.DatagramChannelImpl",
@@ -129,11 +130,31 @@ public final class SocketWeaving implements Weaving {
         .beforeWrite(channel, false);
   }
 
+  /**
+   * The JDK may call a completion handler from within the write. The bytes have gone by then, and
+   * the handler may take any time.
+   */
+  static final class Completion {
+    private static final ThreadLocal<@Nullable Runnable> END_OF_WRITE = new ThreadLocal<>();
+
+    static @Nullable Runnable atTheLatest(@Nullable Runnable endOfWrite) {
+      END_OF_WRITE.set(endOfWrite);
+      return endOfWrite == null ? null : Completion::enter;
+    }
+
+    @Advice.OnMethodEnter(inline = false)
+    static void enter() {
+      Runnable endOfWrite = END_OF_WRITE.get();
+      END_OF_WRITE.remove();
+      Sockets.finish(endOfWrite);
+    }
+  }
+
   static final class AsyncWrite {
     @Advice.OnMethodEnter(inline = false)
     static @Nullable Object enter(@Advice.This AsynchronousSocketChannel channel) {
       try {
-        return beforeWrite(channel);
+        return Completion.atTheLatest(beforeWrite(channel));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -150,7 +171,7 @@ public final class SocketWeaving implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static @Nullable Object enter(@Advice.This AsynchronousSocketChannel channel) {
       try {
-        return beforeWrite(channel);
+        return Completion.atTheLatest(beforeWrite(channel));
       } catch (IOException denied) {
         return null; // The channel is closed by now, and the write fails with that.
       }

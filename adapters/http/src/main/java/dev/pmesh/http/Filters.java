@@ -1,0 +1,42 @@
+package dev.pmesh.http;
+
+import jakarta.servlet.ServletContext;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.catalina.Container;
+import org.apache.catalina.Context;
+import org.apache.catalina.connector.Request;
+import org.jspecify.annotations.Nullable;
+
+/** The filters at work on this process's Tomcats, for advice on what Tomcat does around them. */
+final class Filters {
+  private static final Map<Object, MeshFilter> BY_CONTEXT = new ConcurrentHashMap<>();
+
+  private Filters() {}
+
+  static void add(ServletContext application, MeshFilter filter) {
+    Context context = TomcatErrorPages.contextOf(application);
+    if (context != null) {
+      BY_CONTEXT.put(context, filter);
+    }
+  }
+
+  static void remove(MeshFilter filter) {
+    BY_CONTEXT.values().removeIf(filter::equals);
+  }
+
+  static boolean any() {
+    return !BY_CONTEXT.isEmpty();
+  }
+
+  static @Nullable MeshFilter of(Object context) {
+    return BY_CONTEXT.get(context);
+  }
+
+  /** Whether any application has a filter on the server that took this request. */
+  static boolean guardServerOf(Request request) {
+    Container engine = request.getConnector().getService().getContainer();
+    return BY_CONTEXT.keySet().stream()
+        .anyMatch(context -> engine.equals(((Context) context).getParent().getParent()));
+  }
+}

@@ -1,0 +1,111 @@
+package dev.pmesh.http;
+
+import com.google.common.collect.MapMaker;
+import com.google.common.util.concurrent.Striped;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.internal.carry.SharedValue;
+import dev.pmesh.policy.Label;
+import jakarta.servlet.http.HttpSession;
+import java.util.Collections;
+import java.util.Enumeration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.Lock;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The labels of a session's attributes: those of the requests that set or changed them. Each is an
+ * attribute of its own, so it is stored and replicated with its value, and lasts as the session
+ * does.
+ *
+ * @param session the container's object that requests are given
+ * @param get reads an attribute with no guard
+ * @param put stores a label
+ */
+record SessionLabels(
+    Object session, Function<String, @Nullable Object> get, BiConsumer<String, Object> put) {
+  static final String ORIGIN = "the session";
+  private static final String LABEL = "pmesh.label:";
+  private static final Map<Object, Gate> SERVED = new MapMaker().weakKeys().makeMap();
+
+  /** Not the session's own lock, which the application may hold for long. */
+  private static final Striped<Lock> LOCKS = Striped.lock(64);
+
+  static SessionLabels of(HttpSession container) {
+    return new SessionLabels(container, container::getAttribute, container::setAttribute);
+  }
+
+  /** From now on, a write to the session from a thread in no zone is refused. */
+  static void serve(HttpSession container, Gate gate) {
+    SERVED.putIfAbsent(container, gate);
+  }
+
+  static boolean isLabel(@Nullable String name) {
+    return name != null && name.startsWith(LABEL);
+  }
+
+  /** Null until a filter has given the session to a request. */
+  @Nullable Gate gate() {
+    return SERVED.get(session);
+  }
+
+  /** After the value, as a writer raises the label before it sets the value. */
+  void afterRead(String name, @Nullable Object value) {
+    raise(name, SharedValue.hold(value));
+    gain(label(name));
+  }
+
+  /** Gives the names that are the application's. */
+  Enumeration<String> afterListing(Enumeration<String> all) {
+    List<String> names = Collections.list(all);
+    names.stream()
+        .filter(SessionLabels::isLabel)
+        .forEach(name -> gain(label(name.substring(LABEL.length()))));
+    return Collections.enumeration(names.stream().filter(name -> !isLabel(name)).toList());
+  }
+
+  void beforeWrite(String name, @Nullable Object value) {
+    Gate gate = gate();
+    Label writer = gate != null ? gate.zone().label() : Custody.ofResults();
+    raise(name, writer.join(SharedValue.hold(value)));
+  }
+
+  /** The label of what an attribute holds now, with the changes that were made in place. */
+  Label ofValue(String name) {
+    raise(name, SharedValue.hold(get.apply(name)));
+    return label(name);
+  }
+
+  private static void gain(Label label) {
+    if (Label.PUBLIC.covers(label)) {
+      return;
+    }
+    Zone zone = Zone.find().orElse(null);
+    if (zone != null) {
+      Gate gate = zone.gate();
+      gate.check(label, gate.self(), gate.self().name(), zone.id());
+    }
+    Custody.gainOrKeep(label, ORIGIN);
+  }
+
+  private void raise(String name, Label written) {
+    if (label(name).covers(written)) {
+      return;
+    }
+    Lock lock = LOCKS.get(System.identityHashCode(session));
+    lock.lock();
+    try {
+      put.accept(LABEL + name, label(name).join(written).encode());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private Label label(String name) {
+    return get.apply(LABEL + name) instanceof byte[] encoded ? Label.decode(encoded) : Label.PUBLIC;
+  }
+}

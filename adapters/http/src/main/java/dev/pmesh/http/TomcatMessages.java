@@ -1,0 +1,81 @@
+package dev.pmesh.http;
+
+import static net.bytebuddy.implementation.bytecode.assign.Assigner.Typing.DYNAMIC;
+import static net.bytebuddy.matcher.ElementMatchers.named;
+
+import com.google.auto.service.AutoService;
+import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.internal.weave.Weaver;
+import dev.pmesh.enforcer.internal.weave.Weaving;
+import java.util.List;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import net.bytebuddy.asm.Advice;
+import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Withholds the text of what Tomcat logs while it handles a request outside that request's zone. It
+ * quotes URLs, headers and cookies there, whose label nobody has read. Public only so that the
+ * agent can create it.
+ */
+@AutoService(Weaving.class)
+public final class TomcatMessages implements Weaving {
+  private static final String NOTICE =
+      "(message withheld) [it may quote a request, outside the reach of MeshFilter]";
+  private static final List<String> CONNECTIONS =
+      List.of(
+          "org.apache.coyote.AbstractProtocol$ConnectionHandler",
+          "org.apache.coyote.http2.StreamProcessor");
+
+  @Override
+  public void declare(Weaver weaver) {
+    weaver.advise("org.apache.juli.logging.DirectJDKLog", named("log"), Log.class);
+  }
+
+  static final class Log {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments({
+      @ToArgument(value = 1, index = 0, typing = DYNAMIC),
+      @ToArgument(value = 2, index = 1, typing = DYNAMIC)
+    })
+    static @Nullable Object[] enter(
+        @Advice.FieldValue("logger") Logger logger,
+        @Advice.Argument(0) Level level,
+        @Advice.Argument(1) @Nullable String message,
+        @Advice.Argument(2) @Nullable Throwable failure) {
+      if (!logger.isLoggable(level) || !Filters.any() || Zone.find().isPresent() || !hasRequest()) {
+        return new @Nullable Object[] {message, failure};
+      }
+      return failure instanceof MeshFilter.CutShort
+          ? new @Nullable Object[] {failure.getMessage(), failure}
+          : new @Nullable Object[] {NOTICE, failure == null ? null : withoutMessages(failure)};
+    }
+  }
+
+  /** A servlet that starts within its first request is given nothing of that. */
+  private static boolean hasRequest() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .takeWhile(
+                        frame ->
+                            !(frame
+                                    .getClassName()
+                                    .equals("org.apache.catalina.core.StandardWrapper")
+                                && frame.getMethodName().equals("allocate")))
+                    .anyMatch(frame -> CONNECTIONS.contains(frame.getClassName())));
+  }
+
+  private static @Nullable Throwable withoutMessages(Throwable failure) {
+    Throwable copy = null;
+    for (Throwable link : Lists.reverse(Throwables.getCausalChain(failure))) {
+      copy = new Throwable(link.getClass().getName(), copy);
+      copy.setStackTrace(link.getStackTrace());
+    }
+    return copy;
+  }
+}

@@ -1,0 +1,199 @@
+package dev.pmesh.http;
+
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
+
+import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.internal.weave.Weaver;
+import dev.pmesh.enforcer.internal.weave.Weaving;
+import dev.pmesh.policy.Label;
+import jakarta.servlet.http.HttpSession;
+import jakarta.servlet.http.HttpSessionActivationListener;
+import java.lang.reflect.Field;
+import java.util.Enumeration;
+import java.util.Map;
+import net.bytebuddy.asm.Advice;
+import org.apache.catalina.session.StandardSession;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps {@link SessionLabels} in Tomcat's own session objects, which its listeners are given too.
+ * Listeners run in a zone of their own, so what they read does not raise the request that set them
+ * off. Public only so that the agent can create it.
+ */
+@AutoService(Weaving.class)
+public final class TomcatSessions implements Weaving {
+  static final String FACADE = "org.apache.catalina.session.StandardSessionFacade";
+
+  @Override
+  public void declare(Weaver weaver) {
+    weaver.advise(FACADE, named("getAttribute"), Read.class);
+    weaver.advise(FACADE, named("getAttributeNames"), Names.class);
+    weaver.advise(FACADE, namedOneOf("setAttribute", "removeAttribute"), Write.class);
+    String session = "org.apache.catalina.session.StandardSession";
+    weaver.advise(session, named("setAttribute").and(takesArguments(3)), Replace.class);
+    weaver.advise(session, named("removeAttributeInternal"), Remove.class);
+    weaver.advise(session, named("expire").and(takesArguments(1)), Expire.class);
+    weaver.advise(session, namedOneOf("passivate", "activate"), Move.class);
+  }
+
+  static final class Read {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(
+        @Advice.FieldValue("session") Object session,
+        @Advice.Argument(0) String name,
+        @Advice.Return @Nullable Object value) {
+      Sessions.labels(session).afterRead(name, value);
+    }
+  }
+
+  static final class Names {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static Enumeration<String> exit(
+        @Advice.FieldValue("session") Object session, @Advice.Return Enumeration<String> names) {
+      return Sessions.labels(session).afterListing(names);
+    }
+  }
+
+  static final class Write {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(
+        @Advice.FieldValue("session") Object session,
+        @Advice.Argument(0) String name,
+        @Advice.Argument(value = 1, optional = true) @Nullable Object value) {
+      Sessions.labels(session).beforeWrite(name, value);
+    }
+  }
+
+  abstract static class Event {
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Enter @Nullable Object entered) {
+      if (entered instanceof Runnable leave) {
+        leave.run();
+      }
+    }
+  }
+
+  static final class Replace extends Event {
+    @Advice.OnMethodEnter(inline = false)
+    static @Nullable Object enter(
+        @Advice.This Object session,
+        @Advice.Argument(0) @Nullable String name,
+        @Advice.Argument(2) boolean notify) {
+      return notify ? Sessions.aboutAttribute(session, name) : null;
+    }
+  }
+
+  /** A label stays, as a session that ends drops its attributes in any order. */
+  static final class Remove extends Event {
+    @Advice.OnMethodEnter(inline = false, skipOn = Boolean.class)
+    static @Nullable Object enter(
+        @Advice.This Object session, @Advice.Argument(0) @Nullable String name) {
+      return SessionLabels.isLabel(name) ? true : Sessions.aboutAttribute(session, name);
+    }
+  }
+
+  static final class Expire extends Event {
+    @Advice.OnMethodEnter(inline = false)
+    static Object enter(@Advice.This Object session) {
+      return Sessions.apart(Sessions.labels(session).gate(), Label.PUBLIC);
+    }
+  }
+
+  /** The listeners of these events are the values themselves. */
+  static final class Move extends Event {
+    @Advice.OnMethodEnter(inline = false)
+    static Object enter(@Advice.This Object session) {
+      return Sessions.aboutMove(session);
+    }
+  }
+
+  /** Apart from the advice, whose methods the agent reads also where there is no Tomcat. */
+  private static final class Sessions {
+    /** The methods for it throw once a session has ended, and its listeners run after that. */
+    private static final Field ATTRIBUTES = attributesField();
+
+    private static Field attributesField() {
+      try {
+        Field field = StandardSession.class.getDeclaredField("attributes");
+        field.setAccessible(true);
+        return field;
+      } catch (NoSuchFieldException e) {
+        throw new LinkageError("the mesh cannot guard this Tomcat's sessions", e);
+      }
+    }
+
+    private static Map<?, ?> attributes(StandardSession session) {
+      try {
+        return (Map<?, ?>) ATTRIBUTES.get(session);
+      } catch (IllegalAccessException e) {
+        throw new LinkageError("the mesh cannot guard this Tomcat's sessions", e);
+      }
+    }
+
+    static SessionLabels labels(Object anySession) {
+      if (!(anySession instanceof StandardSession session)) {
+        return SessionLabels.of((HttpSession) anySession);
+      }
+      Map<?, ?> attributes = attributes(session);
+      return new SessionLabels(
+          session.getSession(),
+          attributes::get,
+          (name, label) -> {
+            try {
+              session.setAttribute(name, label, false);
+            } catch (IllegalStateException ended) {
+              // Only the listeners of its end have a use for the label now.
+              @SuppressWarnings("unchecked") // So the field is declared.
+              Map<String, Object> left = (Map<String, Object>) attributes;
+              left.put(name, label);
+            }
+          });
+    }
+
+    static @Nullable Runnable aboutAttribute(Object session, @Nullable String name) {
+      if (name == null) {
+        return null;
+      }
+      SessionLabels labels = labels(session);
+      Label label = labels.ofValue(name);
+      return Custody.covers(label) ? null : apart(labels.gate(), label);
+    }
+
+    static Runnable aboutMove(Object session) {
+      SessionLabels labels = labels(session);
+      return apart(
+          labels.gate(),
+          attributes((StandardSession) session).entrySet().stream()
+              .filter(attribute -> attribute.getValue() instanceof HttpSessionActivationListener)
+              .map(attribute -> labels.ofValue((String) attribute.getKey()))
+              .reduce(Label.PUBLIC, Label::join));
+    }
+
+    /** Has this thread hold the label as well, until the result is run. */
+    static Runnable apart(@Nullable Gate gate, Label label) {
+      Zone request = Zone.find().orElse(null);
+      if (request != null) {
+        Zone inner = request.subZone();
+        inner.join(label, SessionLabels.ORIGIN);
+        return inner.bind()::close;
+      }
+      Label all = Custody.current().label().join(label);
+      if (gate == null) {
+        return Custody.of(all).resume(Custody.Tenure.CALLBACK)::close;
+      }
+      Zone own = gate.open(all, SessionLabels.ORIGIN, null);
+      Scope scope = own.bind();
+      return () -> {
+        scope.close();
+        own.end();
+      };
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.pmesh.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.testkit.WebServer;
+import jakarta.servlet.ServletRequestEvent;
+import jakarta.servlet.ServletRequestListener;
+import jakarta.servlet.http.HttpSession;
+import jakarta.servlet.http.HttpSessionAttributeListener;
+import jakarta.servlet.http.HttpSessionBindingEvent;
+import jakarta.servlet.http.HttpSessionEvent;
+import jakarta.servlet.http.HttpSessionListener;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.Collections;
+import java.util.EventListener;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+/** The container calls listeners past the filter. They hold the label of what they are given. */
+class ListenersTest extends WebFixture {
+  private final List<String> heard = new CopyOnWriteArrayList<>();
+  private volatile HttpSession ofRequest;
+  private volatile HttpSession ofListener;
+
+  private void hear(String event, Object value) {
+    heard.add(event + " " + value + (Custody.current().label().covers(religion) ? " (held)" : ""));
+  }
+
+  private final class Sessions implements HttpSessionListener, HttpSessionAttributeListener {
+    @Override
+    public void sessionCreated(HttpSessionEvent event) {
+      ofListener = event.getSession();
+    }
+
+    @Override
+    public void sessionDestroyed(HttpSessionEvent event) {
+      hear("destroyed", event.getSession().getAttribute("theme"));
+      hear("destroyed", event.getSession().getAttribute("faith"));
+      hear("names", Collections.list(event.getSession().getAttributeNames()).size());
+    }
+
+    @Override
+    public void attributeReplaced(HttpSessionBindingEvent event) {
+      hear("replaced", event.getValue());
+    }
+
+    @Override
+    public void attributeRemoved(HttpSessionBindingEvent event) {
+      hear("removed", event.getValue());
+    }
+  }
+
+  private URI serve(EventListener listener, WebServer.Handler handler) throws Exception {
+    return web.start(
+        profiles.credentials(),
+        context -> {
+          new MeshFilter(profiles).register(context);
+          context.addListener(listener);
+        },
+        handler);
+  }
+
+  /** Fills a session, and then has a caller that may not learn a faith make a request in it. */
+  private void inALaterRequest(WebServer.Handler later) throws Exception {
+    URI uri =
+        serve(
+            new Sessions(),
+            (in, out) -> {
+              if (in.getMethod().equals("POST")) {
+                ofRequest = in.getSession();
+                in.getSession().setAttribute("theme", "dark");
+                in.getSession().setAttribute("faith", readFaith());
+              } else {
+                later.handle(in, out);
+              }
+            });
+    String cookie =
+        Web.post(plain("legacy"), uri, "").headers().firstValue("Set-Cookie").orElseThrow();
+    HttpRequest get = HttpRequest.newBuilder(uri).header("Cookie", cookie).build();
+    assertThat(plain("banner").send(get, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+  }
+
+  private void assertEnded() {
+    assertThat(heard)
+        .containsExactlyInAnyOrder(
+            "destroyed dark",
+            "destroyed pastafarian (held)",
+            "names 2 (held)",
+            "removed dark (held)",
+            "removed pastafarian (held)");
+  }
+
+  @Test
+  void aLogout() throws Exception {
+    inALaterRequest((in, out) -> in.getSession().invalidate());
+    assertEnded();
+  }
+
+  @Test
+  void anExpiry() throws Exception {
+    inALaterRequest((in, out) -> in.getSession().setMaxInactiveInterval(1));
+    var manager = TomcatErrorPages.contextOf(ofRequest.getServletContext()).getManager();
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> {
+              manager.backgroundProcess();
+              return manager.getActiveSessions() == 0;
+            });
+    assertEnded();
+  }
+
+  @Test
+  void aValueThatIsReplacedOrRemoved() throws Exception {
+    inALaterRequest(
+        (in, out) -> {
+          in.getSession().setAttribute("faith", "none");
+          in.getSession().setAttribute("theme", "light");
+          in.getSession().removeAttribute("faith");
+        });
+    assertThat(heard)
+        .containsExactly("replaced pastafarian (held)", "replaced dark", "removed none (held)");
+  }
+
+  @Test
+  void aSessionIsOneObjectThatAllCanLock() throws Exception {
+    inALaterRequest((in, out) -> assertThat(in.getSession()).isSameAs(ofRequest));
+    assertThat(ofListener).isSameAs(ofRequest);
+  }
+
+  @Test
+  void aSessionThatAListenerKept() throws Exception {
+    inALaterRequest((in, out) -> {});
+    assertThatThrownBy(() -> ofListener.setAttribute("theme", "light"))
+        .isInstanceOf(RefusedException.class);
+    try (Scope scope = profiles.enter("entry")) {
+      hear("kept", ofListener.getAttribute("theme"));
+      hear("kept", ofListener.getAttribute("faith"));
+    }
+    assertThat(heard).containsExactly("kept dark", "kept pastafarian (held)");
+  }
+
+  @Test
+  void aRequestListenerHasTheRequestsLabelAndHearsOfNoBlockedOne() throws Exception {
+    URI uri =
+        serve(
+            new ServletRequestListener() {
+              @Override
+              public void requestInitialized(ServletRequestEvent event) {
+                hear("began", event.getServletRequest().getParameter("is"));
+              }
+
+              @Override
+              public void requestDestroyed(ServletRequestEvent event) {
+                hear("ended", event.getServletRequest().getParameter("is"));
+              }
+            },
+            (in, out) -> {});
+    assertThat(Web.get(plain("stranger"), uri.resolve("/?is=unknown")).statusCode()).isEqualTo(403);
+    try (Scope scope = matchmaking.enter("entry")) {
+      Web.get(client(matchmaking, "profiles", uri), uri.resolve("/?is=dark"));
+      Web.get(client(matchmaking, "profiles", uri), uri.resolve("/?is=" + readFaith()));
+    }
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(heard)
+                    .containsExactlyInAnyOrder(
+                        "began dark",
+                        "ended dark",
+                        "began pastafarian (held)",
+                        "ended pastafarian (held)"));
+  }
+}
