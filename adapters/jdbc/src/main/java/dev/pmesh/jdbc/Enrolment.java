@@ -32,7 +32,7 @@ public final class Enrolment {
   private static final Logger log = LoggerFactory.getLogger(Enrolment.class);
 
   /** Each table is locked until its transaction ends, and the server has room for few locks. */
-  private static final int TABLES_PER_TRANSACTION = 50;
+  static final int TABLES_PER_TRANSACTION = 50;
 
   private static final int CONNECTIONS = 4;
   private static final Executor OWN_THREAD = task -> new Thread(task, "pmesh-enrol").start();
@@ -54,13 +54,17 @@ public final class Enrolment {
       """
           .formatted(MIGRATION_HISTORIES);
 
-  /** Each database and name under which the control plane may know one of those tables. */
+  /**
+   * Each database and name under which the control plane may know one of those tables. The database
+   * is empty for one that has labels, and does not say where it has been.
+   */
   private static final String ORIGINS =
       """
       SELECT DISTINCT database, name FROM (%s) waiting (rel), pmesh.passport(rel),
-        unnest(ARRAY[?, passport ->> 'database']) database,
+        unnest(?::text || ARRAY(SELECT jsonb_array_elements_text(passport -> 'databases')
+          UNION SELECT '' FROM pg_attribute
+          WHERE attrelid = rel AND attname = 'pmesh_label' AND passport -> 'databases' IS NULL)) database,
         unnest(pmesh.name_of(rel) || ARRAY(SELECT jsonb_array_elements_text(passport -> 'names'))) name
-      WHERE database IS NOT NULL
       """
           .formatted(NEW_TABLES);
 
@@ -128,10 +132,16 @@ public final class Enrolment {
                 namesByDatabase
                     .computeIfAbsent(origin.getKey(), database -> new HashSet<>())
                     .add(origin.getValue()));
+    Set<String> strays = namesByDatabase.remove("");
+    if (strays != null) {
+      for (String database : HighWater.databasesWith(registry, strays)) {
+        namesByDatabase.computeIfAbsent(database, unused -> new HashSet<>()).addAll(strays);
+      }
+    }
     for (Map.Entry<String, Set<String>> origin : namesByDatabase.entrySet()) {
       new HighWater(new Control(registry, () -> policy), origin.getKey())
           .expectBack(Access.on(operator), origin.getValue());
-      new Renamings(registry, origin.getKey()).recall(Access.on(operator));
+      new Renamings(registry, origin.getKey()).recall(Access.on(operator), origin.getValue());
     }
     new Renamings(registry, name).registerAll(Access.on(operator));
     return enrolWaiting(operator, operators);

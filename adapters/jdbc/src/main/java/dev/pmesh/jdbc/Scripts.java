@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc;
 
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Dependencies;
@@ -51,11 +52,15 @@ final class Scripts {
       SELECT format('GRANT SELECT, INSERT, UPDATE, DELETE ON %s TO pmesh_guard', rel)
       FROM pmesh.tables JOIN pg_class c ON c.oid = rel WHERE relacl IS NULL""";
 
-  private static final String LOST_TRIGGERS =
+  /** What a table lacks if an earlier release enrolled it, or a restore left a part out. */
+  private static final String MISSING_FROM_TABLES =
       """
       SELECT format('SELECT pmesh.watch(%s)', c.oid) FROM pmesh.tables JOIN pg_class c ON c.oid = rel
       WHERE NOT EXISTS (SELECT FROM pmesh.state WHERE version = 1) AND NOT EXISTS (
-        SELECT FROM pg_trigger WHERE tgrelid = rel AND tgname = 'pmesh_bypass' AND tgenabled = 'A')""";
+        SELECT FROM pg_trigger WHERE tgrelid = rel AND tgname = 'pmesh_bypass' AND tgenabled = 'A')
+      UNION ALL SELECT format(
+        'SELECT pmesh.write_passport(rel, names, columns) FROM pmesh.tables WHERE id = %s', id)
+      FROM pmesh.tables WHERE pmesh.passport(rel) -> 'databases' IS NULL""";
 
   private Scripts() {}
 
@@ -126,8 +131,10 @@ final class Scripts {
     for (String grant : Queries.run(operator, LOST_GRANTS)) {
       Queries.run(operator, grant);
     }
-    for (String watch : Queries.run(operator, LOST_TRIGGERS)) {
-      Closing.impatiently(operator, watch);
+    for (List<String> some :
+        Lists.partition(
+            Queries.run(operator, MISSING_FROM_TABLES), Enrolment.TABLES_PER_TRANSACTION)) {
+      Closing.impatiently(operator, String.join(";", some));
     }
   }
 

@@ -80,6 +80,10 @@ BEGIN
   END;
   EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM %s', target) INTO label;
   has_rows := label IS NOT NULL;
+  IF NOT has_rows AND pmesh.is_made_like_another(target, passport) THEN
+    passport := NULL;
+    EXECUTE format('COMMENT ON COLUMN %s.pmesh_label IS NULL', target);
+  END IF;
   PERFORM pmesh.admit(target, CASE WHEN has_rows THEN '*' ELSE '-' END);
   IF label <> '*' THEN
     UPDATE pmesh.tables SET high_water = pmesh.merge(high_water, label) WHERE rel = target;

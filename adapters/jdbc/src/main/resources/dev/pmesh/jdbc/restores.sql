@@ -67,8 +67,8 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     kept OR EXISTS (SELECT FROM pmesh.unbroken WHERE since <= token_id),
     EXISTS (SELECT FROM pmesh.meanings)
   FROM pg_database d, (SELECT
-    CASE WHEN current_setting('pmesh.term', true) <> '' THEN pmesh.serving() > 0 ELSE false END
-      AS kept,
+    CASE WHEN current_setting('pmesh.term', true) <> '' OR current_setting('pmesh.kept', true) = 'on'
+      THEN pmesh.serving() > 0 ELSE false END AS kept,
     current_setting('cluster_name') AS own_name,
     pmesh.millis(pg_postmaster_start_time()) AS up,
     pmesh.millis((pg_stat_file('PG_VERSION')).change) AS made,
@@ -106,9 +106,9 @@ END $$;
 CREATE OR REPLACE FUNCTION pmesh.cast_doubt(keys text[], labels text[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  UPDATE pmesh.tables t SET doubt = pmesh.merge(doubt, given.label)
-  FROM unnest(keys, labels) given (key, label)
-  WHERE t.key = given.key AND NOT pmesh.covers(floor || ',' || doubt || ',-', given.label);
+  UPDATE pmesh.tables t SET doubt = pmesh.merge(doubt, found.label)
+  FROM pmesh.of_namesakes(keys, labels) found
+  WHERE t.id = found.id AND NOT pmesh.covers(floor || ',' || doubt || ',-', found.label);
   IF FOUND THEN
     PERFORM pmesh.new_epoch();
   END IF;

@@ -42,14 +42,19 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT pmesh.remember(ARRAY[key, rtrim(key, '+')], '{}', label)
   FROM unnest(keys, labels) given (key, label) $$;
 
--- The same after a restore, when it also goes for tables that were enrolled again under other keys.
+-- For each table, the join of the labels under its key or any of its names.
+CREATE OR REPLACE FUNCTION pmesh.of_namesakes(keys text[], labels text[])
+RETURNS TABLE (id int, label text) LANGUAGE sql STABLE AS $$
+  SELECT id, string_agg(label, ',')
+  FROM pmesh.tables, unnest(names) own (name), unnest(keys, labels) given (key, label)
+  WHERE own.name = rtrim(given.key, '+') GROUP BY id $$;
+
+-- As pmesh.expect_back after a restore, when it also goes for tables that are there under other keys.
 CREATE OR REPLACE FUNCTION pmesh.raise_namesakes(keys text[], labels text[]) RETURNS void
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT pmesh.expect_back(keys, labels);
-  UPDATE pmesh.tables t SET high_water = pmesh.merge(high_water, found.label) FROM (
-    SELECT id, string_agg(label, ',') AS label
-    FROM pmesh.tables, unnest(names) own (name), unnest(keys, labels) given (key, label)
-    WHERE own.name = rtrim(given.key, '+') GROUP BY id) found
+  UPDATE pmesh.tables t SET high_water = pmesh.merge(high_water, found.label)
+  FROM pmesh.of_namesakes(keys, labels) found
   WHERE t.id = found.id AND NOT pmesh.covers(high_water, found.label) $$;
 
 -- A comment on the label column has the table's past, so that every dump of it has that too.
@@ -58,7 +63,9 @@ RETURNS void LANGUAGE plpgsql SET pmesh.busy = on AS $$
 BEGIN
   IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label') THEN
     EXECUTE format('COMMENT ON COLUMN %s.pmesh_label IS %L', target, 'pmesh 1 ' || jsonb_build_object(
-      'database', (SELECT min(name) FROM pmesh.state), 'names', names,
+      'databases', ARRAY(SELECT name FROM pmesh.state
+        UNION SELECT jsonb_array_elements_text(pmesh.passport(target) -> 'databases') ORDER BY 1),
+      'names', names,
       'columns', pmesh.changed(columns))::text);
   END IF;
 END $$;
@@ -78,8 +85,11 @@ END $$;
 CREATE OR REPLACE TRIGGER passport AFTER INSERT OR UPDATE OF names, columns ON pmesh.tables
 FOR EACH ROW EXECUTE FUNCTION pmesh.on_new_past();
 
-SELECT pmesh.write_passport(rel, names, columns) FROM pmesh.tables
-WHERE (cardinality(names) > 1 OR pmesh.changed(columns) <> '{}') AND pmesh.passport(rel) IS NULL;
+-- Whether an empty table has its comment from one that is still here, as LIKE would give it.
+CREATE OR REPLACE FUNCTION pmesh.is_made_like_another(target regclass, passport jsonb)
+RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT NOT passport -> 'names' ? pmesh.name_of(target) AND EXISTS (SELECT FROM pmesh.tables
+    WHERE names && ARRAY[passport -> 'names' ->> 0] AND pmesh.passport(rel) = passport) $$;
 
 -- Has a table that was just admitted read under all that its namesakes have held. One that came with
 -- a label column is one of them, so it also gets their names and those of their columns.

@@ -106,21 +106,64 @@ class RestoredTablesTest extends OnDatabase {
     assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
   }
 
-  @Test
-  void aTableFromAnotherDatabaseGetsWhatTheControlPlaneKnowsOfIt() throws Exception {
-    dump("-tnotes", "-tt_open");
+  /** The row rises after the dump, so only the control plane knows of that. */
+  @ParameterizedTest
+  @CsvSource({"--verbose, 1", "--no-comments, 1", "--verbose, 2"})
+  void aTableFromAnotherDatabaseGetsWhatTheControlPlaneKnowsOfIt(String option, int moves)
+      throws Exception {
+    dump(option, "-tnotes", "-tt_open");
     site.write(RAISE, "religion");
-    // As after the loss of the whole database, which is then enrolled under another name.
-    site.admin(
-        """
-        DROP EVENT TRIGGER pmesh_ddl; DROP EVENT TRIGGER pmesh_drop; DROP SCHEMA pmesh CASCADE;
-        DROP TABLE members, notes, ads_picks, t_open""");
-    restore();
-    try (Connection operator = site.operator()) {
-      Enrolment.enrol(operator, "other", site::operator, site.mesh.registry(), site.mesh.policy());
+    for (int move = 1; move <= moves; move++) {
+      // As after the loss of the whole database, which is then enrolled under another name.
+      site.admin(
+          """
+          DROP EVENT TRIGGER pmesh_ddl; DROP EVENT TRIGGER pmesh_drop; DROP SCHEMA pmesh CASCADE;
+          DROP TABLE IF EXISTS members, notes, ads_picks, t_open""");
+      restore();
+      try (Connection operator = site.operator()) {
+        Enrolment.enrol(
+            operator, "other" + move, site::operator, site.mesh.registry(), site.mesh.policy());
+      }
+      dump("-tnotes", "-tt_open");
     }
     assertBlocked(() -> site.ask("ads", NOTE));
     assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+  }
+
+  @Test
+  void aTableGetsTheLabelOfOneThatTookItsNameAfterTheDump() throws Exception {
+    dump();
+    site.create("CREATE TABLE t_notes (id int PRIMARY KEY, body text)");
+    site.write("INSERT INTO t_notes SELECT id, body FROM notes");
+    site.admin("DROP TABLE notes; ALTER TABLE t_notes RENAME TO notes");
+    site.write(RAISE, "religion");
+    site.admin("DROP SCHEMA pmesh CASCADE; DROP TABLE members, notes, ads_picks, t_open");
+    restore("-e");
+    assertBlocked(() -> site.ask("ads", NOTE));
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+  }
+
+  @Test
+  void aTableThatIsMadeLikeAnotherGetsItsLabelOnlyWithItsRows() throws Exception {
+    site.write(RAISE, "religion");
+    site.create(
+        """
+        CREATE TABLE t_new (LIKE notes INCLUDING ALL); CREATE TABLE t_notes (LIKE notes INCLUDING ALL);
+        INSERT INTO t_notes TABLE notes""");
+    site.write("INSERT INTO t_new (id) VALUES (2)");
+    assertThat(site.ask("ads", "SELECT id FROM t_new WHERE id = 2").rows()).hasSize(1);
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM t_notes WHERE id = 2"));
+  }
+
+  @Test
+  void enrolmentGivesATableTheCommentAndTheTriggerThatItLacks() throws Exception {
+    site.admin("COMMENT ON COLUMN notes.pmesh_label IS NULL; DROP TRIGGER pmesh_bypass ON notes");
+    site.create("SELECT");
+    assertThat(site.admin("SELECT pmesh.passport('notes') -> 'databases' ->> 0"))
+        .containsExactly(site.database);
+    site.write(RAISE, "religion");
+    site.admin("TRUNCATE notes");
+    assertBlocked(() -> site.ask("ads", NOTE));
   }
 
   @Test

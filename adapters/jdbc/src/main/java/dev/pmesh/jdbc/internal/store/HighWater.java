@@ -1,7 +1,8 @@
 package dev.pmesh.jdbc.internal.store;
 
-import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Place.Commits;
 import dev.pmesh.policy.Label;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -98,7 +100,7 @@ public record HighWater(Control control, String database) {
   /** Tells a database what tables of some names have held here, before it enrols their like. */
   public void expectBack(Access access, Set<String> names) throws SQLException {
     Map<String, Label> labels = registered();
-    labels.keySet().removeIf(key -> !names.contains(CharMatcher.is('+').trimTrailingFrom(key)));
+    labels.keySet().removeIf(key -> !names.contains(Renamings.firstName(key)));
     if (!labels.isEmpty()) {
       send(access, "expect_back", labels);
     }
@@ -110,7 +112,20 @@ public record HighWater(Control control, String database) {
         .registry()
         .labels(prefix())
         .forEach((key, l) -> labels.put(key.substring(prefix().length()), l));
-    return labels;
+    // A table that a backup lacks may since have taken the name of one that it has.
+    return new Renamings(control.registry(), database).underAllNames(labels);
+  }
+
+  /** The databases in which a table may have had one of some names. It lists all tables of all. */
+  public static Set<String> databasesWith(Registry registry, Set<String> names) {
+    Set<String> databases = new TreeSet<>();
+    for (String key : registry.labels("sql/").keySet()) {
+      List<String> parts = Splitter.on('/').limit(4).splitToList(key);
+      if (parts.get(2).equals("names") || names.contains(Renamings.firstName(parts.get(3)))) {
+        databases.add(parts.get(1));
+      }
+    }
+    return databases;
   }
 
   private static void send(Access access, String function, Map<String, Label> labels)

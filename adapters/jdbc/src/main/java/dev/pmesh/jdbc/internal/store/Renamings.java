@@ -2,6 +2,7 @@ package dev.pmesh.jdbc.internal.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Label;
@@ -9,6 +10,9 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,6 +37,10 @@ public record Renamings(Registry registry, String database) {
    * @param column empty for a name of the table itself
    */
   record Alias(String table, String column, String name) {
+    private String tableName() {
+      return column.isEmpty() ? name : firstName(table);
+    }
+
     private String encode() {
       return Stream.of(table, column, name)
           .map(part -> URLEncoder.encode(part, UTF_8))
@@ -65,7 +73,38 @@ public record Renamings(Registry registry, String database) {
    * Gives the database all that the control plane knows, for tables that it has or enrols later.
    */
   public void recall(Access access) throws SQLException {
-    List<Alias> known = registered();
+    send(access, registered());
+  }
+
+  /** The same for the tables that have had one of some names. */
+  public void recall(Access access, Set<String> names) throws SQLException {
+    List<Alias> all = registered();
+    Set<String> tables =
+        all.stream()
+            .filter(alias -> names.contains(alias.tableName()))
+            .map(Alias::table)
+            .collect(Collectors.toSet());
+    send(access, all.stream().filter(alias -> tables.contains(alias.table())).toList());
+  }
+
+  /** Labels by table key, and again under each other name that those tables have had. */
+  Map<String, Label> underAllNames(Map<String, Label> labels) {
+    Map<String, Label> all = new TreeMap<>(labels);
+    for (Alias alias : registered()) {
+      Label label = labels.get(alias.table());
+      if (label != null && alias.column().isEmpty()) {
+        all.merge(alias.name(), label, Label::join);
+      }
+    }
+    return all;
+  }
+
+  /** A key is a table's first name, with a + for each earlier table that had it. */
+  static String firstName(String key) {
+    return CharMatcher.is('+').trimTrailingFrom(key);
+  }
+
+  private static void send(Access access, List<Alias> known) throws SQLException {
     if (!known.isEmpty()) {
       access.run(
           "SELECT pmesh.recall(?::text[], ?::text[], ?::text[])",
