@@ -6,6 +6,7 @@ import dev.pmesh.local.ProcessTrees;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,8 +50,37 @@ public record Detached(String name, long pid, long startedMillis) {
   /** Stops the folder's nodes, all at once, and says which those were. */
   public static List<Detached> stop(ClusterFolder folder) {
     List<Detached> nodes = running(folder);
+    stopAll(nodes);
+    List<Detached> orphans = orphans(folder);
+    stopAll(orphans);
+    return Stream.concat(nodes.stream(), orphans.stream()).toList();
+  }
+
+  private static void stopAll(List<Detached> nodes) {
     ProcessTrees.stopAll(nodes.stream().flatMap(node -> node.process().stream()).toList());
-    return nodes;
+  }
+
+  /** The folder's servers that have outlived their keepers. */
+  private static List<Detached> orphans(ClusterFolder folder) {
+    if (!Files.exists(file(folder))) {
+      return List.of();
+    }
+    List<Detached> orphans = new ArrayList<>();
+    for (Place place : folder.topology().nodes()) {
+      if (place.kind() == Place.Kind.DATABASE) {
+        List<ProcessHandle> all = ProcessTrees.postgresIn(folder.nodeDir(place).resolve("data"));
+        all.stream()
+            .filter(process -> process.parent().filter(all::contains).isEmpty())
+            .filter(server -> server.parent().filter(Detached::isJvm).isEmpty())
+            .forEach(server -> orphans.add(of(place.name(), server)));
+      }
+    }
+    return orphans;
+  }
+
+  /** Then it has a keeper or a command that {@code pmesh up} did not start. */
+  private static boolean isJvm(ProcessHandle process) {
+    return process.info().command().orElse("").endsWith("/java");
   }
 
   private Optional<ProcessHandle> process() {

@@ -2,6 +2,8 @@ package dev.pmesh.local;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +65,26 @@ public final class ProcessTrees {
   /** Unlike {@code isAlive}, false for a process that ended and that no parent has collected. */
   public static boolean running(ProcessHandle process) {
     return process.isAlive() && process.info().command().isPresent();
+  }
+
+  /** All processes of the servers that run on a data folder, whoever started them. */
+  public static List<ProcessHandle> postgresIn(Path data) {
+    Path real;
+    try {
+      real = data.resolveSibling(".").toRealPath().resolve(data.getFileName());
+    } catch (IOException noFolder) {
+      return List.of();
+    }
+    return ProcessHandle.allProcesses().filter(p -> isPostgres(p) && worksIn(p, real)).toList();
+  }
+
+  private static boolean worksIn(ProcessHandle process, Path dir) {
+    try {
+      String its = Files.readSymbolicLink(Path.of("/proc/" + process.pid() + "/cwd")).toString();
+      return its.equals(dir.toString()) || its.equals(dir + " (deleted)");
+    } catch (IOException goneOrForeign) {
+      return false;
+    }
   }
 
   private static boolean isPostgres(ProcessHandle process) {

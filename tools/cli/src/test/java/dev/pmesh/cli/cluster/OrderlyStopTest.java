@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.pmesh.cli.Main;
 import dev.pmesh.cli.Pmesh;
 import dev.pmesh.cluster.ClusterFolder;
+import dev.pmesh.cluster.Detached;
 import dev.pmesh.cluster.Place;
 import dev.pmesh.local.Ports;
 import dev.pmesh.local.ProcessTrees;
@@ -90,6 +91,25 @@ class OrderlyStopTest {
     // The database may have been started and not yet noted.
     started.forEach(ProcessTrees::kill);
     await().atMost(PATIENCE).until(() -> started.stream().noneMatch(ProcessTrees::running));
+  }
+
+  @Test
+  void downStopsTheServerOfAKeeperThatHasDied() throws Exception {
+    pmesh(0, "up", "--topology", file("topology.json", "{\"queues\": 0, \"standby\": true}"));
+    Place copy = folder().topology().group(Place.Kind.DATABASE, 0).get(2);
+    ProcessHandle keeper =
+        Detached.running(folder()).stream()
+            .filter(node -> node.name().equals(copy.name()))
+            .flatMap(node -> ProcessHandle.of(node.pid()).stream())
+            .findAny()
+            .orElseThrow();
+    keeper.children().forEach(started::add);
+    keeper.destroyForcibly();
+    await().atMost(PATIENCE).until(() -> !ProcessTrees.running(keeper));
+
+    String said = pmesh(0, "down");
+    assertThat(Ports.listening(copy.host(), copy.ports().get(0))).isFalse();
+    assertThat(said).contains(copy.name());
   }
 
   private Process spawn(String... args) throws IOException {

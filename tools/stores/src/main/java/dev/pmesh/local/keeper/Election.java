@@ -21,6 +21,8 @@ final class Election {
       Comparator.<Reply>comparingLong(vote -> held(vote).logTerm())
           .thenComparingLong(vote -> held(vote).position())
           .thenComparing(vote -> !held(vote).copied())
+          // If none has data, one that has lost its own wins, and makes no empty database.
+          .thenComparing(vote -> !held(vote).lineage().equals(Lineage.NONE))
           .thenComparingInt(vote -> -vote.standing().copy());
 
   private Election() {}
@@ -44,12 +46,7 @@ final class Election {
 
   /** Counts the votes of a quorum. */
   static Mandate decide(List<Reply> votes, long term) {
-    // A folder that was put there may have any log, and the terms beside it are not its own. If it
-    // is the only such one, another copy has every commit.
-    boolean lone = votes.stream().filter(vote -> held(vote).copied()).count() == 1;
-    Comparator<Reply> ownDataFirst =
-        Comparator.comparing(vote -> lone && !held(vote).copied() && held(vote).position() > 0);
-    Reply winner = Collections.max(votes, ownDataFirst.thenComparing(RANK));
+    Reply winner = Collections.max(votes, RANK);
     long quiet = votes.stream().mapToLong(Reply::quietMillis).max().orElseThrow();
     return new Mandate(winner.standing().copy(), lineage(votes, held(winner), term), quiet);
   }
@@ -58,7 +55,11 @@ final class Election {
     Lineage last = best.lineage();
     String listed = votes.stream().map(Reply::seat).sorted().toList().toString();
     String seats = UUID.nameUUIDFromBytes(listed.getBytes(UTF_8)).toString();
-    if (best.copied() || votes.stream().filter(vote -> held(vote).position() > 0).count() < 2) {
+    // A folder that was put there may be a backup. It proves nothing, but two others may.
+    List<Holding> withData =
+        votes.stream().map(Election::held).filter(one -> one.position() > 0).toList();
+    long inPlace = withData.stream().filter(one -> !one.copied()).count();
+    if (best.copied() ? inPlace < 2 || best.logTerm() == 0 : withData.size() < 2) {
       return new Lineage(term, term, term, seats);
     }
     if (votes.stream().anyMatch(vote -> vote.standing().whole())) {

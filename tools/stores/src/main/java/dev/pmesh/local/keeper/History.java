@@ -21,6 +21,10 @@ record History(List<Era> eras) {
     return eras.stream().filter(era -> era.start < position).mapToLong(Era::term).max().orElse(0);
   }
 
+  boolean has(long term) {
+    return eras.stream().anyMatch(era -> era.term == term);
+  }
+
   /** How much of the earlier log the last primary had. */
   long lastFork() {
     Era last = eras.get(eras.size() - 1);

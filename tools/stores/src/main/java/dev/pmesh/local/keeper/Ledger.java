@@ -6,17 +6,26 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.pmesh.local.keeper.Request.Reign;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file {@code keeper.json}, beside a copy's data.
  *
  * @param folder when the data folder was made, which no copy of it shares
+ * @param timelines those that the history accounts for, or null if that is not known
  */
-record Ledger(int format, History history, Lineage lineage, String folder, State state) {
+record Ledger(
+    int format,
+    History history,
+    Lineage lineage,
+    String folder,
+    State state,
+    @Nullable Timelines timelines) {
   private static final int FORMAT = 1;
   private static final String FILE = "keeper.json";
 
@@ -29,7 +38,7 @@ record Ledger(int format, History history, Lineage lineage, String folder, State
   }
 
   static Ledger of(History history, Lineage lineage, String folder, State state) {
-    return new Ledger(FORMAT, history, lineage, folder, state);
+    return new Ledger(FORMAT, history, lineage, folder, state, null);
   }
 
   static Ledger read(Path dir) throws IOException {
@@ -45,7 +54,13 @@ record Ledger(int format, History history, Lineage lineage, String folder, State
   }
 
   Ledger in(State next) {
-    return of(history, lineage, folder, next);
+    return new Ledger(format, history, lineage, folder, next, timelines);
+  }
+
+  /** Of a copy that has the reign's log, or a part of it. */
+  static Ledger under(Reign reign, String folder, State state) {
+    return new Ledger(
+        FORMAT, reign.history(), reign.lineage(), folder, state, new Timelines(reign.timelines()));
   }
 
   void write(Path dir) throws IOException {

@@ -7,14 +7,12 @@ import dev.pmesh.local.keeper.Request.Reign;
 import dev.pmesh.local.keeper.Server.Progress;
 import dev.pmesh.local.postgres.PostgresNode;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,6 +83,10 @@ final class Replica {
     if (followed != null && !(node.hasData() && ledger.folder().equals(folder()))) {
       throw new IOException(node.data() + " was taken away or replaced");
     }
+    if (up && server.isPrimary()) {
+      throw new IOException(
+          "the server was promoted by hand, and only keepers may choose a primary");
+    }
     if (followed != null && (reign == null || reign.term() != followed.term())) {
       detach();
     }
@@ -141,6 +143,7 @@ final class Replica {
     // Its first record may follow at once, and must never pass for one of an earlier term.
     Era early = new Era(term, server.progress().replayed(), received);
     save(Ledger.of(past.then(early), lineage, folder(), State.IN_USE));
+    TermFile.write(node.data(), term);
     server.assume(
         Map.of(
             "pmesh.term",
@@ -155,11 +158,16 @@ final class Replica {
             lineage.seats()));
     server.promote();
     Era exact = new Era(term, server.progress().replayed(), received);
-    if (!exact.equals(early)) {
-      save(Ledger.of(past.then(exact), lineage, folder(), State.IN_USE));
-    }
+    Reign reign =
+        new Reign(
+            term,
+            mandate.winner(),
+            past.then(exact),
+            lineage,
+            Timelines.in(node.data()).checksums());
+    save(Ledger.under(reign, folder(), State.IN_USE));
     allegiance.trustDisk();
-    return new Reign(term, mandate.winner(), ledger.history(), lineage, timelines());
+    return reign;
   }
 
   /** Ends the server at once, so that no waiting commit is answered. */
@@ -186,7 +194,7 @@ final class Replica {
     boolean related =
         !held.copied()
             && held.lineage().origin() == reign.lineage().origin()
-            && !hasRivalTimeline(reign);
+            && !Timelines.in(node.data()).rival(reign.timelines());
     if (!related || !reign.history().contains(held)) {
       Source source = prepare(reign);
       if (source != Source.UNPREPARED) {
@@ -194,7 +202,7 @@ final class Replica {
       }
       return;
     }
-    save(Ledger.of(reign.history(), reign.lineage(), ledger.folder(), State.IN_USE));
+    save(Ledger.under(reign, ledger.folder(), State.IN_USE));
     begin(reign);
     server.assume(following(reign));
   }
@@ -244,7 +252,7 @@ final class Replica {
     }
     // A whole copy brings the log that it needs. A rewound one has yet to fetch it.
     State state = rewound ? State.REBUILDING : State.IN_USE;
-    save(Ledger.of(reign.history(), reign.lineage(), folder(), state));
+    save(Ledger.under(reign, folder(), state));
     failedStarts = 0;
     if (allegiance.standing().term() == reign.term()) {
       begin(reign);
@@ -252,7 +260,8 @@ final class Replica {
     }
   }
 
-  private void begin(Reign reign) {
+  private void begin(Reign reign) throws IOException {
+    TermFile.write(node.data(), reign.term());
     log.info("Following {} in term {}", shard.copies().get(reign.primary()).name(), reign.term());
     followed = reign;
     holding = null;
@@ -302,7 +311,7 @@ final class Replica {
   private Holding holding() throws IOException, SQLException {
     if (!isUsable()) {
       allegiance.doubtDisk();
-      return Holding.NOTHING;
+      return Holding.nothing(ledger.lineage());
     }
     if (holding == null) {
       Progress now = server.progress();
@@ -314,15 +323,33 @@ final class Replica {
         now = server.settle();
       }
       restAt = Keeper.millis() + REST_MILLIS;
+      boolean copied = !ledger.folder().equals(folder());
+      // A folder that was put there may have any log, and the terms beside it may not be its own.
+      long noted = copied ? TermFile.read(node.data()) : Long.MAX_VALUE;
+      boolean known = !copied || history.has(noted);
+      long fork = known ? fork() : Long.MAX_VALUE;
       holding =
           new Holding(
-              history.termAt(now.replayed()),
-              now.end(),
+              known ? Math.min(noted, history.termAt(Math.min(now.replayed(), fork))) : 0,
+              Math.min(now.end(), fork),
               ledger.lineage(),
-              !ledger.folder().equals(folder()),
+              copied,
               ledger.state() == State.CLOSED);
     }
     return Objects.requireNonNull(holding);
+  }
+
+  /**
+   * Where the log stops being that of the known terms: the server was promoted by hand, or followed
+   * a primary into a term that its keeper missed. It may have confirmed commits beyond that.
+   */
+  private long fork() throws IOException {
+    Timelines known = ledger.timelines();
+    OptionalLong fork = known == null ? OptionalLong.empty() : known.leftBy(node.data());
+    if (fork.isPresent()) {
+      allegiance.doubtDisk();
+    }
+    return fork.orElse(Long.MAX_VALUE);
   }
 
   private boolean comesUp() {
@@ -351,29 +378,6 @@ final class Replica {
   private Map<String, String> following(Reign reign) {
     String way = node.wayTo(shard.copies().get(reign.primary()).address());
     return Map.of("primary_conninfo", isUsable() ? way : way + " application_name=-rewound");
-  }
-
-  /** Two primaries in a row may number their timelines alike, and PostgreSQL cannot tell. */
-  private boolean hasRivalTimeline(Reign reign) throws IOException {
-    int newest = Collections.max(reign.timelines().keySet());
-    return timelines().entrySet().stream()
-        .anyMatch(
-            own ->
-                own.getKey() > newest
-                    || !own.getValue()
-                        .equals(reign.timelines().getOrDefault(own.getKey(), own.getValue())));
-  }
-
-  private Map<Integer, Integer> timelines() throws IOException {
-    Map<Integer, Integer> checksums = new HashMap<>();
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(node.data().resolve("pg_wal"), "????????.history")) {
-      for (Path file : files) {
-        int timeline = Integer.parseInt(file.getFileName().toString().substring(0, 8), 16);
-        checksums.put(timeline, Files.readString(file).hashCode());
-      }
-    }
-    return checksums;
   }
 
   /** No program can set a file's change time. */

@@ -4,8 +4,10 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.local.Child;
+import dev.pmesh.local.ProcessTrees;
 import dev.pmesh.local.postgres.PostgresNode;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -38,10 +40,15 @@ final class Server {
       SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
       WHERE backend_type = 'client backend' AND xact_start < now() - interval '200 ms'""";
 
+  /** One whose drop was cut short has that limit. */
+  private static final String HAS_DATABASE =
+      "SELECT EXISTS (SELECT FROM pg_database WHERE datname = 'pmesh' AND datconnlimit <> -2)";
+
   private final PostgresNode node;
   private final Path roleFile;
   private volatile @Nullable Child process;
   private @Nullable Connection session;
+  private @Nullable Connection forLease;
 
   /**
    * How far a standby is.
@@ -65,6 +72,8 @@ final class Server {
         .set("wal_keep_size", "2GB")
         // A standby takes over sooner than a crashed server recovers.
         .set("restart_after_crash", "off")
+        // Guards use no such server that its keeper has not promoted.
+        .set("pmesh.kept", "on")
         .set("include", roleFile.toString());
   }
 
@@ -111,14 +120,37 @@ final class Server {
   boolean answers() {
     try {
       if (session == null) {
-        session = node.admin();
-        session.setNetworkTimeout(Runnable::run, HUNG_MILLIS);
-        query("SELECT set_config('synchronous_commit', 'off', false)");
-        query("SELECT set_config('lock_timeout', '100', false)");
+        session = impatient(node.control());
+        // Now, so that a promotion does not wait for it.
+        openForLease();
       }
       return true;
     } catch (SQLException notYet) {
       return false;
+    }
+  }
+
+  private static Connection impatient(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      connection.setNetworkTimeout(Runnable::run, HUNG_MILLIS);
+      statement.execute("SET synchronous_commit = off; SET lock_timeout = 100");
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /** The database may have been dropped for a restore, and the server must then go on. */
+  private void openForLease() throws SQLException {
+    if ((forLease == null || forLease.isClosed()) && query(HAS_DATABASE).equals("t")) {
+      try {
+        forLease = impatient(node.admin());
+      } catch (SQLException e) {
+        if (query(HAS_DATABASE).equals("t")) {
+          throw e;
+        }
+      }
     }
   }
 
@@ -186,6 +218,10 @@ final class Server {
     return last;
   }
 
+  boolean isPrimary() throws SQLException {
+    return query("SELECT pg_is_in_recovery()").equals("f");
+  }
+
   void promote() throws SQLException {
     query("SELECT pg_promote(false)");
     awaitFalse("SELECT pg_is_in_recovery()");
@@ -193,12 +229,15 @@ final class Server {
 
   /** Lets guards' statements run until a time, and gives the end of the log. */
   long extendLease(long untilMillis) throws SQLException {
-    try {
-      query("SELECT setval(to_regclass('pmesh.lease'), " + untilMillis + ")");
-    } catch (SQLException e) {
-      // While a dump is being restored, the sequence is locked or gone.
-      if (session().isClosed()) {
-        throw e;
+    openForLease();
+    if (forLease != null) {
+      try (Statement statement = forLease.createStatement()) {
+        statement.execute("SELECT setval(to_regclass('pmesh.lease'), " + untilMillis + ")");
+      } catch (SQLException e) {
+        // While a dump is being restored, the sequence is locked or gone, or the whole database.
+        if (e.getCause() instanceof SocketTimeoutException) {
+          throw e;
+        }
       }
     }
     return Long.parseLong(query("SELECT pg_current_wal_flush_lsn() - '0/0'"));
@@ -239,8 +278,13 @@ final class Server {
 
   private void forget() {
     process = null;
-    Connection last = session;
+    close(session);
+    close(forLease);
     session = null;
+    forLease = null;
+  }
+
+  private static void close(@Nullable Connection last) {
     try {
       if (last != null) {
         last.close();
@@ -250,23 +294,10 @@ final class Server {
     }
   }
 
-  /** Ends what has outlived an earlier keeper or server. All its processes work in the data. */
+  /** Ends what has outlived an earlier keeper or server. */
   void killOrphans() throws IOException {
-    Path data = node.dir().toRealPath().resolve(node.data().getFileName());
-    ProcessHandle.allProcesses()
-        .filter(found -> found.info().command().orElse("").endsWith("/postgres"))
-        .filter(found -> worksIn(found, data))
-        .forEach(ProcessHandle::destroyForcibly);
+    ProcessTrees.postgresIn(node.data()).forEach(ProcessHandle::destroyForcibly);
     // PostgreSQL takes a killed server for a running one until somebody has collected it.
-    Files.deleteIfExists(data.resolve("postmaster.pid"));
-  }
-
-  private static boolean worksIn(ProcessHandle process, Path dir) {
-    try {
-      String its = Files.readSymbolicLink(Path.of("/proc/" + process.pid() + "/cwd")).toString();
-      return its.equals(dir.toString()) || its.equals(dir + " (deleted)");
-    } catch (IOException goneOrForeign) {
-      return false;
-    }
+    Files.deleteIfExists(node.data().resolve("postmaster.pid"));
   }
 }

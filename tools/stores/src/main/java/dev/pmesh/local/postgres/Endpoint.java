@@ -12,10 +12,16 @@ import org.postgresql.ds.PGSimpleDataSource;
 
 /** A server, and the credentials with which a store reaches it as its superuser. */
 record Endpoint(HostAndPort address, Credentials credentials) {
+  static final String OWN_DATABASE = "postgres";
 
+  /** Connects to the server's own database, which is there also while the mesh's is dropped. */
   Connection connect() throws SQLException {
+    return connect(OWN_DATABASE);
+  }
+
+  Connection connect(String database) throws SQLException {
     PGSimpleDataSource source = new PGSimpleDataSource();
-    source.setUrl("jdbc:postgresql://" + address + "/" + PostgresNode.DATABASE);
+    source.setUrl("jdbc:postgresql://" + address + "/" + database);
     source.setUser("postgres");
     source.setSslMode("verify-ca");
     source.setSslRootCert(credentials.caFile().toString());
@@ -51,13 +57,13 @@ record Endpoint(HostAndPort address, Credentials credentials) {
   }
 
   /** The connection string for libpq, with the credentials as copied to a folder. */
-  String withKeysIn(Path dir) {
+  String withKeysIn(Path dir, String database) {
     return ("host=%s port=%d user=postgres dbname=%s sslmode=verify-ca sslrootcert=%s sslcert=%s"
             + " sslkey=%s keepalives_idle=4 keepalives_interval=1 keepalives_count=6")
         .formatted(
             address.getHost(),
             address.getPort(),
-            PostgresNode.DATABASE,
+            database,
             Settings.quote(dir.resolve("ca.pem").toString()),
             Settings.quote(dir.resolve("cert.pem").toString()),
             Settings.quote(dir.resolve("key.pem").toString()));
@@ -66,6 +72,6 @@ record Endpoint(HostAndPort address, Credentials credentials) {
   /** The connection string for libpq. */
   @Override
   public String toString() {
-    return withKeysIn(credentials.dir());
+    return withKeysIn(credentials.dir(), PostgresNode.DATABASE);
   }
 }

@@ -199,7 +199,7 @@ public final class PostgresNode {
    */
   public boolean rewindTo(String primary) {
     try {
-      String from = "--source-server=" + other(primary).withKeysIn(dir.resolve("conf"));
+      String from = "--source-server=" + conninfo(primary);
       // The next start syncs the folder.
       Programs.run(serverProgram("pg_rewind", "--no-sync", "-D" + data, from));
       return true;
@@ -222,9 +222,11 @@ public final class PostgresNode {
 
   /** The {@code primary_conninfo} with which this node follows another. */
   public String wayTo(String primary) {
-    return other(primary).withKeysIn(dir.resolve("conf"))
-        + " application_name="
-        + Settings.quote(name);
+    return conninfo(primary) + " application_name=" + Settings.quote(name);
+  }
+
+  private String conninfo(String address) {
+    return other(address).withKeysIn(dir.resolve("conf"), Endpoint.OWN_DATABASE);
   }
 
   /** Whether another server lets this one in. */
@@ -308,6 +310,11 @@ public final class PostgresNode {
 
   /** A superuser's connection. */
   public Connection admin() throws SQLException {
+    return endpoint.connect(DATABASE);
+  }
+
+  /** The same to the database {@code postgres}, for what concerns the whole server. */
+  public Connection control() throws SQLException {
     return endpoint.connect();
   }
 

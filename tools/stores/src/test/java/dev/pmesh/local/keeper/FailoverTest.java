@@ -195,6 +195,100 @@ class FailoverTest {
     write(two);
   }
 
+  @Test
+  void anEmptyFolderMakesNoDatabaseWhileTheOthersMissTheirData() throws Exception {
+    nodes.parallelStream().forEach(node -> node.keeper.stop());
+    shell("mv %s %s", nodes.get(0).server.dir(), dir.resolve("lost"));
+    List<Node> unmounted = nodes.subList(1, 3);
+    for (Node node : unmounted) {
+      shell("mv %s %s", node.server.data(), node.server.dir().resolve("disk"));
+    }
+    nodes.forEach(node -> node.keeper.start());
+    eventually(
+        () ->
+            nodes.stream()
+                .anyMatch(
+                    n -> n.server.hasData() || n.keeper.logTail().contains("Mount the disks")));
+    assertThat(nodes).noneMatch(node -> node.server.hasData());
+
+    nodes.forEach(node -> node.keeper.kill());
+    for (Node node : unmounted) {
+      shell("mv %s %s", node.server.dir().resolve("disk"), node.server.data());
+    }
+    nodes.forEach(node -> node.keeper.start());
+    write(nodes);
+  }
+
+  @Test
+  void standbyThatWasPromotedByHandDoesNotOutrankTheCommitsThatItMissed() throws Exception {
+    Node first = primary(nodes);
+    Node forked = without(first).get(0);
+    forked.keeper.handle().destroyForcibly();
+    forked.server.promote();
+    run(forked, "SET synchronous_commit = local; INSERT INTO t SELECT generate_series(-9999, -1)");
+    write(List.of(first));
+
+    without(forked).forEach(node -> node.keeper.pause());
+    without(forked).forEach(node -> node.keeper.kill());
+    nodes.forEach(node -> node.keeper.start());
+    awaitServing(nodes);
+    write(nodes);
+  }
+
+  @Test
+  void folderThatWasMovedKeepsItsCommitsAndAStrangeOneDisplacesNone() throws Exception {
+    Node moved = primary(nodes);
+    Node behind = without(moved).get(0);
+    Node lost = without(moved).get(1);
+    behind.keeper.stop();
+    write(List.of(moved));
+    nodes.parallelStream().forEach(node -> node.keeper.stop());
+    shell("cp -a %1$s %2$s; rm -r %1$s; mv %2$s %1$s", moved.server.dir(), dir.resolve("new"));
+    shell("mv %s %s", lost.server.dir(), dir.resolve("lost"));
+    nodes.forEach(node -> node.keeper.start());
+    awaitServing(nodes);
+    write(nodes);
+
+    // Another database's folder, with a longer log, beside this one's terms.
+    PostgresNode other = PostgresNode.of("x", dir.resolve("x"), "127.0.0.1", Ports.free(), store);
+    other.create();
+    try (Child running = other.start();
+        Connection admin = other.admin();
+        Statement statement = admin.createStatement()) {
+      for (int i = 0; i < 4; i++) {
+        statement.execute("CREATE TABLE IF NOT EXISTS t (n int); INSERT INTO t VALUES (0)");
+        statement.execute("SELECT pg_switch_wal()");
+      }
+      running.stop();
+    }
+    nodes.parallelStream().forEach(node -> node.keeper.stop());
+    shell("rm -r %2$s; mv %1$s %2$s", other.data(), behind.server.data());
+    nodes.forEach(node -> node.keeper.start());
+    awaitServing(nodes);
+    write(nodes);
+  }
+
+  @Test
+  void databaseCanBeDroppedAndMadeAgain() throws Exception {
+    Node first = primary(nodes);
+    try (Connection admin = first.server.control();
+        Statement statement = admin.createStatement()) {
+      admin.setNetworkTimeout(Runnable::run, 60_000);
+      statement.execute("DROP DATABASE pmesh WITH (FORCE)");
+    }
+    first.keeper.kill();
+    first.keeper.start();
+    awaitServing(nodes);
+    String name = shard.primary(store).orElseThrow().name();
+    try (Connection admin = nodes.get(shard.indexOf(name)).server.control();
+        Statement statement = admin.createStatement()) {
+      statement.execute("CREATE DATABASE pmesh");
+    }
+    Node next = primary(nodes);
+    run(next, "CREATE SCHEMA pmesh; CREATE SEQUENCE pmesh.lease");
+    eventually(() -> run(next, "SELECT is_called FROM pmesh.lease").equals("t"));
+  }
+
   private void sayWhole(List<Node> some) throws IOException {
     eventually(() -> some.stream().allMatch(node -> node.server.reaches(node.server.address())));
     for (Node node : some) {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Each rule of an election, on a clock that the test moves. */
 class RulesTest {
   private static final Lineage OLD = new Lineage(1, 2, 3, "x");
+  private static final Holding NOTHING = Holding.nothing(Lineage.NONE);
   private static final int NOBODY = Standing.NOBODY;
 
   private long now;
@@ -50,18 +51,24 @@ class RulesTest {
     assertThat(coldStart(new Holding(4, 200, OLD, false, true), usual)).containsExactly(1L, 9L, 9L);
     Holding copied = new Holding(5, 200, OLD, true, false);
     assertThat(coldStart(copied, copied)).containsExactly(9L, 9L, 9L);
-    assertThat(coldStart(copied, Holding.NOTHING)).containsExactly(9L, 9L, 9L);
-    assertThat(coldStart(usual, Holding.NOTHING)).containsExactly(9L, 9L, 9L);
+    assertThat(coldStart(copied, NOTHING)).containsExactly(9L, 9L, 9L);
+    assertThat(coldStart(usual, NOTHING)).containsExactly(9L, 9L, 9L);
   }
 
   @Test
   void backupWithALongerLogLosesToACopyWithDataOfItsOwn() {
-    Holding backup = new Holding(5, 900, OLD, true, false);
+    Holding backup = new Holding(0, 900, OLD, true, false);
     assertThat(winner(backup, held(5, 100), held(5, 200))).isEqualTo(2);
-    assertThat(winner(backup, held(5, 100), Holding.NOTHING)).isEqualTo(1);
-    assertThat(winner(backup, Holding.NOTHING, Holding.NOTHING)).isZero();
-    // Two folders that were moved may be the only ones with a commit.
-    assertThat(winner(held(5, 100), backup, backup)).isEqualTo(1);
+    assertThat(winner(backup, held(5, 100), NOTHING)).isEqualTo(1);
+    assertThat(winner(backup, NOTHING, NOTHING)).isZero();
+  }
+
+  @Test
+  void folderThatWasMovedCountsWithItsCommitsAndProvesNoLineage() {
+    Holding moved = new Holding(5, 900, OLD, true, false);
+    assertThat(winner(held(5, 100), moved, moved)).isEqualTo(1);
+    assertThat(winner(held(5, 100), moved, NOTHING)).isEqualTo(1);
+    assertThat(coldStart(moved, held(5, 100))).containsExactly(1L, 9L, 9L);
   }
 
   @Test

@@ -1,0 +1,40 @@
+package dev.pmesh.local.keeper;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+
+/**
+ * The newest term of which a data folder may have records. It lies in the folder, and so goes along
+ * with a backup or a move, where the {@link Ledger} beside it may be another's.
+ */
+final class TermFile {
+  private static final String NAME = "pmesh_term";
+
+  private TermFile() {}
+
+  /** Gives 0 if it is absent or torn. */
+  static long read(Path data) throws IOException {
+    Path file = data.resolve(NAME);
+    return Files.exists(file)
+        ? Objects.requireNonNullElse(Longs.tryParse(Files.readString(file).strip()), 0L)
+        : 0;
+  }
+
+  static void write(Path data, long term) throws IOException {
+    if (read(data) != term) {
+      Path file = data.resolve(NAME);
+      Files.writeString(file, term + "\n", CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+      // A rewind overwrites it, perhaps as another user. No third can enter the folder.
+      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw-rw-"));
+    }
+  }
+}
