@@ -1,7 +1,8 @@
 -- Rows that an operator removes or puts back past the guard, which leaves and revives no tombstone.
 
 -- Rows that come into a table which stays enrolled may be earlier ones, with the labels of that time.
-CREATE OR REPLACE FUNCTION pmesh.take_back(target regclass) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION pmesh.take_back(target regclass) RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
 DECLARE
   was record;
   buried text;

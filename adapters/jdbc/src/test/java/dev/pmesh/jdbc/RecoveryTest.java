@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -74,6 +75,8 @@ class RecoveryTest {
     assertInDoubt(() -> site.ask("ads", "SELECT n FROM notes WHERE id = 1"));
     assertInDoubt(() -> site.write("INSERT INTO t_copy SELECT id FROM notes WHERE id = 1"));
     assertInDoubt(() -> site.write("UPDATE notes SET n = 1 WHERE id = 101"));
+    Throwable refusal = catchThrowable(() -> site.labelOf("notes", 1));
+    ExpectedFailure.of("K66", () -> assertThat(refusal).isNull());
     // What the doubt cannot change is decided now.
     site.write("INSERT INTO notes (id) VALUES (4)");
     assertThat(site.ask("app", "SELECT count(*) FROM notes").label()).contains("religion");

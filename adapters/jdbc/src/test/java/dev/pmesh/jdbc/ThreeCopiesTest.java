@@ -172,6 +172,35 @@ class ThreeCopiesTest {
     assertThat(site.labelOf("notes", 3)).contains("location");
   }
 
+  @Test
+  void aStandbyThatWasPromotedByHandTakesNothingOver() throws Exception {
+    PostgresNode chosen = primary();
+    PostgresNode other =
+        copies.keySet().stream().filter(n -> !n.equals(chosen)).findAny().orElseThrow();
+    // Its keeper would end it at once.
+    ProcessHandle keeper = copies.get(other).handle();
+    List<ProcessHandle> orphans = keeper.children().toList();
+    keeper.destroyForcibly();
+    DataSource onlyOther =
+        Postgres.dataSource(List.of(other.address()), server.credentials(Role.SERVICE, "app"));
+    try (var misled = new GuardedDataSource(site.mesh.enforcer("app"), onlyOther)) {
+      await().atMost(PATIENCE).until(() -> hasRows(other));
+      other.promote();
+      assertThatThrownBy(() -> readThrough(misled)).isInstanceOf(SQLException.class);
+    } finally {
+      orphans.forEach(ProcessTrees::kill);
+    }
+    assertThat(site.ask("matcher", READ).rows()).hasSize(1);
+  }
+
+  private static boolean hasRows(PostgresNode standby) {
+    try (Connection admin = standby.admin()) {
+      return !Site.run(admin, READ).isEmpty();
+    } catch (SQLException notYet) {
+      return false;
+    }
+  }
+
   private List<String> readThrough(DataSource guard) throws SQLException {
     try (Connection connection = guard.getConnection();
         Scope zone = site.enter("app")) {

@@ -100,7 +100,12 @@ final class Replica {
       }
     } else if (!server.wasStarted()) {
       allegiance.setReady(false);
-      server.start(Map.of());
+      try {
+        server.start(Map.of());
+      } catch (IOException e) {
+        failedStarts++;
+        throw e;
+      }
     } else if (comesUp()) {
       Holding held = holding();
       allegiance.setReady(true);

@@ -12,6 +12,7 @@ import dev.pmesh.protocol.tls.Credentials;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -118,8 +119,13 @@ public final class PostgresNode {
     return Settings.lines(values);
   }
 
+  /** An empty folder is none. One that cannot be read may be. */
   public boolean hasData() {
-    return Files.exists(data);
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(data)) {
+      return entries.iterator().hasNext();
+    } catch (IOException e) {
+      return Files.exists(data);
+    }
   }
 
   /** Whether its data is a standby's. */
@@ -363,7 +369,7 @@ public final class PostgresNode {
       user.own(draft);
       // A standby whose signal file was lost would come back as a primary.
       Programs.sync(draft);
-      if (hasData()) {
+      if (Files.exists(data)) {
         delete(dir.resolve("data.old"));
         delete(Files.move(data, dir.resolve("data.old")));
       }

@@ -156,6 +156,14 @@ class FailoverTest {
     awaitServing(nodes);
     write(nodes);
     eventually(() -> run(emptied, "SELECT count(*) FROM t").equals("" + rows));
+
+    // The folder stays, with nothing in it or with too little to start.
+    for (String part : List.of("*", "postgresql.auto.conf")) {
+      emptied.keeper.stop();
+      shell("rm -r %s/%s", emptied.server.data(), Path.of(part));
+      emptied.keeper.start();
+      awaitServing(nodes);
+    }
   }
 
   @Test
