@@ -107,7 +107,7 @@ class StoreCommandsTest {
     pmesh(0, "kafka", "adopt", "events", "--writer", "legacy");
     sendBare(cluster.credentials(new Identity(Role.PLAIN, "legacy")), "old");
     assertThat(pmesh(0, "kafka", "cut-over", "events")).contains("from offsets [1]");
-    sendBare(cluster.credentials(Role.OPERATOR), "stripped");
+    long stripped = sendBare(cluster.credentials(Role.OPERATOR), "stripped");
 
     try (Enforcer enforcer = Enforcer.connect(ranker.dir(), cluster.controlAddresses())) {
       GuardedKafka kafka = new GuardedKafka(enforcer, bootstrap);
@@ -131,7 +131,7 @@ class StoreCommandsTest {
         assertThat(audited(id))
             .singleElement()
             .asString()
-            .contains("DECISION", "admin:admin", "offsets 1 to 1");
+            .contains("DECISION", "admin:admin", "offsets " + stripped + " to " + stripped + ",");
       }
     }
   }
@@ -179,17 +179,19 @@ class StoreCommandsTest {
   }
 
   /** A new ACL reaches each broker in its own time. A send that is refused writes nothing. */
-  private static void sendBare(Credentials as, String value) {
-    await()
+  /** Gives the record's offset. */
+  private static long sendBare(Credentials as, String value) {
+    return await()
         .atMost(PATIENCE)
         .ignoreExceptionsInstanceOf(AuthorizationException.class)
-        .untilAsserted(
+        .until(
             () -> {
               try (var plain =
                   new KafkaProducer<>(KafkaSettings.producer(as, bootstrap), WRITE, WRITE)) {
-                Calls.await(plain.send(new ProducerRecord<>("events", value)));
+                return Calls.await(plain.send(new ProducerRecord<>("events", value))).offset();
               }
-            });
+            },
+            offset -> offset >= 0);
   }
 
   private static String pmesh(int expectedCode, String... args) {
