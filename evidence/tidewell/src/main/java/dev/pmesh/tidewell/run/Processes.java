@@ -134,9 +134,15 @@ final class Processes {
     return dead;
   }
 
+  /** While the audit still runs, so that it gets each enforcer's last counts. */
   void stopServices() {
+    stop(Spot.Kind.SERVICES);
+    stop(Spot.Kind.ENGINES);
+  }
+
+  private void stop(Spot.Kind kind) {
     nodes.values().stream()
-        .filter(node -> node.spot().kind() == Spot.Kind.SERVICES)
+        .filter(node -> node.spot().kind() == kind)
         .map(
             node ->
                 CompletableFuture.runAsync(node.child()::stop, task -> new Thread(task).start()))

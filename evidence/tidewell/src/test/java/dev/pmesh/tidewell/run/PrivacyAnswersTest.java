@@ -173,8 +173,7 @@ class PrivacyAnswersTest {
         .flatExtracting(CopiesView.Stores::names)
         .containsExactlyInAnyOrderElementsOf(
             reached.stream().filter(name -> policy.destination(name).kind().isStore()).toList());
-    // A run ends by killing the query engine, and stops everything else in order.
-    assertThat(copies.gaps()).singleElement().asString().startsWith(PolicyText.ENGINE);
+    assertThat(copies.gaps()).as("every enforcer was stopped in order").isEmpty();
     assertThatThrownBy(() -> admin.apply(candidate)).hasMessageContainingAll("activity", "tastes");
   }
 
