@@ -3,6 +3,7 @@ package dev.pmesh.kafka;
 import static dev.pmesh.kafka.admin.Calls.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.local.kafka.LocalKafka;
 import dev.pmesh.pki.Authority;
@@ -28,6 +29,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.awaitility.Awaitility;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Three real brokers lose the one that leads their controllers, while clients use them. */
 class BrokerFailoverTest {
   private static final Duration LONG = Duration.ofMinutes(3);
+  private static final Duration SHORT = Duration.ofSeconds(8);
   private static final String TOPIC = "events";
   private static final int PARTITIONS = 3;
   private static final int HOUR_MILLIS = 3_600_000;
@@ -79,9 +82,31 @@ class BrokerFailoverTest {
         // Kafka's own timeouts would have got there too, and only later.
         assertThat(logs(kafka))
             .contains("Node " + killed + " led the controllers", "Fencing broker " + killed);
+
+        int alone = (killed + 1) % 3;
+        int other = (killed + 2) % 3;
+        assertThat(answers(operator, kafka, alone, LONG)).isTrue();
+        kafka.broker(other).pause();
+        // For all it can tell, the other two have given its partitions to each other.
+        Awaitility.await().atMost(LONG).until(() -> !answers(operator, kafka, alone, SHORT));
+        kafka.broker(other).resume();
+        assertThat(answers(operator, kafka, alone, LONG)).isTrue();
+        write(producer);
+        catchUp(reader);
+        assertThat(logs(kafka)).contains("no news from the controllers");
       } finally {
         producer.close(Duration.ZERO);
       }
+    }
+  }
+
+  private static boolean answers(Credentials operator, LocalKafka kafka, int node, Duration limit) {
+    String address = Splitter.on(',').splitToList(kafka.bootstrap()).get(node);
+    StringDeserializer text = new StringDeserializer();
+    try (var client = new KafkaConsumer<>(KafkaSettings.reader(operator, address), text, text)) {
+      return !client.partitionsFor(TOPIC, limit).isEmpty();
+    } catch (TimeoutException e) {
+      return false;
     }
   }
 

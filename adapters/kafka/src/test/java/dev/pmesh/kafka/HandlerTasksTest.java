@@ -318,12 +318,16 @@ class HandlerTasksTest extends KafkaScenario {
   @Test
   void aLibrarysOwnPoolIsWaitedForToo() {
     var netty = new DefaultEventExecutorGroup(1);
-    try (Scope scope = zone("worker");
-        Attempt call = new Attempt(scope.zone(), null, false, tasks)) {
-      netty.execute(free::join);
+    try {
+      Attempt call;
+      try (Scope scope = zone("worker")) {
+        call = new Attempt(scope.zone(), null, false, tasks);
+        netty.execute(free::join);
+      }
       assertThat(call.isConfirmed()).isFalse();
       free.complete(null);
-      until(call::isConfirmed);
+      netty.submit(() -> {}).syncUninterruptibly();
+      assertThat(call.isConfirmed()).isTrue();
     } finally {
       netty.shutdownGracefully();
     }

@@ -60,6 +60,7 @@ public final class BrokerMain {
     format(cluster, index, logs);
     GroupCommit commit = GroupCommit.start(logs);
     MarkerHook.install();
+    Withdrawal.install();
     StatusPort status = new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs));
     status.listen();
     KafkaConfig config =
@@ -90,6 +91,9 @@ public final class BrokerMain {
     DiskAge.release(logs);
     node.broker().startup();
     status.reached(Stage.SERVING);
+    if (cluster.brokers().size() > 1) {
+      Fitness.watch(node, controller);
+    }
     node.broker().awaitShutdown();
   }
 

@@ -55,6 +55,10 @@ final class LocalController {
     return raft.logEndOffset();
   }
 
+  long committed() {
+    return raft.highWatermark().orElse(-1);
+  }
+
   MetadataImage image() {
     return server.metadataCache().currentImage();
   }
@@ -138,7 +142,7 @@ final class LocalController {
         new RequestHeaderData(), KafkaPrincipal.ANONYMOUS, OptionalLong.empty());
   }
 
-  private static Field field(Class<?> owner, String name) {
+  static Field field(Class<?> owner, String name) {
     try {
       Field field = owner.getDeclaredField(name);
       field.setAccessible(true);

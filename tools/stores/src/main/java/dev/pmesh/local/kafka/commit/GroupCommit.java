@@ -2,6 +2,7 @@ package dev.pmesh.local.kafka.commit;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
@@ -59,6 +60,11 @@ public final class GroupCommit implements AutoCloseable {
   /** For the hooks. Returns once every append so far is durable. */
   public static void awaitAll() {
     Objects.requireNonNull(current).journal.awaitAll();
+  }
+
+  /** How long appends have been waiting for the disk's present sync. */
+  public Duration diskWait() {
+    return journal.diskWait();
   }
 
   /** Call it after the broker has stopped. */

@@ -5,9 +5,11 @@ import dev.pmesh.local.kafka.commit.Group.Segment;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers entries into numbered groups, which one thread writes and syncs in order. While a group
@@ -35,6 +37,7 @@ final class Journal implements Closeable {
   private boolean closing;
   private volatile long lastUsed;
   private volatile long lastDurable;
+  private volatile @Nullable Long writingSince;
 
   /**
    * @param onFailure is told when the disk fails. No later group becomes durable, since after a
@@ -105,6 +108,12 @@ final class Journal implements Closeable {
     }
   }
 
+  /** How long the disk has had the group that is being written. */
+  Duration diskWait() {
+    Long since = writingSince;
+    return since == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - since);
+  }
+
   private void hurry() {
     hurried = true;
     work.signal();
@@ -116,7 +125,9 @@ final class Journal implements Closeable {
       while (group.entries() > 0) {
         long pace = Math.min(MOST_PACE_NANOS, group.entries() * PACE_NANOS_AN_ENTRY);
         long next = System.nanoTime() + pace;
+        writingSince = System.nanoTime();
         files.write(group);
+        writingSince = null;
         markDurable();
         group = exchange(group, next);
       }

@@ -27,7 +27,7 @@ final class KafkaHooks {
   /**
    * To move to another version, check in its source that {@code LocalLog} has no new way to write,
    * cut or move the active segment, that a leader has no new way to raise its high watermark, and
-   * that {@code MarkerHook} still fits.
+   * that {@code MarkerHook} and {@code Withdrawal} still fit.
    */
   private static final String KAFKA = "4.4.0";
 

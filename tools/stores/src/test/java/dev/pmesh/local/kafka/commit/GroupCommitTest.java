@@ -94,6 +94,19 @@ class GroupCommitTest {
   }
 
   @Test
+  void aSyncThatHangsShowsUntilItEnds() throws Exception {
+    GroupCommit commit = start();
+    Replica log = open("node", 0);
+    assertThat(commit.diskWait()).isZero();
+    disk.turning = new CompletableFuture<>();
+    log.append("record");
+    await().atMost(Duration.ofMinutes(1)).until(() -> commit.diskWait().toMillis() > 100);
+    disk.turning.complete(null);
+    log.acknowledge();
+    assertThat(commit.diskWait()).isZero();
+  }
+
+  @Test
   void aDeletedTopicsRecordsDoNotReachTheNextOfItsName() throws Exception {
     start();
     Replica deleted = open("node", 0);

@@ -1,0 +1,55 @@
+package dev.pmesh.local.kafka;
+
+import static net.bytebuddy.matcher.ElementMatchers.named;
+
+import java.lang.reflect.Field;
+import java.util.Map;
+import kafka.network.RequestChannel;
+import kafka.server.BlockingSend;
+import kafka.server.BrokerServer;
+import net.bytebuddy.asm.Advice;
+import org.apache.kafka.network.Request;
+import org.apache.kafka.server.BrokerLifecycleManager;
+
+/**
+ * Takes a running broker out of service, and puts it back. Meanwhile it closes the connection of
+ * each request, so that clients ask another broker, and its heartbeats ask to be fenced. Public for
+ * the code that it puts into Kafka.
+ */
+public final class Withdrawal {
+  private static volatile boolean withdrawn;
+
+  private Withdrawal() {}
+
+  static void install() {
+    KafkaClasses kafka = new KafkaClasses();
+    kafka.define(
+        BlockingSend.class,
+        kafka.edit("kafka.server.KafkaApis").visit(Advice.to(Handle.class).on(named("handle"))));
+  }
+
+  static void set(BrokerServer broker, boolean out) {
+    withdrawn = out;
+    BrokerLifecycleManager heartbeats = broker.lifecycleManager();
+    Field ready = LocalController.field(BrokerLifecycleManager.class, "readyToUnfence");
+    heartbeats.eventQueue().append(() -> ready.setBoolean(heartbeats, !out));
+  }
+
+  /** For the hook. */
+  public static boolean turnsAway(RequestChannel channel, Request request) {
+    boolean out = withdrawn;
+    if (out) {
+      channel.closeConnection(request, Map.of());
+    }
+    return out;
+  }
+
+  private static final class Handle {
+    @Advice.OnMethodEnter(skipOn = Advice.OnNonDefaultValue.class)
+    static boolean enter(
+        @Advice.FieldValue("requestChannel") RequestChannel channel,
+        @Advice.Argument(0) Request request) {
+      return turnsAway(channel, request);
+    }
+  }
+}
