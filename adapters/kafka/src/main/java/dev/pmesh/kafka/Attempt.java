@@ -51,6 +51,10 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   private final Errands errands;
   private boolean aborted;
   private int pending;
+
+  /** The callbacks of sends that are yet to run. They may hand on tasks. */
+  private int callbacks;
+
   private boolean returned;
   private volatile boolean finished;
   private Outcome outcome = Outcome.UNDONE;
@@ -102,8 +106,7 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   }
 
   private synchronized boolean tryFinish() {
-    finished =
-        (transactions == null && !tasks.expectsState()) || !errands.remain(tasks.inCallNanos);
+    finished = (transactions == null && !tasks.expectsState()) || tasksHaveEnded();
     returned = finished;
     return finished;
   }
@@ -122,7 +125,7 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   }
 
   synchronized boolean hasTasks() {
-    return errands.remain(Tasks.LIMIT.toNanos());
+    return callbacks > 0 || errands.remain(Tasks.LIMIT.toNanos());
   }
 
   /** For a thread that keeps the consumer from polling meanwhile. */
@@ -130,8 +133,13 @@ final class Attempt implements AutoCloseable, Errand.Sender {
     await(this::tasksHaveEnded);
   }
 
+  /** For a thread that may be the very one which is to run a send's callback. */
+  void awaitTasksUntil(long deadlineNanos) {
+    await(() -> tasksHaveEnded() || System.nanoTime() - deadlineNanos > 0);
+  }
+
   private synchronized boolean tasksHaveEnded() {
-    return !errands.remain(tasks.inCallNanos);
+    return callbacks == 0 && !errands.remain(tasks.inCallNanos);
   }
 
   /** Nobody tells when a task ends. */
@@ -145,11 +153,13 @@ final class Attempt implements AutoCloseable, Errand.Sender {
     }
   }
 
-  synchronized void sending() {
+  synchronized void sending(Output output) {
     pending++;
+    callbacks += output.hasCallback() ? 1 : 0;
   }
 
   synchronized void answered(Output output) {
+    callbacks -= output.hasCallback() ? 1 : 0;
     if (output.unheardFailure() != null) {
       failed = plus(failed, output);
     }

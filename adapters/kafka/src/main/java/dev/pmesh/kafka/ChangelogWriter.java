@@ -3,6 +3,7 @@ package dev.pmesh.kafka;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ final class ChangelogWriter implements AutoCloseable {
   private final String id;
   private @Nullable GuardedProducer<byte[], byte[]> producer;
   private boolean closed;
+
+  /** The poll after which the group last turned the owner down. */
+  private long turnedDownAt = -1;
 
   ChangelogWriter(GuardedKafka kafka, TopicPartition log) {
     this.kafka = kafka;
@@ -41,12 +45,26 @@ final class ChangelogWriter implements AutoCloseable {
    * Takes the id, which ends its last transaction, and gives the partition's end. Membership is
    * checked after the id is taken, so a later owner takes it later still.
    *
-   * @throws org.apache.kafka.clients.consumer.CommitFailedException if the group has moved on
+   * @throws CommitFailedException if the group has moved on
    */
   long claim() {
     if (closed) {
       throw new IllegalStateException("the state of " + log + " is closed");
     }
+    long polls = owner == null ? 0 : owner.polls();
+    if (polls == turnedDownAt) {
+      // Taking the id to ask again would fence the new owner.
+      throw new CommitFailedException();
+    }
+    try {
+      return takeId();
+    } catch (CommitFailedException formerOwner) {
+      turnedDownAt = polls;
+      throw formerOwner;
+    }
+  }
+
+  private long takeId() {
     release();
     var fresh = kafka.ownProducer(id, Map.of());
     producer = fresh;

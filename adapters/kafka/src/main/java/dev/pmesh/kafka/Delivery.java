@@ -228,15 +228,22 @@ final class Delivery<K, V> implements AutoCloseable {
       lanes.tasks.pass(attempt);
       return true;
     }
-    // If an earlier input has to come again, so does this one, and it must not count twice.
+    if (!awaitEarlierCalls()) {
+      return false;
+    }
+    attempt.confirm();
+    return drafts.isEmpty()
+        || Transaction.run(lanes, lanes.stateWriter(), attempt, batch, () -> true);
+  }
+
+  /** If an earlier input has to come again, so does this one, and it must not count twice. */
+  private boolean awaitEarlierCalls() {
     while (!lanes.unconfirmed.await(OUTPUT_WAIT)) {
       if (lanes.unconfirmed.failed() != null || lanes.isClosing()) {
         return false;
       }
     }
-    attempt.confirm();
-    return drafts.isEmpty()
-        || Transaction.run(lanes, lanes.stateWriter(), attempt, batch, () -> true);
+    return true;
   }
 
   private boolean mayGoOnBefore(Attempt unconfirmed) {
@@ -315,8 +322,12 @@ final class Delivery<K, V> implements AutoCloseable {
       first.lane.unsendableAt = first.raw.offset();
       return false;
     }
+    boolean withOffset = parking.hasTransactions() && !lanes.unconfirmed.awaitsCommit();
+    if (withOffset && !awaitEarlierCalls()) {
+      return false;
+    }
     try (Scope scope = attempt.zone.bind()) {
-      parking.park(first, failure);
+      parking.park(first, failure, withOffset);
     }
     return true;
   }

@@ -74,14 +74,23 @@ final class Lanes implements AutoCloseable {
    * before each such transaction.
    */
   GuardedProducer<?, ?> stateWriter() {
+    awaitCommit();
     try {
-      if (committing) {
-        commitNow(); // Waits for the one under way, which could else move the offsets back.
-      }
       if (stateWriter == null) {
         stateWriter = kafka.ownProducer(GuardedKafka.newTransactionalId(), Map.of());
       }
       return stateWriter;
+    } catch (KafkaException e) {
+      throw Transaction.Failed.forNow(e);
+    }
+  }
+
+  /** Waits for a commit that is under way, which could else move a transaction's offsets back. */
+  void awaitCommit() {
+    try {
+      if (committing) {
+        commitNow();
+      }
     } catch (KafkaException e) {
       throw Transaction.Failed.forNow(e);
     }

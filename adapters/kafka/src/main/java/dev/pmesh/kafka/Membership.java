@@ -1,5 +1,6 @@
 package dev.pmesh.kafka;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ final class Membership {
 
   private final Clients clients;
   final Tasks tasks;
+  private final AtomicLong polls = new AtomicLong();
   private volatile ConsumerGroupMetadata place;
 
   Membership(Clients clients, ConsumerGroupMetadata place, Tasks tasks) {
@@ -26,7 +28,13 @@ final class Membership {
   /** Call on the consumer's thread, after each poll. */
   void renew(ConsumerGroupMetadata now) {
     place = now;
+    polls.incrementAndGet();
     OF_THREAD.set(this);
+  }
+
+  /** What the group has said of this member holds until this rises. */
+  long polls() {
+    return polls.get();
   }
 
   /** As of the last poll. The group's coordinator turns it down once the partitions have moved. */

@@ -31,6 +31,7 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
   private final Zone zone;
   private final @Nullable Callback callback;
   private @Nullable Attempt attempt;
+  private boolean inTransaction;
   private volatile @Nullable Future<RecordMetadata> sent;
   private volatile @Nullable Exception unheard;
 
@@ -62,9 +63,10 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
    */
   void send(
       Producer<byte[], byte[]> wire, ProducerRecord<byte[], byte[]> record, boolean inTransaction) {
-    attempt = inTransaction ? null : Attempt.of(zone);
+    this.inTransaction = inTransaction;
+    attempt = inTransaction && callback == null ? null : Attempt.of(zone);
     if (attempt != null) {
-      attempt.sending();
+      attempt.sending(this);
     }
     try {
       sent = wire.send(record, this);
@@ -77,7 +79,7 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
 
   @Override
   public void onCompletion(RecordMetadata metadata, @Nullable Exception failure) {
-    if (failure != null) {
+    if (failure != null && !inTransaction) {
       unheard = failure;
     }
     try {
@@ -110,6 +112,10 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
     if (waiting != null) {
       waiting.answered(this);
     }
+  }
+
+  boolean hasCallback() {
+    return callback != null;
   }
 
   /** A failure that {@code get} has thrown is the sender's to deal with. A callback only hears. */

@@ -45,19 +45,29 @@ final class Parking implements AutoCloseable {
 
   private final Lanes lanes;
   private final GuardedProducer<byte[], byte[]> producer;
+  private final boolean transactional;
   private final @Nullable String retryTopic;
   private final int retries;
   private final String deadLetterTopic;
 
   Parking(Lanes lanes, @Nullable String retryTopic, int retries, String deadLetterTopic) {
     this.lanes = lanes;
+    this.transactional = lanes.transactions != null || retryTopic != null;
     this.producer =
-        lanes.transactions == null
-            ? lanes.kafka.producer(new ByteArraySerializer(), new ByteArraySerializer(), SETTINGS)
-            : lanes.kafka.ownProducer(GuardedKafka.newTransactionalId(), SETTINGS);
+        transactional
+            ? lanes.kafka.ownProducer(GuardedKafka.newTransactionalId(), SETTINGS)
+            : lanes.kafka.producer(new ByteArraySerializer(), new ByteArraySerializer(), SETTINGS);
     this.retryTopic = retryTopic;
     this.retries = retries;
     this.deadLetterTopic = deadLetterTopic;
+  }
+
+  /**
+   * Whether a letter can be committed with its input's offset. Otherwise a crash leaves both to be
+   * handled, so that a retry would count twice in keyed state.
+   */
+  boolean hasTransactions() {
+    return transactional;
   }
 
   /**
@@ -88,8 +98,10 @@ final class Parking implements AutoCloseable {
   /**
    * Sends in the failed handler's zone, whose label covers the error text too. The send is checked
    * like any other; if it is blocked the record stays where it is, and is not lost.
+   *
+   * @param withOffset whether to commit past the record, which needs all earlier ones to be done
    */
-  void park(Fetched record, Exception failure) {
+  void park(Fetched record, Exception failure, boolean withOffset) {
     int failures = noted(record.raw, FAILURES).map(Ints::tryParse).orElse(0) + 1;
     String topic = retryTopic != null && failures <= retries ? retryTopic : deadLetterTopic;
     ConsumerRecord<byte[], byte[]> raw = record.raw;
@@ -98,35 +110,40 @@ final class Parking implements AutoCloseable {
           new ProducerRecord<>(topic, null, raw.key(), raw.value(), raw.headers()),
           record,
           failure,
-          failures);
+          failures,
+          withOffset);
     } catch (RecordTooLargeException | RecordBatchTooLargeException e) {
       // A pointer. No handler could take it for the record, so it passes the retry topic by.
       byte[] place = record.reference().getBytes(UTF_8);
       var pointer = new ProducerRecord<>(deadLetterTopic, place, new byte[0]);
       pointer.headers().add(OMITTED, place);
-      send(pointer, record, failure, failures);
+      send(pointer, record, failure, failures, withOffset);
     }
   }
 
   private void send(
-      ProducerRecord<byte[], byte[]> copy, Fetched record, Exception failure, int failures) {
+      ProducerRecord<byte[], byte[]> copy,
+      Fetched record,
+      Exception failure,
+      int failures,
+      boolean withOffset) {
     Headers headers = copy.headers();
     set(headers, FAILURES, Integer.toString(failures));
     set(headers, ERROR, Ascii.truncate(failure.toString(), MAX_ERROR_CHARS, "..."));
     set(headers, ORIGIN, noted(record.raw, ORIGIN).orElseGet(record::reference));
     set(headers, TIMESTAMP, noted(record.raw, TIMESTAMP).orElse("" + record.raw.timestamp()));
-    if (lanes.transactions == null) {
+    if (!transactional) {
       Calls.await(producer.send(copy));
       return;
     }
-    // With the input's offset, or a crash would leave both the letter and the input to be handled.
+    lanes.awaitCommit();
     Attempt letter = new Attempt(Zone.current(), producer, true, lanes.tasks);
     letter.close();
     Transaction.run(
         lanes,
         producer,
         letter,
-        List.of(record),
+        withOffset ? List.of(record) : List.of(),
         () -> {
           Calls.await(producer.send(copy));
           return true;

@@ -144,8 +144,9 @@ final class Tasks {
   }
 
   void awaitPassed() {
+    long deadline = System.nanoTime() + inCallNanos;
     for (Attempt oldest = passed.peek(); oldest != null; oldest = passed.peek()) {
-      oldest.awaitTasks();
+      oldest.awaitTasksUntil(deadline);
       passed.remove(oldest);
     }
   }

@@ -31,6 +31,13 @@ final class Unconfirmed {
     calls.add(call);
   }
 
+  /**
+   * Whether any waits for a commit of the application's, which it may take a later call to make.
+   */
+  boolean awaitsCommit() {
+    return calls.stream().anyMatch(call -> call.attempt.awaitsCommit());
+  }
+
   boolean isFull() {
     return calls.size() >= MAX_CALLS;
   }

@@ -94,6 +94,13 @@ class BrokerFailoverTest {
         write(producer);
         catchUp(reader);
         assertThat(logs(kafka)).contains("no news from the controllers");
+
+        // The last to stop has no controller to hand its partitions to.
+        for (int node : List.of(other, alone)) {
+          kafka.broker(node).handle().destroy();
+          Awaitility.await().atMost(Duration.ofMinutes(2)).until(() -> !kafka.broker(node).alive());
+          assertThat(kafka.folder(node).resolve("logs/.kafka_cleanshutdown")).exists();
+        }
       } finally {
         producer.close(Duration.ZERO);
       }

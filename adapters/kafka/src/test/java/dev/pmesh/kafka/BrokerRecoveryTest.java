@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.local.Ports;
 import dev.pmesh.local.kafka.LocalKafka;
@@ -140,6 +141,31 @@ class BrokerRecoveryTest {
     kafka.broker(1 - leader).start();
     awaitBrokers(3);
     assertNothingLost();
+  }
+
+  @Test
+  void twoLostDisksLoseWhatTheThirdHadMissed() throws Exception {
+    write("pair");
+    awaitInSync();
+    kafka.broker(2).kill();
+    write("pair");
+    List.of(0, 1).forEach(node -> kafka.broker(node).kill());
+    wipe(0);
+    wipe(1);
+    startAll();
+    awaitInSync();
+    try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
+      long stored =
+          Awaitility.await()
+              .atMost(LONG)
+              .ignoreExceptions()
+              .until(() -> brokers.ends(topics), ends -> true)
+              .values()
+              .stream()
+              .mapToLong(Long::longValue)
+              .sum();
+      ExpectedFailure.of("K5", () -> assertThat(stored).isEqualTo(acknowledged.size()));
+    }
   }
 
   @Test

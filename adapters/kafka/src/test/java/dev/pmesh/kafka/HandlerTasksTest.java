@@ -1,5 +1,6 @@
 package dev.pmesh.kafka;
 
+import static dev.pmesh.kafka.SharedBroker.WRITE;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -18,11 +19,14 @@ import java.util.TimerTask;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
@@ -110,6 +114,61 @@ class HandlerTasksTest extends KafkaScenario {
     free.complete(null);
     awaitCommitted(1);
     assertThat(values(broker.readRaw(out))).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anInputWaitsForATaskThatASendsCallbackHandsOn(boolean transactions) {
+    Map<String, Object> slow = Map.of("linger.ms", 500, "transaction.timeout.ms", 200_000);
+    var builder = consumer("worker", events);
+    var producer =
+        transactions ? transactional(slow) : closing(kafka("worker").producer(WRITE, WRITE, slow));
+    if (transactions) {
+      builder.transactions(producer);
+    }
+    emit("a");
+    closing(
+        builder.start(
+            record ->
+                producer.send(
+                    new ProducerRecord<>(out, "first"),
+                    (stored, failure) -> {
+                      pool.execute(() -> producer.send(new ProducerRecord<>(out, "second")));
+                      seen.add("stored");
+                    })));
+    expect(seen, "stored");
+    forAWhile(() -> committed() == 0);
+    forAWhile(() -> committed() == 0);
+    free.complete(null);
+    awaitCommitted(1);
+    assertThat(values(broker.readRaw(out))).containsExactly("first", "second");
+  }
+
+  @Test
+  void aTaskThatHasBegunIsWaitedForThoughItsFutureIsDone() {
+    var idle = Executors.newCachedThreadPool();
+    List<Function<Runnable, Future<?>>> ways =
+        List.of(idle::submit, task -> CompletableFuture.runAsync(task, idle));
+    try {
+      assertThat(ways)
+          .allMatch(
+              way ->
+                  isWaitedFor(
+                      new Tasks(Duration.ZERO, () -> false),
+                      () -> {
+                        var begun = new Phaser(2);
+                        Future<?> result =
+                            way.apply(
+                                () -> {
+                                  begun.arrive();
+                                  free.join();
+                                });
+                        begun.arriveAndAwaitAdvance();
+                        result.cancel(false);
+                      }));
+    } finally {
+      idle.shutdown();
+    }
   }
 
   @Test
@@ -347,6 +406,10 @@ class HandlerTasksTest extends KafkaScenario {
   }
 
   private boolean isWaitedFor(Runnable handler) {
+    return isWaitedFor(tasks, handler);
+  }
+
+  private boolean isWaitedFor(Tasks tasks, Runnable handler) {
     try (Scope scope = zone("worker");
         Attempt call = new Attempt(scope.zone(), null, false, tasks)) {
       handler.run();

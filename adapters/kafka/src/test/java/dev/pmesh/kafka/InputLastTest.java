@@ -61,6 +61,38 @@ class InputLastTest extends KafkaScenario {
   }
 
   @Test
+  void withoutTransactionsARetryIsCommittedWithItsInputAndAfterEarlierOutputs() {
+    String retry = broker.topic("retry", 1);
+    var stuck = closing(kafka("worker").producer(WRITE, WRITE, Map.of("linger.ms", 100_000)));
+    List.of("earlier", "fails", "next").forEach(this::emit);
+    closing(
+        consumer("worker", events)
+            .retries(retry, 1)
+            .deadLetters(broker.topic("dead", 1))
+            .start(
+                record -> {
+                  if (record.topic().equals(retry)) {
+                    return;
+                  }
+                  if (record.value().equals("earlier")) {
+                    stuck.send(new ProducerRecord<>(out, "receipt"));
+                  } else if (record.value().equals("fails")) {
+                    seen.add("failed");
+                    throw new IllegalStateException("later");
+                  } else {
+                    seen.add("from " + broker.stable(group("worker", events), events));
+                  }
+                }));
+    try {
+      until(() -> !seen.isEmpty());
+      forAWhile(() -> committed() == 0);
+    } finally {
+      stuck.flush();
+    }
+    expect(seen, "failed", "from 2");
+  }
+
+  @Test
   void aLetterThatIsTooLargeForItsTransactionIsParkedAsAPointer() {
     String dead = broker.topicOfAtMost(1000);
     emit(FailedOutputTest.noise(2000));
@@ -141,6 +173,7 @@ class InputLastTest extends KafkaScenario {
       case "submit" -> pool.submit(task);
       case "async" -> CompletableFuture.runAsync(task, pool);
       case "callback" -> free.thenRun(task);
+      case "complete" -> new CompletableFuture<>().completeAsync(() -> run(task), pool);
       case "thread" ->
           new Thread(
                   () -> {
@@ -150,6 +183,11 @@ class InputLastTest extends KafkaScenario {
               .start();
       default -> wrapped.add(Zone.current().wrap(task));
     }
+  }
+
+  private static boolean run(Runnable task) {
+    task.run();
+    return true;
   }
 
   private void startSendingLate(ConsumerBuilder<String, String> builder, String way) {
@@ -172,7 +210,7 @@ class InputLastTest extends KafkaScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"execute", "submit", "async", "callback", "wrap"})
+  @ValueSource(strings = {"execute", "submit", "async", "callback", "wrap", "complete"})
   void anInputWaitsForATaskThatHasYetToSend(String way) {
     startSendingLate(consumer("worker", events), way);
     forAWhile(() -> committed() == 0);

@@ -81,6 +81,10 @@ class StateOwnerTest extends KafkaScenario {
     }
   }
 
+  private long logEnd() {
+    return broker.brokers.ends(List.of(log)).get(new TopicPartition(log, 0));
+  }
+
   private void put(Counter member, String value) {
     try (Scope timer = zone("worker")) {
       member.states.get(0).put("timer", value);
@@ -146,6 +150,12 @@ class StateOwnerTest extends KafkaScenario {
     awaitCommitted(1);
 
     assertThatThrownBy(() -> put(former, "late")).isInstanceOf(RefusedException.class);
+    // Each try that reached the brokers would fence the heir, and leave a probe in the log.
+    long end = logEnd();
+    assertThatThrownBy(() -> put(former, "later")).isInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> put(former, "later")).isInstanceOf(RefusedException.class);
+    // The marker of the first try may have been on its way.
+    assertThat(logEnd()).isLessThanOrEqualTo(end + 1);
     assertThat(rebuilt("timer")).isEqualTo("in time []");
     put(heir, "the heir's");
     assertThat(rebuilt("timer")).isEqualTo("the heir's []");

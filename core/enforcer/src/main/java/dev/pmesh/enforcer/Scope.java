@@ -124,6 +124,7 @@ public final class Scope implements AutoCloseable {
   /** Has closing this scope end an errand. */
   Scope running(@Nullable Errand errand) {
     this.errand = errand;
+    Errand.start(errand);
     return this;
   }
 

@@ -1,6 +1,7 @@
 package dev.pmesh.local.kafka;
 
 import dev.pmesh.local.kafka.commit.GroupCommit;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
@@ -16,6 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /** Kafka's controller and broker, which unlike in {@link KafkaRaftServer} can start apart. */
 record KafkaNode(ControllerServer controller, BrokerServer broker, GroupCommit commit) {
+  /** The last node to stop has no controller, and Kafka would wait five minutes for one. */
+  private static final Duration HAND_OVER = Duration.ofSeconds(5);
 
   static KafkaNode of(KafkaConfig config, GroupCommit commit) {
     var folders =
@@ -39,7 +42,7 @@ record KafkaNode(ControllerServer controller, BrokerServer broker, GroupCommit c
 
   /** The broker goes first, since it needs the controller to hand over its partitions. */
   void stop() {
-    broker.shutdown();
+    broker.shutdown(HAND_OVER);
     commit.close();
     controller.shutdown();
   }

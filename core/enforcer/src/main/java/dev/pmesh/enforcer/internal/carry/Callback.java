@@ -43,7 +43,11 @@ abstract class Callback {
 
   /** Null if the thread is in the right zone already, as it is for most stages. */
   final @Nullable Scope enter() {
-    Scope scope = tenure == Tenure.CALLBACK && custody.isBound() ? null : custody.resume(tenure);
+    // An errand of its own, since a timeout can end the stage while this runs.
+    Scope scope =
+        tenure == Tenure.CALLBACK && custody.isBound()
+            ? null
+            : custody.forTask(this).resume(tenure);
     custody.raise(outcome.settle(), Futures.ORIGIN);
     return scope;
   }

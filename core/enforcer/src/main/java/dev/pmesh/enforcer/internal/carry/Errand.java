@@ -13,6 +13,7 @@ public final class Errand {
   }
 
   private volatile @Nullable Future<?> result;
+  private volatile boolean started;
   private volatile boolean ended;
 
   private Errand(@Nullable Future<?> result) {
@@ -27,6 +28,13 @@ public final class Errand {
     Errand errand = new Errand(task instanceof Future<?> future ? future : null);
     sender.sentOn(errand);
     return errand;
+  }
+
+  /** From now on only {@link #end} ends it, as a task runs on after its future is cancelled. */
+  public static void start(@Nullable Errand errand) {
+    if (errand != null) {
+      errand.started = true;
+    }
   }
 
   public static void end(@Nullable Errand errand) {
@@ -52,6 +60,6 @@ public final class Errand {
   /** Whether the task has run, or was cancelled. One that is merely dropped is never over. */
   public boolean isOver() {
     Future<?> known = result;
-    return ended || (known != null && known.isDone());
+    return ended || (known != null && known.isDone() && !started);
   }
 }

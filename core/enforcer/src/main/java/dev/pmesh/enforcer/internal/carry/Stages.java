@@ -174,6 +174,13 @@ public final class Stages implements Weaving {
       }
       return callback;
     }
+
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Enter @Nullable Object callback, @Advice.This Object future) {
+      if (callback instanceof Callback) {
+        Errand unused = Errand.begin(Zone.find().orElse(null), future);
+      }
+    }
   }
 
   static final class Copy {
