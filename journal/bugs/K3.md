@@ -2,6 +2,8 @@
 
 **Found by.** It was a known limit at 175101c. An independent tester (a model) reproduced it.
 
+A second tester found kafka-input-committed-before-task and kafka-one-slow-task-ends-waiting in the first fix.
+
 **How it showed.** A kill lost 15 of 15 outputs that were to be sent by tasks.
 
 **Cause.** A call knew only of sends that had begun.
@@ -21,10 +23,14 @@ A task that was rejected, run by its caller, removed from its pool, or cancelled
 A task in a pool that is not the JDK's, such as Netty's, was never waited for, and now is.
 Guava's `ExecutionSequencer` needed no change. An excused task that sends through the consumer's transactional producer gets an error. It used to join a later call's transaction.
 
+The second tester lost outputs in four more ways, all mended. After one slow task, a full backlog gave up on all tasks; that shortcut is gone. A send's callback handed on a task
+after the call had found that it had none, so callbacks that are yet to run now count. `completeAsync` was not watched. And a future that was cancelled or timed out
+ended the wait while its task still ran.
+
 Still open: threads, queue items, periodic tasks and tasks of over 30 s are not waited for. Nothing tells a late one from an endless one.
 
 **Cost.** With transactions or state, tasks of different calls no longer overlap, and a delayed task holds up the consumer for its delay. Each task costs a stack trace.
 A rebalance waits up to 10 s for a dropped task, and then repeats those inputs.
 
-**Test.** `HandlerTasksTest`, and `InputLastTest.anInputWaitsForATaskThatHasYetToSend` and `aTaskThatNeverRunsHoldsUpTheCommitForALimitedTimeAndNoRecord`.
+**Test.** `HandlerTasksTest`, whose cases were seen to fail without the fix but for the one with Netty, and `InputLastTest.anInputWaitsForATaskThatHasYetToSend` and `aTaskThatNeverRunsHoldsUpTheCommitForALimitedTimeAndNoRecord`.
 `InputLastTest.anInputDoesNotWaitForAThread` is expected to fail.

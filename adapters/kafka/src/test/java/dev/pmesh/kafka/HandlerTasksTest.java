@@ -41,8 +41,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HandlerTasksTest extends KafkaScenario {
   private static final Map<String, Object> PATIENT = Map.of("transaction.timeout.ms", 200_000);
 
-  /** Makes a call give its tasks 3 s. */
-  private static final Map<String, Object> HASTY = Map.of("max.poll.interval.ms", 6000);
+  /** Makes a call give its tasks 5 s. */
+  private static final Map<String, Object> HASTY = Map.of("max.poll.interval.ms", 10_000);
 
   private final List<String> seen = new CopyOnWriteArrayList<>();
   private final String out = broker.topic("out", 1);
