@@ -8,6 +8,6 @@ Found by an independent tester (a model).
 
 **Fix.** If only one folder was put in place, any copy with data of its own outranks it.
 
-**Cost.** With two such folders the old order holds, since two that were moved may be the only ones with a commit.
+**What was wrong.** That rule lost commits, and was replaced: see [stale-copy-wins](stale-copy-wins.md).
 
-**Test.** `RulesTest.backupWithALongerLogLosesToACopyWithDataOfItsOwn`.
+**Test.** `RulesTest.backupWithALongerLogLosesToACopyWithDataOfItsOwn`, and `FailoverTest.folderThatWasMovedKeepsItsCommitsAndAStrangeOneDisplacesNone`.

@@ -10,6 +10,6 @@ Found by an independent tester (a model).
 
 **What was wrong on the way.** The obvious fix, to have enrolment ask the control plane, leaves out `Enrolment.enrol(connection, name)`, which Flyway's hook calls with no control plane. Having guards settle new tables was dropped too: earlier guards would not. A function that took a row of `pmesh.tables` was rewritten, as it would have kept `pg_restore --clean` of an earlier dump from dropping that table.
 
-**Cost.** A table that an operator drops, makes again and fills before enrolling it inherits the old label, since a dump from before enrolment looks the same. The schema gains a table, an index and a trigger. Rows copied into a table that stays enrolled are still not noticed (K61).
+**Cost.** A table that an operator drops, makes again and fills before enrolling it inherits the old label, since a dump from before enrolment looks the same. The schema gains a table, an index and a trigger.
 
 **Test.** `RestoredTablesTest`.

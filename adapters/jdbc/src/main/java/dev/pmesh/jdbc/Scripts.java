@@ -108,7 +108,7 @@ final class Scripts {
     Access access = Access.on(operator);
     if (access.run(FINISHED).isEmpty()) {
       throw new SQLException(
-          "the schema pmesh is from a restore that has not ended: wait for it, or restore again",
+          "the schema pmesh is from a restore that has not ended: wait for it, or run DROP SCHEMA pmesh CASCADE and restore again",
           "55000");
     }
     Roles.createGroups(operator);

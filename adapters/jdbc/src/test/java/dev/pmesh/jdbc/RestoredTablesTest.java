@@ -3,7 +3,9 @@ package dev.pmesh.jdbc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.postgres.Binaries;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Credentials;
@@ -226,6 +228,7 @@ class RestoredTablesTest extends OnDatabase {
     site.write("DELETE FROM notes WHERE id = 1");
     restore("-e");
     assertBlocked(() -> site.ask("ads", NOTE));
+    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 2").rows()).hasSize(1);
   }
 
   @Test
@@ -291,6 +294,21 @@ class RestoredTablesTest extends OnDatabase {
     enrolWithTheControlPlane();
     assertBlocked(() -> site.ask("ads", "SELECT name FROM members WHERE id = 1"));
     assertThat(site.ask("ads", "SELECT id FROM members WHERE id = 1").rows()).hasSize(1);
+  }
+
+  /** The function stands for those that an upgrade adds. */
+  @Test
+  void aDumpOfAnEarlierReleaseRestoresOverTheDatabase() throws Exception {
+    dump();
+    site.write(RAISE, "religion");
+    site.admin("CREATE FUNCTION pmesh.later() RETURNS int LANGUAGE sql AS 'SELECT 1'");
+    Throwable stop = catchThrowable(() -> restore("--clean", "--if-exists", "-e"));
+    ExpectedFailure.of("old-dump-stops-half-way", () -> assertThat(stop).isNull());
+
+    site.admin("DROP SCHEMA pmesh CASCADE");
+    restore("--clean", "--if-exists", "-e");
+    assertBlocked(() -> site.ask("ads", NOTE));
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
   }
 
   private void enrolWithTheControlPlane() throws SQLException {

@@ -1,0 +1,13 @@
+# `DROP DATABASE` brought down a primary under keepers
+
+Suspected by an independent tester (a model), and then shown by the test.
+
+**How it showed.** `DROP DATABASE pmesh WITH (FORCE)` had the keeper kill its server. By reading, once such a drop had committed, no keeper could have used its server again.
+
+**Cause.** Keepers did everything through that database.
+
+**Fix.** They work through `postgres`, and keep a second connection only for the lease, which may come and go.
+
+**Cost.** One more connection on each copy.
+
+**Test.** `FailoverTest.databaseCanBeDroppedAndMadeAgain`, which failed before the fix.
