@@ -1,11 +1,16 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +57,19 @@ class CombinationsTest extends OnDatabase {
     assertThat(site.admin(ROWS)).containsExactly("2|null");
   }
 
+  @Test
+  void copyIsCheckedWithTheTombstoneOfEachRow() throws SQLException {
+    site.write("DELETE FROM ads_picks WHERE id = 1");
+    site.write("INSERT INTO notes (id) VALUES (1), (2)", "clicks");
+    String copy = "INSERT INTO ads_picks SELECT id FROM notes WHERE id IN ";
+    assertBlocked(() -> site.write(copy + "(1, 2)"));
+    site.write(copy + "(2)");
+    site.write("INSERT INTO ads_picks VALUES (3)", "clicks");
+    site.write("DELETE FROM ads_picks WHERE id = 3");
+    site.write("INSERT INTO ads_picks SELECT generate_series(1, 3, 2)");
+    assertThat(site.admin(ROWS)).containsExactly("1|null", "2|null", "3|null");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"ads_picks", "ads_picks.body"})
   void insertIsCheckedWithTheSources(String source) throws SQLException {
@@ -90,5 +108,41 @@ class CombinationsTest extends OnDatabase {
     site.mesh.apply(POLICY);
     assertBlocked(() -> site.write("COMMIT"));
     assertThat(site.admin(ROWS)).containsExactly("1|Oslo");
+  }
+
+  @Test
+  void commitIsCheckedAgainstARuleThatCameWhileItWaitedToRaiseAFloor() throws Exception {
+    site.mesh.apply(Site.POLICY);
+    site.connection("app").setAutoCommit(false);
+    site.write("DELETE FROM notes WHERE n IN (SELECT id FROM members)");
+    site.write(UPSERT.replace("?", "1"), "clicks");
+    Future<?> commit;
+    try (Connection holder = site.lock("SELECT FROM pmesh.tables FOR NO KEY UPDATE")) {
+      commit = site.waiting(() -> site.write("COMMIT"));
+      site.mesh.apply(POLICY);
+    }
+    assertThatThrownBy(commit::get).hasCauseInstanceOf(BlockedException.class);
+    assertThat(site.admin(ROWS)).containsExactly("1|Oslo");
+  }
+
+  @Test
+  void commitInFlightHoldsUpARuleThatForbidsItsRow() throws Exception {
+    site.mesh.apply(Site.POLICY);
+    CompletableFuture<Boolean> thaw = new CompletableFuture<>();
+    Future<?> write =
+        site.frozenAtCommit(thaw, () -> site.write(UPSERT.replace("?", "1"), "clicks"));
+    Future<?> acknowledged = site.mesh.applyAsync(POLICY);
+    try {
+      Site.patiently()
+          .until(
+              () ->
+                  site.mesh.enforcer("app").gate().policy().version()
+                      == site.mesh.policy().version());
+      Site.patiently().during(Duration.ofSeconds(1)).until(() -> !acknowledged.isDone());
+    } finally {
+      thaw.complete(true);
+    }
+    write.get();
+    acknowledged.get();
   }
 }

@@ -9,6 +9,7 @@ import com.zaxxer.hikari.HikariDataSource;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import javax.sql.DataSource;
@@ -44,6 +45,29 @@ class PooledConnectionTest extends OnDatabase {
         assertThat(Site.run(next, IDS)).containsExactly("1", "2");
         assertThat(Site.run(next, MIDNIGHT)).isEqualTo(midnight);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "metadata", "another zone"})
+  void timeZoneEndsWithTheLoanForAStatementThatThePoolKeeps(String undone) throws SQLException {
+    Connection app = site.connection("app");
+    GuardedConnection guarded = app.unwrap(GuardedConnection.class);
+    try (Scope zone = site.enter("app");
+        PreparedStatement kept = app.prepareStatement(MIDNIGHT)) {
+      List<String> midnight = Site.rows(kept.executeQuery());
+      guarded.setTimeZone("Pacific/Chatham");
+      assertThat(Site.rows(kept.executeQuery())).isNotEqualTo(midnight);
+      app.endRequest();
+      app.setAutoCommit(false);
+      if (undone.equals("another zone")) {
+        guarded.setTimeZone("Asia/Kathmandu");
+      } else if (undone.equals("metadata")) {
+        app.getMetaData().getSchemas().close();
+        assertThat(Site.run(app, MIDNIGHT)).isEqualTo(midnight);
+      }
+      app.rollback();
+      assertThat(Site.rows(kept.executeQuery())).isEqualTo(midnight);
     }
   }
 

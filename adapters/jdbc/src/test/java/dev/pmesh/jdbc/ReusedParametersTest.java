@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.Scope;
 import java.io.ByteArrayInputStream;
 import java.io.Reader;
 import java.io.StringReader;
+import java.nio.ByteBuffer;
 import java.sql.Array;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -16,9 +17,12 @@ import java.sql.Timestamp;
 import java.sql.Types;
 import java.util.Calendar;
 import java.util.List;
+import java.util.Map;
 import java.util.TimeZone;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.postgresql.geometric.PGpoint;
+import org.postgresql.util.ByteStreamWriter;
 import org.postgresql.util.PGobject;
 
 class ReusedParametersTest extends OnDatabase {
@@ -86,6 +90,49 @@ class ReusedParametersTest extends OnDatabase {
       insert.execute();
     }
     assertThat(site.admin("SELECT b, s, t, u FROM t_values")).containsExactly("\\x0102|abc|def|hi");
+  }
+
+  @Test
+  void aWritersBytesAreStoredThoughTheGuardRunsTheStatementAgain() throws SQLException {
+    site.create("CREATE TABLE t_files (body bytea)");
+    String insert = "INSERT INTO t_files VALUES (?)";
+    site.ask("app", insert, new byte[] {1});
+    site.admin("ALTER TABLE notes ADD more text");
+    ByteStreamWriter once =
+        ByteStreamWriter.of(ByteBuffer.allocateDirect(2).put(new byte[] {2, 3}).flip());
+    site.ask("app", insert, once);
+    assertThat(site.admin("SELECT body FROM t_files")).containsExactly("\\x01", "\\x0203");
+    assertFails("22023", () -> site.ask("app", insert, once));
+  }
+
+  @Test
+  void whatAnObjectOrAMapRefersToIsReadWhenItIsSet() throws SQLException {
+    site.create("CREATE TABLE t_values (j jsonb, m text, p point)");
+    StringBuilder text = new StringBuilder();
+    PGobject json =
+        new PGobject() {
+          @Override
+          public String getValue() {
+            return text.toString();
+          }
+        };
+    json.setType("jsonb");
+    PGpoint point = new PGpoint(0, 0);
+    try (Scope request = site.enter("app");
+        PreparedStatement insert =
+            site.connection("app").prepareStatement("INSERT INTO t_values VALUES (?, ?, ?)")) {
+      for (int i = 1; i <= 2; i++) {
+        text.append(i);
+        point.move(i, i);
+        insert.setObject(1, json);
+        insert.setObject(2, Map.of("k", text), Types.VARCHAR);
+        insert.setObject(3, point);
+        insert.addBatch();
+      }
+      insert.executeBatch();
+    }
+    assertThat(site.admin("SELECT j, m, p FROM t_values"))
+        .containsExactly("1|{k=1}|(1,1)", "12|{k=12}|(2,2)");
   }
 
   @SuppressWarnings("JavaUtilDate") // JDBC's own types.

@@ -3,12 +3,6 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.jna.Library;
-import com.sun.jna.Memory;
-import com.sun.jna.Native;
-import com.sun.jna.Platform;
-import com.sun.jna.Pointer;
-import dev.pmesh.jdbc.internal.store.SilentPeers;
 import dev.pmesh.jdbc.internal.store.StoreSocketFactory;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.testkit.TestMesh;
@@ -21,14 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** The driver's sockets give up on a server that answers nothing, and not on one that is busy. */
 class SilentServerTest {
-  private static final int SOL_SOCKET = 1;
-  private static final int SO_ATTACH_FILTER = 26;
-  private static final short BPF_RETURN = 6;
   private static final int MORE_THAN_A_SOCKET_HOLDS = 64 << 20;
-
-  interface Libc extends Library {
-    int setsockopt(int descriptor, int level, int name, Pointer value, int length);
-  }
 
   @Test
   void statementSentIntoSilenceFailsWhileALargeOneWaitsForItsReader() throws Exception {
@@ -52,28 +39,13 @@ class SilentServerTest {
       Site.patiently().until(() -> busy.getInputStream().available() > 0);
 
       factory.createSocket(toDead, "db", listener.getLocalPort(), false);
-      dropAllThatArrives(dead);
+      PowerCut.dropAllThatArrives(dead);
       toDead.setSoTimeout(60_000);
       toDead.getOutputStream().write(1);
       assertThatThrownBy(() -> toDead.getInputStream().read()).isInstanceOf(SocketException.class);
 
       busy.getInputStream().skipNBytes(MORE_THAN_A_SOCKET_HOLDS);
       assertThat(large.get()).isTrue();
-    }
-  }
-
-  /** With a filter on the test's own socket, which needs no privilege. */
-  private static void dropAllThatArrives(Socket socket) {
-    Libc libc = Native.load(Platform.C_LIBRARY_NAME, Libc.class);
-    int descriptor = SilentPeers.descriptor(socket);
-    int size = 2 * Native.POINTER_SIZE;
-    try (Memory returnNothing = new Memory(8);
-        Memory program = new Memory(size)) {
-      returnNothing.clear();
-      returnNothing.setShort(0, BPF_RETURN);
-      program.setShort(0, (short) 1);
-      program.setPointer(Native.POINTER_SIZE, returnNothing);
-      assertThat(libc.setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, program, size)).isZero();
     }
   }
 }

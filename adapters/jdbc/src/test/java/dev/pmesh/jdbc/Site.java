@@ -18,12 +18,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import javax.sql.DataSource;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
@@ -134,6 +136,28 @@ final class Site extends Fixtures implements AutoCloseable {
   /** Call before a service's first statement. Gives a list to which its guard's are then added. */
   List<String> watch(String service) {
     List<String> texts = new CopyOnWriteArrayList<>();
+    watch(service, texts::add);
+    return texts;
+  }
+
+  /** Starts work of {@code app}, and returns once that stands still before it sends its commit. */
+  <T> Future<T> frozenAtCommit(CompletableFuture<?> thaw, Callable<T> work) throws SQLException {
+    CompletableFuture<Boolean> frozen = new CompletableFuture<>();
+    closeGuard("app");
+    watch(
+        "app",
+        text -> {
+          if (text.endsWith("COMMIT")) {
+            frozen.complete(true);
+            thaw.join();
+          }
+        });
+    Future<T> result = inBackground(work);
+    patiently().until(frozen::isDone);
+    return result;
+  }
+
+  private void watch(String service, Consumer<String> texts) {
     DataSource driver = plain(Role.SERVICE, service);
     DataSource watched =
         Reflection.newProxy(
@@ -144,7 +168,7 @@ final class Site extends Fixtures implements AutoCloseable {
                   Connection.class,
                   (proxy, method, arguments) -> {
                     if (method.getName().equals("prepareStatement")) {
-                      texts.add((String) arguments[0]);
+                      texts.accept((String) arguments[0]);
                     }
                     try {
                       return method.invoke(connection, arguments);
@@ -154,7 +178,6 @@ final class Site extends Fixtures implements AutoCloseable {
                   });
             });
     sources.put(service, new GuardedDataSource(mesh.enforcer(service), watched));
-    return texts;
   }
 
   /** The service's one connection, which keeps its prepared statements from call to call. */

@@ -13,7 +13,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +70,26 @@ class TrueOutcomesTest extends OnDatabase {
     site.mesh.restoreLeases();
     site.ask("app", COUNT_UP, 1);
     assertThat(site.admin(COUNTS)).containsExactly("1");
+  }
+
+  @Test
+  void writerThatFreezesBeforeItsCommitLosesItsLocksButTheCallersTransactionMayRest()
+      throws Exception {
+    site.write("INSERT INTO notes (id) VALUES (1), (2)");
+    Connection resting = site.connection("matcher");
+    site.ask("matcher", COUNT_UP, 2);
+    resting.setAutoCommit(false);
+    site.ask("matcher", COUNT_UP, 2);
+    CompletableFuture<Boolean> thaw = new CompletableFuture<>();
+    Future<?> frozen = site.frozenAtCommit(thaw, () -> site.ask("app", COUNT_UP, 1));
+    try {
+      site.inBackground(() -> site.ask("ads", COUNT_UP, 1)).get(1, TimeUnit.MINUTES);
+    } finally {
+      thaw.complete(true);
+    }
+    assertThatThrownBy(frozen::get).hasCauseInstanceOf(SQLException.class);
+    site.ask("matcher", "COMMIT");
+    assertThat(site.admin(COUNTS)).containsExactly("1", "2");
   }
 
   @Test

@@ -23,8 +23,10 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLNonTransientException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -153,8 +155,16 @@ public final class QueryClient implements AutoCloseable {
         long count = 0;
         if (checked(driver, zone, statement::execute)) {
           ResultSet rows = statement.getResultSet();
-          for (; checked(driver, zone, rows::next); count++) {
-            if (handler != null) {
+          // A reader may have the driver look up a type, and that answer has a seal of its own.
+          Set<@Nullable String> seals = new HashSet<>();
+          seals.add(driver.getParameterStatus(Labels.STATUS));
+          for (; ; count++) {
+            boolean more = answered(driver, zone, rows::next);
+            seals.add(driver.getParameterStatus(Labels.STATUS));
+            seals.forEach(seal -> receive(zone, seal));
+            if (!more) {
+              break;
+            } else if (handler != null) {
               handler.handle(rows);
             }
           }
@@ -190,9 +200,12 @@ public final class QueryClient implements AutoCloseable {
     Zone zone = gate.zone();
     Label label = gate.send(target);
     try (Connection connection = pool.getConnection();
-        PreparedStatement statement = connection.prepareStatement(Labels.attach(label, sql))) {
+        PreparedStatement statement =
+            connection.prepareStatement(Labels.attach(label, Labels.BRIEF + sql))) {
       PGConnection driver = connection.unwrap(PGConnection.class);
       connection.setAutoCommit(alone);
+      // The commit would end a result that comes in portions.
+      statement.setFetchSize(0);
       bind(statement, arguments);
       if (alone) {
         answered(driver, zone, statement::execute);
@@ -218,10 +231,24 @@ public final class QueryClient implements AutoCloseable {
       for (; rows != null && rows.next(); count++) {
         if (handler != null) {
           requireVisible(zone, seal);
-          handler.handle(rows);
+          handleCommitted(handler, rows);
         }
       }
       return count;
+    }
+  }
+
+  /** An ordinary error or a block would tell the caller to run the write again. */
+  private static void handleCommitted(RowHandler handler, ResultSet row) throws SQLException {
+    try {
+      handler.handle(row);
+    } catch (FlowException denied) {
+      throw new ResultWithheldException(denied);
+    } catch (SQLException e) {
+      throw new SQLNonTransientException(
+          "the write was committed, but its result could not be read: " + e.getMessage(),
+          ResultWithheldException.STATE,
+          e);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.exits.Sockets;
 import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.internal.store.MeshSocketFactory;
+import dev.pmesh.jdbc.internal.store.SilentPeers;
 import dev.pmesh.query.session.Sessions;
 import dev.pmesh.query.wire.Framer;
 import io.netty.bootstrap.ServerBootstrap;
@@ -20,6 +21,7 @@ import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.SocketChannel;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -65,7 +67,13 @@ public final class QueryEngine implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    Sockets.own(((NioUnsafe) channel.unsafe()).ch());
+                    SocketChannel socket = (SocketChannel) ((NioUnsafe) channel.unsafe()).ch();
+                    Sockets.own(socket);
+                    SilentPeers.watch(
+                        socket.socket(),
+                        () -> {
+                          ChannelFuture unused = channel.close();
+                        });
                     MeshSocketFactory.KEEP_ALIVE.forEach(
                         (option, value) ->
                             channel.config().setOption(NioChannelOption.of(option), value));

@@ -9,12 +9,17 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.util.PGInterval;
+import org.postgresql.util.PGobject;
 
 /** What a client is told besides rows, and what its own decisions tell. */
 class OutcomesTest extends OnEngine {
@@ -167,6 +172,69 @@ class OutcomesTest extends OnEngine {
           .hasFieldOrPropertyWithValue("SQLState", "PM100");
     }
     assertThat(direct("SELECT id FROM t_clicks WHERE id IN (50, 51)")).hasSize(2);
+  }
+
+  @Test
+  void writeGivesAllItsRowsWhateverTheSourcesFetchSize() throws SQLException {
+    PGSimpleDataSource source = source(Role.SERVICE, "app");
+    source.setDefaultRowFetchSize(2);
+    String insert = "INSERT INTO t_clicks SELECT generate_series(60, 64) RETURNING id";
+    try (QueryClient app = new QueryClient(mesh.enforcer("app"), "query", source);
+        Scope scope = enter()) {
+      assertThat(app.query(insert, row -> row.getInt(1))).containsExactly(60, 61, 62, 63, 64);
+    }
+  }
+
+  @Test
+  void failureToReadTheRowsOfAWriteSaysThatItWasCommitted() throws SQLException {
+    String insert = "INSERT INTO t_clicks VALUES (70, 'text') RETURNING page";
+    try (QueryClient app = app();
+        Scope scope = enter()) {
+      assertThatThrownBy(() -> app.query(insert, row -> row.getInt(1)))
+          .hasFieldOrPropertyWithValue("SQLState", "PM100")
+          .hasCauseInstanceOf(SQLException.class);
+    }
+    assertThat(direct("SELECT page FROM t_clicks WHERE id = 70")).containsExactly("text");
+  }
+
+  @Test
+  void driverOfAServiceCanLookUpTypes() throws SQLException {
+    PGInterval day = new PGInterval("1 day");
+    PGobject host = new PGobject();
+    host.setType("inet");
+    host.setValue("127.0.0.1");
+    String insert = "INSERT INTO t_clicks VALUES (80, '1 day') RETURNING page::interval";
+    try (QueryClient app = app();
+        Scope scope = enter()) {
+      assertThat(app.query(insert, row -> row.getObject(1))).containsExactly(day);
+      assertThat(
+              app.query(
+                  "SELECT ARRAY[?::interval]",
+                  row -> ((Object[]) row.getArray(1).getArray())[0],
+                  day))
+          .containsExactly(day);
+      assertThat(app.query("SELECT ?::inet", row -> row.getString(1), host))
+          .containsExactly("127.0.0.1");
+    }
+  }
+
+  @Test
+  void lookUpOfATypeDoesNotHideTheLabelOfTheRowsThatFollow() {
+    List<Object> seen = new ArrayList<>();
+    String query = "SELECT length(city) * interval '1 day' FROM members";
+    try (QueryClient ads = QueryClient.connect(mesh.enforcer("targeter"), "query", addresses());
+        Scope scope = mesh.enforcer("targeter").enter("job")) {
+      assertThatThrownBy(
+              () ->
+                  ads.stream(
+                      query,
+                      row -> {
+                        seen.add(row.getObject(1));
+                        mesh.apply(TIGHTER);
+                      }))
+          .isInstanceOf(BlockedException.class);
+    }
+    assertThat(seen).hasSize(1);
   }
 
   private static QueryClient app() {

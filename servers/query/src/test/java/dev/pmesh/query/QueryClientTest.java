@@ -93,10 +93,13 @@ class QueryClientTest extends OnEngine {
         assertThatThrownBy(() -> run(bare, sql)).hasMessageContaining("blocked");
       }
       assertThat(run(bare, labelled)).containsExactly("Ann");
+      assertThat(run(bare, "SELECT typname FROM pg_type WHERE oid = 16")).containsExactly("bool");
+      assertThatThrownBy(() -> run(bare, "SELECT name AS pg_type FROM members"))
+          .hasMessageContaining("blocked");
     }
     assertThat(audit(AuditEvent.Kind.BLOCK, "query"))
         .map(AuditEvent::rule)
-        .containsExactly("missing label", "damaged label", "damaged label");
+        .containsExactly("missing label", "damaged label", "damaged label", "missing label");
   }
 
   @Test

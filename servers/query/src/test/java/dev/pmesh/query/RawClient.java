@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import dev.pmesh.jdbc.PowerCut;
 import dev.pmesh.protocol.tls.Role;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -42,6 +43,12 @@ final class RawClient implements AutoCloseable {
     out = new DataOutputStream(socket.getOutputStream());
     frame(3 << 16, "user", "anyone", "");
     untilReady();
+  }
+
+  void losePower() throws IOException {
+    // Closing waits this long for the engine's goodbye.
+    socket.setSoTimeout(1);
+    PowerCut.dropAllThatArrives(socket);
   }
 
   void query(String sql) throws IOException {

@@ -14,10 +14,15 @@ import java.time.OffsetDateTime;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.geometric.PGbox;
+import org.postgresql.geometric.PGpoint;
+import org.postgresql.util.PGInterval;
+import org.postgresql.util.PGobject;
 
 class TypesTest extends OnEngine {
   @ParameterizedTest
@@ -114,6 +119,24 @@ class TypesTest extends OnEngine {
         assertThat(row.getObject(3)).isNull();
         assertThat(row.getString(4)).isEqualTo("(1,2)");
       }
+    }
+  }
+
+  @Test
+  void theDriversOwnObjectsCanBeBound() throws SQLException {
+    PGobject range = new PGobject();
+    range.setType("int4range");
+    range.setValue("[1,3)");
+    try (Connection client = connect("visitor")) {
+      assertThat(
+              run(
+                  client,
+                  "SELECT ?::interval, ?::int4range, ?::point, ?::box",
+                  new PGInterval("1 day"),
+                  range,
+                  new PGpoint(1, 2.5),
+                  new PGbox(1, 2, 3, 4)))
+          .containsExactly("1 day|[1,3)|(1,2.5)|(3,4),(1,2)");
     }
   }
 }

@@ -38,7 +38,7 @@ final class Catalogs {
           pg_get_function_result pg_get_indexdef pg_get_partkeydef pg_get_ruledef
           pg_get_serial_sequence pg_get_statisticsobjdef_columns pg_get_triggerdef pg_get_userbyid
           pg_get_viewdef pg_partition_ancestors pg_relation_is_publishable regclass session_user
-          regtype shobj_description to_regclass to_regtype
+          pg_is_other_temp_schema regtype shobj_description to_regclass to_regtype
           """);
 
   /** Those of them that print names, and that the guard's schema has with the caller's path. */

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import dev.pmesh.query.wire.Labels;
 import dev.pmesh.sql.Script;
 import dev.pmesh.sql.UntraceableException;
+import dev.pmesh.sql.schema.SchemaQuery;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Tokens;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param sql for the guard
  * @param verb its main keyword in capitals, after any WITH
  * @param label a guarded client's, still encoded
+ * @param brief whether its sender will end the transaction once it has the answer
  * @param copy how to send the rows, if they were asked for with COPY
  */
 record Command(
@@ -24,8 +26,9 @@ record Command(
     int parameters,
     boolean returnsRows,
     @Nullable String label,
+    boolean brief,
     @Nullable Copy copy) {
-  static final Command EMPTY = new Command(Kind.EMPTY, "", "", 0, false, null, null);
+  static final Command EMPTY = new Command(Kind.EMPTY, "", "", 0, false, null, false, null);
 
   enum Kind {
     EMPTY,
@@ -39,18 +42,20 @@ record Command(
 
   static List<Command> parse(String text) {
     String label = Labels.attached(text);
-    return Script.splitNative(text).stream().map(tokens -> of(tokens, label)).toList();
+    return Script.splitNative(text).stream()
+        .map(tokens -> of(tokens, label, Labels.isBrief(text)))
+        .toList();
   }
 
-  private static Command of(Tokens tokens, @Nullable String label) {
+  private static Command of(Tokens tokens, @Nullable String label, boolean brief) {
     String verb = Ascii.toUpperCase(tokens.get(tokens.afterWith()).text());
     if (tokens.is(0, "copy")) {
       Copy copy = Copy.of(tokens);
-      Command query = of(Copy.query(tokens), label);
+      Command query = of(Copy.query(tokens), label, brief);
       if (query.kind != Kind.READ || query.copy != null) {
         throw UntraceableException.unsupported("COPY of anything but a query");
       }
-      return new Command(Kind.READ, query.sql, verb, query.parameters, false, label, copy);
+      return new Command(Kind.READ, query.sql, verb, query.parameters, false, label, brief, copy);
     }
     Kind kind =
         switch (verb) {
@@ -70,12 +75,18 @@ record Command(
         tokens.parameterCount(),
         kind == Kind.READ || returning || verb.equals("SHOW"),
         label,
+        brief,
         null);
   }
 
   /** Whether it is just the word with which {@code QueryClient} ends a transaction. */
   boolean endsTransaction() {
     return (verb.equals("COMMIT") || verb.equals("ROLLBACK")) && tokens().size() == 1;
+  }
+
+  /** Whether it may be a query that a driver sends by itself, as to look up a type. */
+  boolean mayBeTheDriversOwn() {
+    return kind == Kind.READ && label == null && SchemaQuery.of(tokens()).isPresent();
   }
 
   /** For the short statements that the engine answers itself. */

@@ -31,7 +31,15 @@ final class Conversation {
     this.client = client;
     this.replies = replies;
     this.transaction =
-        new Transaction(warehouse, client.name(), settings, activity, named::closePortals);
+        new Transaction(
+            warehouse,
+            client.name(),
+            settings,
+            activity,
+            () -> {
+              named.closePortals();
+              client.noteEndOfTransaction();
+            });
     this.zone = client.newZone();
   }
 

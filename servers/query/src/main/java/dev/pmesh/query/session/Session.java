@@ -4,7 +4,6 @@ import dev.pmesh.exits.Peer;
 import dev.pmesh.query.wire.Link;
 import dev.pmesh.query.wire.Message;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,7 +12,6 @@ import javax.sql.DataSource;
 
 /** Serves one connection, from its startup message to its end. */
 final class Session {
-  private static final Duration IDLE_IN_TRANSACTION = Duration.ofMinutes(5);
   private static final int UNSENT_BYTES = 64 << 10;
 
   final int processId;
@@ -42,7 +40,7 @@ final class Session {
   void serve() throws InterruptedException {
     try {
       while (link.isOpen()) {
-        Message message = link.next(IDLE_IN_TRANSACTION);
+        Message message = link.next();
         if (message == null && with.transaction.holdsConnection()) {
           throw new SQLException(
               "terminating connection due to idle-in-transaction timeout", "25P03");

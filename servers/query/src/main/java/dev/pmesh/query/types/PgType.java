@@ -43,6 +43,9 @@ public final class PgType {
     define("timestamp", Oid.TIMESTAMP, Oid.TIMESTAMP_ARRAY, 8, Times.TIMESTAMP);
     define("timestamptz", Oid.TIMESTAMPTZ, Oid.TIMESTAMPTZ_ARRAY, 8, Times.TIMESTAMP);
     define("interval", Oid.INTERVAL, Oid.INTERVAL_ARRAY, 16, Times.INTERVAL);
+    // The driver sends these as bytes. In results they are text.
+    BY_OID.put(Oid.POINT, new PgType("point", Oid.POINT, 16, Scalars.POINT));
+    BY_OID.put(Oid.BOX, new PgType("box", Oid.BOX, 32, Scalars.BOX));
   }
 
   private final String name;

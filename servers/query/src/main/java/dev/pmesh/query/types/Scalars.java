@@ -48,11 +48,22 @@ final class Scalars {
           text -> HexFormat.of().parseHex(text.replace("-", "")),
           in -> new UUID(in.getLong(), in.getLong()).toString());
 
+  static final Codec POINT = new Codec(Scalars::neverSent, Scalars::point);
+  static final Codec BOX = new Codec(Scalars::neverSent, in -> point(in) + "," + point(in));
+
   /** The sign words of the numeric values that are not numbers. */
   private static final ImmutableBiMap<String, Long> NOT_FINITE =
       ImmutableBiMap.of("NaN", 0xC000_0000L, "Infinity", 0xD000_0000L, "-Infinity", 0xF000_0000L);
 
   private Scalars() {}
+
+  private static byte[] neverSent(String text) {
+    throw new IllegalStateException("only a parameter has this type");
+  }
+
+  private static String point(ByteBuffer in) {
+    return "(" + in.getDouble() + "," + in.getDouble() + ")";
+  }
 
   private static byte[] numeric(String text) {
     Long special = NOT_FINITE.get(text);

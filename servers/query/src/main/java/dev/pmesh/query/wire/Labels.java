@@ -21,6 +21,9 @@ public final class Labels {
   /** The "routine" of an error that is a refusal; its detail is the reason's name. */
   public static final String REFUSED = "pmesh.refused";
 
+  /** Follows the label of a write whose sender will end the transaction once it has the answer. */
+  public static final String BRIEF = "/*pmesh.brief*/";
+
   private static final String OPENING = "/*" + STATUS + " ";
   private static final String CLOSING = "*/";
 
@@ -43,6 +46,10 @@ public final class Labels {
 
   public static String attach(Label label, String sql) {
     return OPENING + encode(label) + CLOSING + sql;
+  }
+
+  public static boolean isBrief(String sql) {
+    return attached(sql) != null && sql.startsWith(BRIEF, sql.indexOf(CLOSING) + CLOSING.length());
   }
 
   /** The encoded label of a statement: null if it has none, and undecodable if it has two. */

@@ -20,9 +20,14 @@ public final class Link {
   /** What {@link #next} gives once the connection is over. */
   public static final char TERMINATE = 'X';
 
+  /** How long a client may rest in a transaction, or leave its replies unread. */
+  public static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  /** The same after a {@linkplain Labels#BRIEF brief} write, whose sender must have frozen. */
+  public static final Duration BRIEF_PATIENCE = Duration.ofSeconds(10);
+
   private static final int READ_AHEAD_BYTES = 256 << 10;
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
-  private static final Duration STALL_LIMIT = Duration.ofMinutes(5);
 
   private final Channel channel;
   private final ChannelHandlerContext tls;
@@ -30,6 +35,7 @@ public final class Link {
   private final BlockingQueue<Message> inbox = new LinkedBlockingQueue<>();
   private final Replies replies = new Replies();
   private int queuedBytes;
+  private Duration patience = PATIENCE;
 
   Link(Channel channel) {
     this.channel = channel;
@@ -50,9 +56,13 @@ public final class Link {
     return channel.isActive();
   }
 
+  public void setPatience(Duration patience) {
+    this.patience = patience;
+  }
+
   /** The next message, or null if none comes in time. */
-  public @Nullable Message next(Duration limit) throws InterruptedException {
-    Message message = inbox.poll(limit.toMillis(), TimeUnit.MILLISECONDS);
+  public @Nullable Message next() throws InterruptedException {
+    Message message = inbox.poll(patience.toMillis(), TimeUnit.MILLISECONDS);
     if (message != null) {
       account(-(message.size() + MESSAGE_OVERHEAD_BYTES));
     }
@@ -63,7 +73,7 @@ public final class Link {
   public void flush() {
     if (replies.size() > 0) {
       ChannelFuture written = channel.writeAndFlush(replies.take());
-      if (!written.awaitUninterruptibly(STALL_LIMIT.toMillis()) || !written.isSuccess()) {
+      if (!written.awaitUninterruptibly(patience.toMillis()) || !written.isSuccess()) {
         abort();
         channel.closeFuture().awaitUninterruptibly();
       }

@@ -263,7 +263,7 @@ final class ConnectionFacade extends Facade {
   private void endLoan() throws SQLException {
     session.setReader(null);
     session.setPermittedRowsOnly(false);
-    timeZoneIsOver = timeZone != null;
+    timeZoneIsOver |= timeZone != null;
     session.workFor(runner);
     session.transaction().rollback();
   }
@@ -276,9 +276,9 @@ final class ConnectionFacade extends Facade {
     if (given >= 2 && !arguments[from + 1].equals(ResultSet.CONCUR_READ_ONLY)) {
       throw unsupported("an updatable result set");
     }
-    resetTimeZoneIfOver();
     return new StatementFacade(
         session,
+        this,
         physical,
         self,
         sql,
@@ -287,15 +287,16 @@ final class ConnectionFacade extends Facade {
         given == 3 ? (Integer) arguments[from + 2] : physical.getHoldability());
   }
 
-  /** Call before a borrower begins anything. */
-  private void resetTimeZoneIfOver() throws SQLException {
+  /** Call before anything runs for a borrower, also by a statement that a pool has kept. */
+  void resetTimeZoneIfOver() throws SQLException {
+    Transaction transaction = session.transaction();
     // Not before now, since the next borrower often asks for the same one.
-    if (timeZoneIsOver) {
-      session
-          .transaction()
-          .beforeItBegins(() -> Queries.run(physical, "RESET TimeZone; DISCARD PLANS"));
+    if (timeZoneIsOver && !transaction.hasFailed()) {
+      // A call for metadata may have begun a transaction, whose rollback would undo the reset.
+      boolean lasts = transaction.isUntouched();
+      transaction.beforeItBegins(() -> Queries.run(physical, "RESET TimeZone; DISCARD PLANS"));
       timeZone = null;
-      timeZoneIsOver = false;
+      timeZoneIsOver = !lasts;
     }
   }
 
@@ -306,6 +307,10 @@ final class ConnectionFacade extends Facade {
   }
 
   private void setTimeZone(String name) throws SQLException {
+    if (!name.equals(timeZone)) {
+      // Or a rollback would bring the last borrower's back.
+      resetTimeZoneIfOver();
+    }
     timeZoneIsOver = false;
     // They differ after a rollback, which undoes the setting.
     String atServer = physical.unwrap(PGConnection.class).getParameterStatus("TimeZone");

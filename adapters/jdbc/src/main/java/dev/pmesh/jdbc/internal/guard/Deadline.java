@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -25,14 +26,14 @@ public final class Deadline {
   }
 
   /** Checks the written labels once more, and commits. */
-  static <T> T within(Session session, Map<Target, Label> written, Commit<T> commit)
+  static <T> T within(Session session, Set<Map.Entry<Target, Label>> written, Commit<T> commit)
       throws SQLException {
     Gate gate = session.readers().gate();
     List<Transfer> transfers = new ArrayList<>(1);
     long lingerNanos = 0;
     try {
       double seconds = Double.POSITIVE_INFINITY;
-      for (Map.Entry<Target, Label> table : written.entrySet()) {
+      for (Map.Entry<Target, Label> table : written) {
         // A late write to a carrier breaks no rule, since each read of it is checked.
         if (!table.getKey().under(gate.policy()).carrier()) {
           Transfer transfer = begin(gate, table.getKey(), table.getValue());

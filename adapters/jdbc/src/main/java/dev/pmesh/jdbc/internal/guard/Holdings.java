@@ -1,10 +1,12 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -26,6 +28,19 @@ final class Holdings {
   /** Call just before the commit, as the policy may have changed. */
   void checkAgain(Gate gate) {
     rows.forEach(row -> check(gate, row));
+  }
+
+  /** What a commit keeps in flight. A label that this service may not send is only checked. */
+  Set<Map.Entry<Target, Label>> transfers(Gate gate) {
+    Set<Map.Entry<Target, Label>> transfers = new HashSet<>();
+    for (Row row : rows) {
+      Policy policy = gate.policy();
+      Label held = row.table.held(policy, row.label);
+      if (gate.allows(policy, held, row.table.store())) {
+        transfers.add(Map.entry(row.table.store(), held));
+      }
+    }
+    return transfers;
   }
 
   void forget() {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.ByteStreamWriter;
 import org.postgresql.util.PGobject;
 
 /** The caller's parameters, kept so that they can be bound to several statements. */
@@ -238,6 +239,9 @@ final class Parameters {
     if (value instanceof InputStream || value instanceof Reader) {
       Object read = Streams.read(name, arguments);
       return (statement, position) -> statement.setObject(position, read);
+    }
+    if (value instanceof ByteStreamWriter writer) {
+      arguments[1] = Streams.written(writer, arguments[0]);
     }
     // The driver reads a value at once, so callers reuse theirs between a batch's entries.
     for (int i = 1; i < arguments.length; i++) {

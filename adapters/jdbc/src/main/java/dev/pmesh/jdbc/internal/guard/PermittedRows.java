@@ -63,6 +63,9 @@ final class PermittedRows {
               runner.run(
                   Sql.of((oneSnapshot ? isolation : "") + "SELECT " + Footprint.stampCheck(stamp)),
                   parameters);
+              if (plan.analysis().locking()) {
+                session.transaction().limitIdling();
+              }
               List<String[]> lists = new ArrayList<>();
               for (int i = 0; i < plan.footprint().inputs().size(); i++) {
                 lists.addAll(choose(i));

@@ -84,7 +84,9 @@ record Relabelling(Session session, List<Debt> debts) {
   private boolean alone(Connection idle, Map<Rise, StringJoiner> rises) throws SQLException {
     Runner runner = new Runner(idle);
     runner.timeoutSeconds = session.runner().timeoutSeconds;
-    Queries.run(idle, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE");
+    Queries.run(
+        idle,
+        "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; " + Transaction.LIMIT_IDLING);
     cover(runner, Access.on(idle), rises.keySet());
     for (Rise rise : apply(runner, rises)) {
       Queries.run(idle, Transaction.RAISE_FLOOR, rise.table.id(), StoredLabel.text(rise.label));

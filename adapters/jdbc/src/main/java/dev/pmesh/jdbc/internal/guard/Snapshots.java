@@ -15,11 +15,12 @@ import java.util.Calendar;
 import java.util.Date;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.util.ByteStreamWriter;
+import org.postgresql.util.PGBinaryObject;
 import org.postgresql.util.PGobject;
 
 /** Copies of the mutable values that the driver takes as parameters. */
@@ -67,11 +68,15 @@ final class Snapshots {
     } else if (value instanceof Calendar calendar) {
       return calendar.clone();
     } else if (value instanceof PGobject object) {
-      return copy(object);
+      return object instanceof PGBinaryObject binary
+          ? new Binary(object, binary)
+          : new Typed(object);
     } else if (value instanceof StringBuilder text) {
       return text.toString();
     } else if (value instanceof Map<?, ?> map) {
-      return new LinkedHashMap<>(map);
+      Map<String, @Nullable String> texts = new LinkedHashMap<>();
+      map.forEach((key, entry) -> texts.put(key.toString(), Objects.toString(entry, null)));
+      return texts;
     }
     return value.getClass().isArray() ? array(value) : value;
   }
@@ -88,8 +93,7 @@ final class Snapshots {
                     PGobject.class,
                     Map.class,
                     java.sql.Array.class,
-                    SQLXML.class,
-                    ByteStreamWriter.class)
+                    SQLXML.class)
                 .anyMatch(type -> type.isInstance(value));
     return known ? value : new Answer("", null, value.toString());
   }
@@ -162,12 +166,39 @@ final class Snapshots {
     }
   }
 
-  private static Object copy(PGobject object) throws SQLException {
-    try {
-      return object.clone();
-    } catch (CloneNotSupportedException e) {
-      throw new SQLException(
-          "a parameter's " + object.getClass() + " cannot be copied", "22023", e);
+  /** What an object says now. A clone would share whatever a subclass makes its text from. */
+  private static class Typed extends PGobject {
+    Typed(PGobject object) {
+      type = object.getType();
+      value = object.getValue();
+    }
+  }
+
+  /** The same for one that the driver may send as bytes. */
+  private static final class Binary extends Typed implements PGBinaryObject {
+    private final byte[] bytes;
+
+    Binary(PGobject object, PGBinaryObject binary) {
+      super(object);
+      bytes = new byte[binary.lengthInBytes()];
+      if (bytes.length > 0) {
+        binary.toBytes(bytes, 0);
+      }
+    }
+
+    @Override
+    public int lengthInBytes() {
+      return bytes.length;
+    }
+
+    @Override
+    public void toBytes(byte[] target, int offset) {
+      System.arraycopy(bytes, 0, target, offset, bytes.length);
+    }
+
+    @Override
+    public void setByteValue(byte[] source, int offset) throws SQLException {
+      throw Facade.unsupported("a change of a parameter's copy");
     }
   }
 

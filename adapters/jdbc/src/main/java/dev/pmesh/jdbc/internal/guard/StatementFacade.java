@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A statement, prepared or not. */
 final class StatementFacade extends Facade {
   private final Session session;
+  private final ConnectionFacade owner;
   private final Connection connection;
   private final Runner runner;
   private final @Nullable String prepared;
@@ -43,6 +44,7 @@ final class StatementFacade extends Facade {
 
   StatementFacade(
       Session session,
+      ConnectionFacade owner,
       Connection physical,
       Connection connection,
       @Nullable String prepared,
@@ -50,6 +52,7 @@ final class StatementFacade extends Facade {
       int type,
       int holdability) {
     this.session = session;
+    this.owner = owner;
     this.connection = connection;
     this.runner = new Runner(physical);
     this.prepared = prepared;
@@ -203,6 +206,7 @@ final class StatementFacade extends Facade {
 
   private void begin() throws SQLException {
     session.workFor(runner);
+    owner.resetTimeZoneIfOver();
     if (preparer != null && prepared != null && preparer.mayHaveToldIn(prepared)) {
       preparer.passResult(session.readers().gate());
     } else if (unlabelled
@@ -262,6 +266,7 @@ final class StatementFacade extends Facade {
 
   private @Nullable Object describe(boolean columns) throws SQLException {
     session.workFor(runner);
+    owner.resetTimeZoneIfOver();
     return session
         .<Optional<Object>>planned(
             Objects.requireNonNull(prepared),

@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.io.ByteStreams;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -8,6 +9,7 @@ import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.sql.Types;
+import org.postgresql.util.ByteStreamWriter;
 
 /** Reads a parameter that is given as a stream, since its value may be bound more than once. */
 final class Streams {
@@ -46,6 +48,24 @@ final class Streams {
     } catch (IOException e) {
       throw new SQLException("cannot read " + parameter, "58030", e);
     }
+  }
+
+  /** The driver would fill up with zeros, as when a writer has been used before. */
+  static byte[] written(ByteStreamWriter writer, Object number) throws SQLException {
+    int length = writer.getLength();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try {
+      writer.writeTo(() -> bytes);
+    } catch (IOException e) {
+      throw new SQLException("cannot read parameter " + number, "58030", e);
+    }
+    if (bytes.size() != length) {
+      throw new SQLException(
+          "the writer of parameter %s gave %d bytes for a length of %d"
+              .formatted(number, bytes.size(), length),
+          "22023");
+    }
+    return bytes.toByteArray();
   }
 
   /** Leaves the rest for the next parameter. */

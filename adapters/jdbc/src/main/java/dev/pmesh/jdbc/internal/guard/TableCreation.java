@@ -35,6 +35,7 @@ record TableCreation(
         .transaction()
         .atomically(
             () -> {
+              session.transaction().limitIdling();
               Runner.Probed both =
                   runner.probed(statement(created), plan.footprint(), parameters, text);
               Clearance after = clearance(both.labels());

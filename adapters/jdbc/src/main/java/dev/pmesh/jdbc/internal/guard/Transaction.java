@@ -1,5 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import com.google.common.collect.Sets;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.guard.Decision.Debt;
@@ -32,6 +34,12 @@ final class Transaction {
 
   static final String RAISE_FLOOR = "SELECT pmesh.raise_floor(?, ?)";
 
+  /**
+   * Has the server end a transaction of the guard's own if this process freezes in it. Its kernel
+   * would go on answering, and others would wait for locks that the program never meant to hold.
+   */
+  static final String LIMIT_IDLING = "SET LOCAL idle_in_transaction_session_timeout = '10s'";
+
   private final Session session;
   private final Connection physical;
   private final BaseConnection driver;
@@ -43,6 +51,7 @@ final class Transaction {
   private final Map<Table, Label> floors = new HashMap<>();
   private @Nullable List<String> opening = new ArrayList<>();
   private boolean guards;
+  private boolean limited;
   private boolean unconfirmed;
   private volatile boolean aborted;
 
@@ -99,6 +108,7 @@ final class Transaction {
       holdings.forget();
       opening = new ArrayList<>();
       unconfirmed = false;
+      limited = false;
     }
   }
 
@@ -162,7 +172,17 @@ final class Transaction {
     floors.merge(table, label, Label::join);
   }
 
-  void wrote(Input table, Label label) {
+  /** Call before taking locks. Not sooner, as a transaction that has begun is not run again. */
+  void limitIdling() throws SQLException {
+    if (guards && !limited) {
+      Queries.run(physical, LIMIT_IDLING);
+      limited = true;
+    }
+  }
+
+  /** Call before the write. */
+  void wrote(Input table, Label label) throws SQLException {
+    limitIdling();
     created(table.store(), label);
     tables.put(table.store(), table);
   }
@@ -203,6 +223,7 @@ final class Transaction {
   <T> T atomically(Work<T> work, Work<?> commit) throws SQLException {
     if (isAbsent()) {
       guards = true;
+      limited = false;
       try {
         return Queries.inTransaction(physical, work, commit);
       } finally {
@@ -260,15 +281,20 @@ final class Transaction {
         // These may wait for a lock, and nothing that waits may come after the last check.
         session.runner().runOwn(Sql.of("SET CONSTRAINTS ALL IMMEDIATE"));
       }
-      holdings.checkAgain(session.readers().gate());
+      Gate gate = session.readers().gate();
+      if (!floors.isEmpty()) {
+        // No rollback lowers a floor.
+        holdings.checkAgain(gate);
+      }
       for (Map.Entry<Table, Label> floor : floors.entrySet()) {
         session.access().run(RAISE_FLOOR, floor.getKey().id(), StoredLabel.text(floor.getValue()));
       }
       String confirm = unconfirmed ? CONFIRM + "; " : "";
       return Deadline.within(
           session,
-          labels,
+          Sets.union(labels.entrySet(), holdings.transfers(gate)),
           deadline -> {
+            holdings.checkAgain(gate);
             session
                 .runner()
                 .runOwn(

@@ -112,9 +112,11 @@ final class WritePlan implements Plan {
   }
 
   private Sql counted(Sql statement, String more) {
+    String labels = target < 0 ? "string_agg(DISTINCT label, ';')" : "NULL";
     return write.returning()
         ? statement
-        : Sql.concat("WITH w AS (", statement, ") SELECT count(*)" + more + " FROM w");
+        : Sql.concat(
+            "WITH w (label) AS (", statement, ") SELECT count(*), " + labels + more + " FROM w");
   }
 
   private Sql track(boolean batch) {
@@ -198,7 +200,10 @@ final class WritePlan implements Plan {
     return tracked.get();
   }
 
-  /** Gives the count, or the rows if the caller asked for any. */
+  /**
+   * Gives the rows if the caller asked for any. Else gives the count, and the rows' distinct
+   * labels, between semicolons, if no probe would find them.
+   */
   Sql counted() {
     return counted.get();
   }

@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import com.google.common.base.Splitter;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.policy.Label;
@@ -167,11 +168,16 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
             ? labels.addAll(plan.target(), rows, plan.width() + 1)
             : Long.parseLong(Runner.text(rows));
     String keys =
-        !listed || count == 0 ? "" : plan.write().returning() ? keys(rows) : rows.getString(2);
+        !listed || count == 0 ? "" : plan.write().returning() ? keys(rows) : rows.getString(3);
     Label held = label.covers(read) ? label : catchUp(label.join(read), labels, keys);
     Clearance clearance = clearance(labels).deliver();
-    if (count > 0) {
-      requireSuitable(plan.target() < 0 ? held : held.join(labels.get(plan.target()).label()));
+    if (count > 0 && plan.target() >= 0) {
+      requireSuitable(held.join(labels.get(plan.target()).label()));
+    } else if (count > 0) {
+      // Each has taken in its key's tombstone.
+      for (String row : Splitter.on(';').split(rows.getString(2))) {
+        requireSuitable(held.join(StoredLabel.parse(row).label()));
+      }
     }
     leftovers().label(labels, parameters);
     if (tracked) {

@@ -3,11 +3,15 @@ package dev.pmesh.jdbc.internal.store;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
+import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -36,23 +40,33 @@ public final class SilentPeers {
   private static final int LAST_DATA_SENT = 44;
   private static final int LAST_ACK_RECEIVED = 56;
   private static final int PORT = 2;
+  private static final int IPV4_ADDRESS = 4;
+  private static final int IPV6_ADDRESS = 8;
   private static final int STRUCT_BYTES = 128;
+  private static final int AF_INET = 2;
 
-  private static final Map<Socket, Integer> WATCHED = new ConcurrentHashMap<>();
+  private static final Map<Socket, Watch> WATCHED = new ConcurrentHashMap<>();
   private static boolean started;
+
+  private record Watch(int descriptor, Closeable connection) {}
 
   private SilentPeers() {}
 
   /** Watches a connected socket until it is closed. It does nothing on other systems. */
   static void watch(Socket socket) {
+    watch(socket, socket);
+  }
+
+  /** The same for a socket that must be closed through its owner. */
+  public static void watch(Socket socket, Closeable connection) {
     int descriptor = descriptor(socket);
     if (descriptor >= 0) {
-      WATCHED.put(socket, descriptor);
+      WATCHED.put(socket, new Watch(descriptor, connection));
       start();
     }
   }
 
-  /** Finds a socket's file descriptor by its ports, since Java hides it. Negative if it cannot. */
+  /** Finds a socket's file descriptor by its ends, since Java hides it. Negative if it cannot. */
   public static int descriptor(Socket socket) {
     String[] open = Platform.isLinux() ? new File("/proc/self/fd").list() : null;
     byte[] address = new byte[STRUCT_BYTES];
@@ -62,11 +76,12 @@ public final class SilentPeers {
         if (Libc.getsockname(descriptor, address, new int[] {STRUCT_BYTES}) == 0
             && port(address) == socket.getLocalPort()
             && Libc.getpeername(descriptor, address, new int[] {STRUCT_BYTES}) == 0
-            && port(address) == socket.getPort()) {
+            && port(address) == socket.getPort()
+            && host(address).equals(socket.getInetAddress())) {
           return descriptor;
         }
       }
-    } catch (LinkageError e) {
+    } catch (LinkageError | UnknownHostException e) {
       log.debug("Cannot ask the kernel about sockets", e);
     }
     return -1;
@@ -74,6 +89,12 @@ public final class SilentPeers {
 
   private static int port(byte[] address) {
     return Short.toUnsignedInt(ByteBuffer.wrap(address).getShort(PORT));
+  }
+
+  private static InetAddress host(byte[] address) throws UnknownHostException {
+    boolean four = ByteBuffer.wrap(address).order(ByteOrder.nativeOrder()).getShort() == AF_INET;
+    int from = four ? IPV4_ADDRESS : IPV6_ADDRESS;
+    return InetAddress.getByAddress(Arrays.copyOfRange(address, from, from + (four ? 4 : 16)));
   }
 
   private static synchronized void start() {
@@ -88,11 +109,11 @@ public final class SilentPeers {
   }
 
   /** If the socket is closed meanwhile and its number reused, closing it again does no harm. */
-  private static void look(Socket socket, int descriptor) {
+  private static void look(Socket socket, Watch watch) {
     try {
-      if (socket.isClosed() || isSilent(descriptor)) {
+      if (socket.isClosed() || isSilent(watch.descriptor)) {
         WATCHED.remove(socket);
-        socket.close();
+        watch.connection.close();
       }
     } catch (IOException | RuntimeException e) {
       log.debug("Could not close a socket", e);

@@ -1,0 +1,17 @@
+# jdbc-frozen-writer-holds-locks
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A service got SIGSTOP during a write in auto-commit mode, or in `QueryClient.update`. Other writers of the row still waited after 40 s.
+
+**Cause.** Such a write has a transaction of its own, which stays open for a round trip. A frozen process's kernel answers keep-alives, so nothing ended it.
+
+**Fix.** The guard sends `SET LOCAL idle_in_transaction_session_timeout = '10s'` before it takes locks in a transaction of its own. Not at its start: a batch's
+first entry is run again after a stale plan only while nothing has begun. `QueryClient` marks its writes as brief, and the engine then waits 10 s for it, not 5 minutes.
+
+**Not taken.** A setting for the session would save the round trip, but would have to be taken off before every transaction of the caller's.
+
+**Cost.** One more round trip for each write in auto-commit mode: 3 in place of 2. The time was not measured. A write fails, undone, if its process pauses for 10 s in it,
+or waits that long on its spare connection.
+
+**Test.** `TrueOutcomesTest.writerThatFreezes...` and `SilentClientsTest.serviceThatFreezes...` timed out without the fix. In both, a caller's own transaction rests for longer and commits.
