@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A topic, with what the policy says of it looked up once a version. */
 final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
-  static final String COMPACTED_RULE = "a compacted topic's source label must cover every write";
+  static final String COMPACTED_RULE = Destination.COMPACTED_RULE;
 
   final String name;
   final byte[] nameBytes;
@@ -33,12 +33,8 @@ final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
       return source == null ? own : own.join(source);
     }
 
-    /**
-     * Compaction erases a key's earlier records together with their labels, so only a label that
-     * every reader joins anyway may be written.
-     */
     boolean survivesCompaction(Label label) {
-      return !destination.compacted() || (source != null && source.covers(label));
+      return destination.survivesCompaction(label);
     }
 
     boolean takes(Label label) {

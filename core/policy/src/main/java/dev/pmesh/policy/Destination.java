@@ -5,6 +5,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A place that data may go, compiled for one policy version. Keep it while that version holds. */
 public final class Destination {
+  /** The {@link #rule} of a write that would not {@linkplain #survivesCompaction survive}. */
+  public static final String COMPACTED_RULE =
+      "a compacted topic's source label must cover every write";
+
   private final String name;
   private final Rules rules;
   private final Vocabulary vocabulary;
@@ -18,9 +22,20 @@ public final class Destination {
   /** Why nothing may come here, or null. */
   private final @Nullable String bar;
 
+  /** The source of a compacted topic, or null. */
+  private final @Nullable Label cover;
+
+  /** Whether this stands for writes, which {@link #cover} bounds. */
+  private final boolean written;
+
   Destination(
-      String name, Rules rules, Vocabulary vocabulary, Rule.Place place, @Nullable Mask mask) {
-    this(name, rules, vocabulary, place, mask, null);
+      String name,
+      Rules rules,
+      Vocabulary vocabulary,
+      Rule.Place place,
+      @Nullable Mask mask,
+      @Nullable Label cover) {
+    this(name, rules, vocabulary, place, mask, null, cover, false);
   }
 
   private Destination(
@@ -29,8 +44,12 @@ public final class Destination {
       Vocabulary vocabulary,
       Rule.Place place,
       @Nullable Mask mask,
-      @Nullable String bar) {
+      @Nullable String bar,
+      @Nullable Label cover,
+      boolean written) {
     this.bar = bar;
+    this.cover = cover;
+    this.written = written;
     this.name = name;
     this.rules = rules;
     this.vocabulary = vocabulary;
@@ -48,13 +67,38 @@ public final class Destination {
       return this;
     }
     String why = carrier ? "a carrier needs an enforcer" : "a table or topic needs an adapter";
-    return new Destination(name, rules, vocabulary, place, null, why);
+    return new Destination(name, rules, vocabulary, place, null, why, null, false);
+  }
+
+  /**
+   * The same place for one who writes to it. It differs only for a compacted topic, which may hold
+   * more than it takes, since it may have been an ordinary topic before.
+   */
+  public Destination asWritten() {
+    return cover == null
+        ? this
+        : new Destination(name, rules, vocabulary, place, mask, bar, cover, true);
+  }
+
+  /**
+   * Compaction erases a key's earlier records together with their labels, so only a label that
+   * every reader joins anyway may be written.
+   */
+  public boolean survivesCompaction(Label label) {
+    return cover == null || cover.covers(label);
+  }
+
+  private boolean isErased(Label label) {
+    return written && !survivesCompaction(label) && vocabulary.knows(label);
   }
 
   /** Decides whether the label may flow here. It allocates nothing. */
   public Verdict check(Label label) {
     if (!vocabulary.knows(label)) {
       return Verdict.UNKNOWN_ID;
+    }
+    if (isErased(label)) {
+      return Verdict.BLOCK;
     }
     return (mask == null ? carrier : mask.obstacle(label) == null) ? Verdict.ALLOW : Verdict.BLOCK;
   }
@@ -63,6 +107,9 @@ public final class Destination {
   public String rule(Label label) {
     if (!vocabulary.knows(label)) {
       return Reason.UNKNOWN_ID;
+    }
+    if (isErased(label)) {
+      return COMPACTED_RULE;
     }
     String obstacle = mask == null ? bar : mask.obstacle(label);
     return obstacle != null
@@ -75,6 +122,10 @@ public final class Destination {
 
   /** Explains {@link #check} in words. It is far slower. */
   public Reason why(Label label) {
+    if (isErased(label)) {
+      String text = name + " is compacted, and its source does not cover the label";
+      return new Reason(COMPACTED_RULE, text, rules.destinations().line(name), "", List.of());
+    }
     return bar != null
         ? new Reason(bar, bar, 0, "", List.of())
         : new Explanation(rules, vocabulary, this, label).reason();

@@ -38,7 +38,7 @@ final class Meanings {
   }
 
   private static boolean isSetAside(List<String> names, int limit) {
-    return limit > 0 && Succession.isSetAside(names.get(limit - 1));
+    return limit > 0 && Names.isSetAside(names.get(limit - 1));
   }
 
   private static int purposeLimit(Label label) {
@@ -62,7 +62,7 @@ final class Meanings {
     }
     for (int id = 0; id < earlier.size(); id++) {
       String name = later.names().get(id);
-      if (!name.equals(earlier.names().get(id)) && !Succession.isSetAside(name)) {
+      if (!name.equals(earlier.names().get(id)) && !Names.isSetAside(name)) {
         return false;
       }
     }

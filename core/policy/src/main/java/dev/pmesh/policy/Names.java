@@ -45,6 +45,11 @@ public final class Names {
     return deny.stream().anyMatch(entry -> within(purpose, entry) || within(entry, purpose));
   }
 
+  /** Whether it stands for an id that a restore set aside. No file can declare such a name. */
+  public static boolean isSetAside(String name) {
+    return name.startsWith(STAR);
+  }
+
   /** What is wrong with a name, if anything. */
   static Optional<String> flaw(String name) {
     if (name.length() > MAX_LENGTH) {

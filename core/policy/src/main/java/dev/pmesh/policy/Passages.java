@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * How categories get to a set of purposes, directly or through chains of declassifiers.
@@ -18,13 +19,22 @@ import java.util.Set;
  */
 public final class Passages {
   private final Rules rules;
-  private final List<String> purposes;
+  private final Predicate<String> admitted;
   private final Map<String, List<String>> chains = new HashMap<>();
 
   /** Works out the ways to all of {@code purposes} at once, without the declassifiers named. */
   public Passages(Rules rules, List<String> purposes, Collection<String> without) {
+    this(rules, name -> purposes.stream().allMatch(use -> rules.permits(name, use)), without);
+  }
+
+  /** Works out the ways to one destination. */
+  public Passages(Policy policy, Destination to) {
+    this(policy.rules(), name -> to.check(policy.label(List.of(name))) == Verdict.ALLOW, List.of());
+  }
+
+  private Passages(Rules rules, Predicate<String> admitted, Collection<String> without) {
     this.rules = rules;
-    this.purposes = purposes;
+    this.admitted = admitted;
     List<String> unused = new ArrayList<>(rules.declassifiers().names());
     unused.removeAll(without);
     for (boolean grew = true; grew; ) {
@@ -40,9 +50,7 @@ public final class Passages {
 
   /** The declassifiers that get a category there, which are none if it may go as it is. */
   public Optional<List<String>> from(String category) {
-    return purposes.stream().allMatch(purpose -> rules.permits(category, purpose))
-        ? Optional.of(List.of())
-        : lowered(category);
+    return admitted.test(category) ? Optional.of(List.of()) : lowered(category);
   }
 
   /** The declassifiers that get a category there by removing it. */

@@ -225,7 +225,8 @@ public final class Policy {
   public Destination destination(String name) {
     Rule.Place place = rules.entryFor(name).flatMap(rules.destinations()::find).orElse(NOWHERE);
     Mask mask = place.purposes().isEmpty() ? null : masks.of(place.purposes());
-    return new Destination(name, rules, vocabulary, place, mask);
+    Label cover = place.compacted() ? source(name).orElseThrow() : null;
+    return new Destination(name, rules, vocabulary, place, mask, cover);
   }
 
   /** The names of one kind of destination as the policy lists them, so a prefix ends in a star. */

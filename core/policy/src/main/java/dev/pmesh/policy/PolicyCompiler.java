@@ -29,6 +29,15 @@ public final class PolicyCompiler {
     return current.successor(new Succession(current.rules(), parse(earlierText)).back());
   }
 
+  /**
+   * The text that says what {@link #rollBack} gives: the earlier one, with the sources that are
+   * kept and the names that they need.
+   */
+  public String rollBackText(Policy current, String earlierText) {
+    Rules earlier = parse(earlierText);
+    return new Amendment(earlier, new Succession(current.rules(), earlier).back()).of(earlierText);
+  }
+
   /** How many characters the YAML parser was last given. */
   int parsedLength() {
     return parsedLength;

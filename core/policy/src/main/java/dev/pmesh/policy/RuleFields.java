@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -51,13 +52,18 @@ final class RuleFields {
 
   /** The rule much as a policy file has it. */
   static String show(Rule rule) {
+    return show(rule, UnaryOperator.identity());
+  }
+
+  /** The same, with each word spelt in some way. */
+  static String show(Rule rule, UnaryOperator<String> spelling) {
     Set<String> single = Set.of("owner", "kind", "category", "retired", "carrier", "compacted");
     return of(rule).entrySet().stream()
         .map(
-            e ->
-                e.getKey()
-                    + ": "
-                    + (single.contains(e.getKey()) ? e.getValue().get(0) : e.getValue()))
+            e -> {
+              List<String> words = e.getValue().stream().map(spelling).toList();
+              return e.getKey() + ": " + (single.contains(e.getKey()) ? words.get(0) : words);
+            })
         .collect(Collectors.joining(", ", "{", "}"));
   }
 

@@ -81,10 +81,6 @@ final class Succession {
     return new Succession(rules, more).forward();
   }
 
-  static boolean isSetAside(String name) {
-    return name.startsWith(Names.STAR);
-  }
-
   private static <R extends Rule> Section<R> unnamed(Section<R> section, int count, R rule) {
     var longer = new Section.Builder<R>();
     longer.putAll(section);

@@ -1,18 +1,25 @@
 package dev.pmesh.policy.internal.review;
 
+import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Names;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Rule;
 import dev.pmesh.policy.Rules;
+import dev.pmesh.policy.Verdict;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -85,6 +92,10 @@ public final class Approvals {
     }
     Predicate<String> opened = purpose -> is.permits(name, purpose) && !was.permits(name, purpose);
     purposesThat(opened).ifPresent(list -> ask(old.owner(), name + " may now go to " + list));
+    for (String raw : declassifiedInto(name)) {
+      purposesThat(opened.and(purpose -> !was.permits(raw, purpose)))
+          .ifPresent(list -> askAboutDeclassified(raw, name, list));
+    }
     purposesThat(opened.negate().and(purpose -> old.bars(purpose) && !now.bars(purpose)))
         .ifPresent(list -> ask(old.owner(), "the rule of " + name + " no longer bars " + list));
   }
@@ -144,6 +155,8 @@ public final class Approvals {
       return;
     }
     Map<String, Boolean> restricted = new HashMap<>();
+    List<Rule.Source> declared =
+        was.sources().rules().stream().filter(rule -> rule.purposes() != null).distinct().toList();
     for (Regions.Region region : Regions.of(before, after)) {
       Rule.Place now = region.after().orElse(null);
       if (now == null || region.before().equals(region.after())) {
@@ -151,19 +164,69 @@ public final class Approvals {
       }
       String where =
           region.describe() + (now.carrier() ? ", as a carrier" : ", for " + now.purposes());
-      Set<String> gained = region.gained(before, after);
+      // Compaction is left out: a topic's source can grow to cover more with nobody's approval.
+      Set<String> gained = region.gained(before, after, UnaryOperator.identity());
+      gained.addAll(region.gained(before, after, Destination::asExit));
       gained.retainAll(Set.copyOf(was.categories().names()));
       for (String category : gained) {
         if (restricted.computeIfAbsent(category, this::isRestricted)) {
           askOwnersOf(List.of(category), category + " may now go to " + where);
+          declassifiedInto(category).stream()
+              .filter(raw -> !gained.contains(raw))
+              .filter(raw -> !admits(region.under(after), after.label(List.of(raw))))
+              .forEach(raw -> askAboutDeclassified(raw, category, where));
         }
       }
+      declared.forEach(source -> declaredPurposes(source, region, gained, where));
       List<String> oldPurposes = region.before().map(Rule.Place::purposes).orElse(List.of());
       was.combinations().rules().stream()
           .filter(rule -> rule.deniesAny(oldPurposes) && !rule.deniesAny(now.purposes()))
           .forEach(rule -> askAbout(rule, " may now go to " + where));
     }
     was.destinations().forEach(this::compaction);
+  }
+
+  /** Data that was collected for other purposes was kept out, whatever its categories permit. */
+  private void declaredPurposes(
+      Rule.Source source, Regions.Region region, Set<String> gained, String where) {
+    List<String> collectedFor = Objects.requireNonNull(source.purposes());
+    Label bare = before.label(List.of(), collectedFor);
+    Destination old = region.under(before);
+    Destination now = region.under(after);
+    if ((!admits(old, bare) && admits(now, bare))
+        || (!admits(old.asExit(), bare) && admits(now.asExit(), bare))) {
+      for (String category : source.categories()) {
+        boolean askedAlready = gained.contains(category) && isRestricted(category);
+        if (!askedAlready && admits(now, after.label(List.of(category)))) {
+          askOwnersOf(
+              List.of(category),
+              category + " that was collected for " + collectedFor + " may now go to " + where);
+        }
+      }
+    }
+  }
+
+  private static boolean admits(Destination to, Label label) {
+    return to.check(label) == Verdict.ALLOW;
+  }
+
+  /** The categories that a chain of declassifiers turns into this one. */
+  private Set<String> declassifiedInto(String category) {
+    Set<String> found = new LinkedHashSet<>();
+    Queue<String> results = new ArrayDeque<>(List.of(category));
+    for (String result = results.poll(); result != null; result = results.poll()) {
+      for (Rule.Release release : is.declassifiers().rules()) {
+        if (release.add().contains(result)) {
+          release.remove().stream().filter(found::add).forEach(results::add);
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Its owner agreed to the declassifier for as far as the result could go then. */
+  private void askAboutDeclassified(String raw, String result, String where) {
+    askOwnersOf(List.of(raw), raw + ", declassified to " + result + ", may now go to " + where);
   }
 
   /** Compaction drops records, and only the flag makes the topic's label cover what they held. */

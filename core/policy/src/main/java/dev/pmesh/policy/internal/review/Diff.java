@@ -1,6 +1,7 @@
 package dev.pmesh.policy.internal.review;
 
-import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Names;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Rule;
 import dev.pmesh.policy.Rules;
@@ -12,8 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gained categories that may now go, each by itself, where they could not. One that must
  *     first pass a declassifier shows as {@code NAME (declassified)}. A pure function shows as
- *     {@code function NAME}, and an opt-out as {@code opt-out NAME}.
- * @param lost the reverse, and as {@code source NAME} each source whose new label bars places
- * @param edits every rule that differs; combinations show only here
+ *     {@code function NAME}, and an opt-out as {@code opt-out NAME}. Where no category accounts for
+ *     it, a source shows as {@code source NAME} and a combination as {@code ONE with OTHER}.
+ * @param lost the reverse
+ * @param edits every rule that differs
  * @param approvals as {@link Approvals#required}
  */
 public record Diff(
@@ -38,30 +42,49 @@ public record Diff(
 
   /** Compares a policy with one made from it by {@link Policy#next} or {@link Policy#rollBack}. */
   public static Diff between(Policy before, Policy after) {
+    return within(Long.MAX_VALUE, before, after).orElseThrow();
+  }
+
+  /** As {@link #between}, or empty if its flows and edits come to more than so many characters. */
+  public static Optional<Diff> within(long characters, Policy before, Policy after) {
+    long room = characters;
     Map<List<String>, Set<String>> gained = new LinkedHashMap<>();
     Map<List<String>, Set<String>> lost = new LinkedHashMap<>();
-    Map<List<Label>, List<String>> sources = grownSources(before, after);
+    WholeLabels labels = new WholeLabels(before, after);
     for (Regions.Region region : Regions.of(before, after)) {
-      Set<String> was = region.admitted(before);
-      Set<String> is = region.admitted(after);
+      Set<String> was = region.admitted(before, Destination::asWritten);
+      Set<String> is = region.admitted(after, Destination::asWritten);
+      Set<String> opened = region.gained(before, after, Destination::asExit);
+      opened.addAll(less(is, was));
+      Set<String> closed = new TreeSet<>(less(was, is));
+      Set<String> closedToPlain = region.gained(after, before, Destination::asExit);
       Set<String> wasReleased = region.released(before);
       Set<String> isReleased = region.released(after);
       List<String> where = region.names();
-      add(gained, region.gained(before, after), "%s", where);
-      add(lost, less(was, is), "%s", where);
-      add(gained, less(less(isReleased, was), wasReleased), DECLASSIFIED, where);
-      add(lost, less(less(wasReleased, is), isReleased), DECLASSIFIED, where);
-      sources.forEach(
-          (labels, names) -> {
-            if (region.admits(before, labels.get(0)) && !region.admits(after, labels.get(1))) {
-              add(lost, names, "source %s", where);
-            }
-          });
+      room -= add(gained, opened, "%s", where);
+      room -= add(lost, closed, "%s", where);
+      room -= add(lost, less(closedToPlain, closed), "%s (to a peer with no enforcer)", where);
+      room -= add(gained, less(less(isReleased, was), wasReleased), DECLASSIFIED, where);
+      room -= add(lost, less(less(wasReleased, is), isReleased), DECLASSIFIED, where);
+      closed.addAll(closedToPlain);
+      room -= add(gained, labels.gained(region, opened), "%s", where);
+      room -= add(lost, labels.lost(region, closed), "%s", where);
+      if (room < 0) {
+        return Optional.empty();
+      }
+    }
+    List<Edit> edits = new ArrayList<>();
+    Iterator<Section<?>> later = after.rules().byKey().values().iterator();
+    for (Map.Entry<String, Section<?>> section : before.rules().byKey().entrySet()) {
+      room = addEdits(edits, section.getKey(), section.getValue(), later.next(), room);
+    }
+    if (room < 0) {
+      return Optional.empty();
     }
     addListed(gained, before.rules(), after.rules());
     addListed(lost, after.rules(), before.rules());
-    return new Diff(
-        flows(gained), flows(lost), edits(before, after), Approvals.required(before, after));
+    return Optional.of(
+        new Diff(flows(gained), flows(lost), edits, Approvals.required(before, after)));
   }
 
   /** Adds the functions and opt-outs that only {@code with} lists. No recorded flow names them. */
@@ -78,30 +101,22 @@ public record Diff(
         List.of("every read of permitted rows that meets it"));
   }
 
-  /** The sources that could be read and now say more, by their labels before and after. */
-  private static Map<List<Label>, List<String>> grownSources(Policy before, Policy after) {
-    Map<List<Label>, List<String>> groups = new LinkedHashMap<>();
-    for (String name : Growth.between(before, after).names()) {
-      Growth.leastLabel(before, name)
-          .map(old -> List.of(old, Growth.leastLabel(after, name).orElseThrow()))
-          .ifPresent(labels -> groups.computeIfAbsent(labels, l -> new ArrayList<>()).add(name));
-    }
-    return groups;
-  }
-
   private static List<String> less(Collection<String> these, Set<String> those) {
     return these.stream().filter(name -> !those.contains(name)).toList();
   }
 
-  private static void add(
+  /** Gives about how many characters that took. */
+  private static long add(
       Map<List<String>, Set<String>> into,
       Collection<String> what,
       String form,
       List<String> where) {
-    if (!what.isEmpty()) {
-      List<String> shown = what.stream().map(form::formatted).toList();
-      into.computeIfAbsent(shown, unused -> new TreeSet<>()).addAll(where);
+    if (what.isEmpty()) {
+      return 0;
     }
+    List<String> shown = what.stream().map(form::formatted).toList();
+    into.computeIfAbsent(shown, unused -> new TreeSet<>()).addAll(where);
+    return Stream.concat(shown.stream(), where.stream()).mapToLong(name -> name.length() + 3).sum();
   }
 
   private static List<Flows> flows(Map<List<String>, Set<String>> groups) {
@@ -110,21 +125,20 @@ public record Diff(
         .toList();
   }
 
-  private static List<Edit> edits(Policy before, Policy after) {
-    List<Edit> edits = new ArrayList<>();
-    Iterator<Section<?>> later = after.rules().byKey().values().iterator();
-    before.rules().byKey().forEach((key, section) -> addEdits(edits, key, section, later.next()));
-    return edits;
-  }
-
-  private static void addEdits(List<Edit> edits, String key, Section<?> was, Section<?> is) {
+  /** Gives the room that is left, and stops when there is none. */
+  private static long addEdits(
+      List<Edit> edits, String key, Section<?> was, Section<?> is, long room) {
+    long left = room;
     Set<String> names = new LinkedHashSet<>(was.names());
     names.addAll(is.names());
     for (String name : names) {
-      if (!was.find(name).equals(is.find(name))) {
-        edits.add(new Edit(key + "/" + name, text(was, name), text(is, name)));
+      if (left >= 0 && !Names.isSetAside(name) && !was.find(name).equals(is.find(name))) {
+        Edit edit = new Edit(key + "/" + name, text(was, name), text(is, name));
+        edits.add(edit);
+        left -= edit.toString().length();
       }
     }
+    return left;
   }
 
   private static @Nullable String text(Section<?> section, String name) {

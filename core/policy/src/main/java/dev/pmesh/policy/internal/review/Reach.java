@@ -38,11 +38,11 @@ public record Reach(
     Label alone = policy.label(List.of(category));
     List<Route> routes = new ArrayList<>();
     for (Regions.Region region : Regions.of(policy, policy)) {
-      Destination to = policy.destination(region.names().get(0));
+      Destination to = region.under(policy).asWritten();
       Optional<List<String>> through =
           to.check(alone) == Verdict.ALLOW
               ? Optional.of(List.of())
-              : new Passages(rules, to.purposes(), List.of()).lowered(category);
+              : new Passages(policy, to).lowered(category);
       through.ifPresent(
           chain ->
               routes.add(new Route(to.kind().toString(), to.purposes(), chain, region.names())));

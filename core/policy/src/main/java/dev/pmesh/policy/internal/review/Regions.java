@@ -1,7 +1,7 @@
 package dev.pmesh.policy.internal.review;
 
 import dev.pmesh.policy.Destination;
-import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Names;
 import dev.pmesh.policy.Passages;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Rule;
@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** Groups destination entries that are treated alike, so that 25,000 tables are a few cases. */
@@ -25,44 +26,45 @@ final class Regions {
       return names.get(0) + (names.size() == 1 ? "" : " and " + (names.size() - 1) + " more");
     }
 
-    /** The categories that may, each by itself, flow here under one of the two policies. */
-    Set<String> admitted(Policy policy) {
-      return admitted(policy, policy.destination(names.get(0)));
+    /** One of its entries, which stands for all. */
+    Destination under(Policy policy) {
+      return policy.destination(names.get(0));
     }
 
-    /**
-     * Those that may flow here after a change and not before it, to a peer with no enforcer too.
-     */
-    Set<String> gained(Policy from, Policy to) {
-      Set<String> gained = admitted(to);
-      gained.removeAll(admitted(from));
-      Set<String> plain = admitted(to, to.destination(names.get(0)).asExit());
-      plain.removeAll(admitted(from, from.destination(names.get(0)).asExit()));
-      gained.addAll(plain);
-      return gained;
-    }
-
-    private static Set<String> admitted(Policy policy, Destination destination) {
+    /** The categories that may, each by itself, flow here in one way under one of the policies. */
+    Set<String> admitted(Policy policy, UnaryOperator<Destination> way) {
+      Destination to = way.apply(under(policy));
       return policy.rules().categories().names().stream()
-          .filter(name -> destination.check(policy.label(List.of(name))) == Verdict.ALLOW)
+          .filter(name -> !Names.isSetAside(name))
+          .filter(name -> to.check(policy.label(List.of(name))) == Verdict.ALLOW)
           .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    boolean admits(Policy policy, Label label) {
-      return policy.destination(names.get(0)).check(label) == Verdict.ALLOW;
+    /** Those that may flow here in one way under {@code to}, and not under {@code from}. */
+    Set<String> gained(Policy from, Policy to, UnaryOperator<Destination> way) {
+      Set<String> gained = admitted(to, way);
+      gained.removeAll(admitted(from, way));
+      return gained;
     }
 
     /** The categories that may flow here only by way of declassifiers. */
     Set<String> released(Policy policy) {
-      Destination to = policy.destination(names.get(0));
+      Destination to = under(policy).asWritten();
+      var passages = new Passages(policy, to);
       return policy.rules().declassifiers().rules().stream()
           .flatMap(release -> release.remove().stream())
-          .distinct()
-          .filter(name -> to.known() && !admits(policy, policy.label(List.of(name))))
-          .filter(
-              name ->
-                  new Passages(policy.rules(), to.purposes(), List.of()).lowered(name).isPresent())
+          .filter(name -> to.known() && to.check(policy.label(List.of(name))) != Verdict.ALLOW)
+          .filter(name -> passages.lowered(name).isPresent())
           .collect(Collectors.toCollection(TreeSet::new));
+    }
+  }
+
+  /** What decides at an entry. A compacted topic's source has a say. */
+  private record Terms(Optional<Rule.Place> place, Optional<Rule.Source> cover) {
+    static Terms of(Rules rules, String name) {
+      Optional<Rule.Place> place = rules.entryFor(name).flatMap(rules.destinations()::find);
+      return new Terms(
+          place, place.filter(Rule.Place::compacted).flatMap(topic -> rules.sources().find(name)));
     }
   }
 
@@ -75,20 +77,18 @@ final class Regions {
   static List<Region> of(Policy before, Policy after) {
     Set<String> entries = new TreeSet<>(before.rules().destinations().names());
     entries.addAll(after.rules().destinations().names());
-    Map<List<Optional<Rule.Place>>, List<String>> groups = new LinkedHashMap<>();
+    Map<List<Terms>, List<String>> groups = new LinkedHashMap<>();
     for (String entry : entries) {
-      var rules = List.of(place(before.rules(), entry), place(after.rules(), entry));
+      var rules = List.of(Terms.of(before.rules(), entry), Terms.of(after.rules(), entry));
       groups.computeIfAbsent(rules, unused -> new ArrayList<>()).add(entry);
     }
     return groups.entrySet().stream()
         .map(
             group ->
                 new Region(
-                    group.getKey().get(0), group.getKey().get(1), List.copyOf(group.getValue())))
+                    group.getKey().get(0).place,
+                    group.getKey().get(1).place,
+                    List.copyOf(group.getValue())))
         .toList();
-  }
-
-  private static Optional<Rule.Place> place(Rules rules, String name) {
-    return rules.entryFor(name).flatMap(rules.destinations()::find);
   }
 }

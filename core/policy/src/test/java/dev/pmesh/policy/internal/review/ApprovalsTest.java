@@ -10,7 +10,9 @@ import dev.pmesh.policy.Samples;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.policy.World;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,5 +173,34 @@ class ApprovalsTest {
     }
     assertThat(gains).isGreaterThan(1_000);
     assertThat(free).isGreaterThan(100);
+  }
+
+  @Test
+  void looseningWhatADeclassifierAddsAsksTheOwnerOfWhatItRemoves() {
+    String text =
+        """
+        purposes: [match, ads, safety]
+        categories:
+          faith: {owner: privacy, allow: [safety]}
+          score: {owner: ranking, allow: [match]}
+          band: {owner: stats, allow: [match]}
+        destinations:
+          app: {kind: service, carrier: true}
+          far: {kind: sink, purposes: [ads]}
+        declassifiers:
+          rate: {by: [app], remove: [faith], add: [score], approved_by: [privacy]}
+          round: {by: [app], remove: [score], add: [band], approved_by: [ranking]}
+        """;
+    Policy before = Policy.EMPTY.next(text);
+    Function<String, Map<String, List<String>>> asked =
+        next -> Approvals.required(before, before.next(next));
+    assertThat(asked.apply(text.replace("stats, allow: [match", "stats, allow: [ads, match")))
+        .containsEntry("privacy", List.of("faith, declassified to band, may now go to ads"))
+        .containsOnlyKeys("privacy", "ranking", "stats");
+    assertThat(asked.apply(text.replace("purposes: [ads]", "purposes: [match]")))
+        .containsOnlyKeys("privacy", "ranking", "stats");
+    assertThat(
+            asked.apply(text.replace("ranking, allow: [match", "ranking, allow: [safety, match")))
+        .containsOnlyKeys("ranking");
   }
 }
