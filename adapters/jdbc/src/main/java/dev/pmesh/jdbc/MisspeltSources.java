@@ -11,11 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Finds sources that name nothing in a database, but nearly name a table or column that has no
- * source. A policy cannot be checked against a schema when it is applied, and such a slip leaves
- * the column with only its table's label.
+ * Finds sources that name nothing in a database, and may have been meant for a table or column that
+ * has no source. A policy cannot be checked against a schema when it is applied, and such a slip
+ * leaves the column with only its table's label.
  */
 final class MisspeltSources {
   private static final int MAX_SLIPS = 2;
@@ -25,29 +26,45 @@ final class MisspeltSources {
         LATERAL (SELECT '' UNION ALL SELECT '.' || jsonb_object_keys(columns)) s (suffix)
       """;
 
+  private static final String FORMER_NAMES =
+      """
+      SELECT pmesh.name_of(rel) || '.' || (former #>> '{}')
+      FROM pmesh.tables, jsonb_each(columns), jsonb_array_elements(value) former
+      WHERE jsonb_typeof(former) = 'string'
+      """;
+
   private MisspeltSources() {}
 
-  /** One sentence for each. Listing the right name in the policy's sources ends it. */
+  /** One sentence for each. No source can be taken back, so listing the candidates ends it. */
   static List<String> find(Connection operator, Policy policy) throws SQLException {
     ListMultimap<String, String> byTable = ArrayListMultimap.create();
     Queries.list(operator, NAMES, row -> Map.entry(row.getString(1), row.getString(2)))
         .forEach(name -> byTable.put(plain(name.getKey()), name.getValue()));
+    Set<String> former = Set.copyOf(Queries.list(operator, FORMER_NAMES, row -> row.getString(1)));
     List<String> problems = new ArrayList<>();
     for (String source : policy.rules().sources().names()) {
       String plain = plain(source);
       String table = byTable.containsKey(plain) ? plain : plain.replaceFirst("\\.[^.]*$", "");
       List<String> names = byTable.get(table);
-      if (!names.contains(source)) {
-        names.stream()
-            .filter(name -> policy.source(name).isEmpty() && resembles(plain, plain(name), table))
-            .map(
-                name ->
-                    "the policy's source "
-                        + source
-                        + " names nothing here, and "
-                        + name
-                        + " has no source")
-            .forEach(problems::add);
+      if (names.contains(source) || former.contains(source)) {
+        continue;
+      }
+      List<String> bare = names.stream().filter(name -> policy.source(name).isEmpty()).toList();
+      List<String> near =
+          bare.stream().filter(name -> resembles(plain, plain(name), table)).toList();
+      String problem = "the policy's source " + source + " names nothing here, and ";
+      near.forEach(name -> problems.add(problem + name + " has no source"));
+      List<String> columns =
+          bare.stream().filter(name -> !plain(name).equals(table)).sorted().toList();
+      boolean explained =
+          names.stream().anyMatch(name -> resembles(plain, plain(name), table))
+              || policy.rules().destinations().find(source).isPresent();
+      if (!explained && !columns.isEmpty()) {
+        problems.add(
+            problem
+                + "may be meant for one of "
+                + String.join(", ", columns)
+                + ". Give each a source, which may be []");
       }
     }
     return problems;

@@ -2,8 +2,12 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
+import dev.pmesh.protocol.audit.Tally;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -99,5 +103,72 @@ class FlowCountsTest extends OnDatabase {
         .flatMap(tally -> tally.flows().stream())
         .filter(flow -> flow.outcome() == outcome)
         .toList();
+  }
+
+  @Test
+  void aBlockedJoinSaysWhichTableBroughtWhat() throws SQLException {
+    site.mesh.apply(Site.POLICY + "  notes: [no_ads]\n");
+    assertBlocked(() -> site.ask("ads", "SELECT faith, body FROM members JOIN notes USING (id)"));
+    assertBlocked(
+        () -> site.write("INSERT INTO ads_picks SELECT id, faith FROM members", "clicks"));
+
+    assertThat(site.mesh.audit())
+        .map(block -> block.trail().stream().map(this::describe).toList())
+        .containsExactly(
+            List.of("members: profile, religion", "notes: no_ads"),
+            List.of(
+                "job: clicks",
+                "members: clicks, profile, religion",
+                "ads_picks: clicks, profile, religion"));
+  }
+
+  private String describe(AuditEvent.Entry entry) {
+    return entry.origin() + ": " + site.mesh.policy().describe(entry.label());
+  }
+
+  @Test
+  void blocksForWantOfASourceOrADeclassifierAreCountedAndTriedInShadow() throws SQLException {
+    site.create("CREATE TABLE t_old (id int PRIMARY KEY); INSERT INTO t_old VALUES (1)");
+    Enforcer ads = site.mesh.enforcer("ads");
+    Enforcer matcher = site.mesh.enforcer("matcher");
+    site.mesh.shadow(
+        Site.POLICY.replace("by: [app]", "by: [app, matcher]")
+            + "  t_old: []\n  page: []\n  prayer: [religion]\n");
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM t_old"));
+    assertBlocked(() -> ads.enter("page"));
+    assertBlocked(() -> ads.enter("prayer"));
+    assertThat(ads.gate().reject("page", "ads", "damaged label", "").await()).isNotNull();
+    try (Scope request = site.enter("matcher", "religion")) {
+      assertBlocked(() -> matcher.declassify("not_religion", () -> "quaker"));
+    }
+    ads.close();
+    matcher.close();
+
+    assertThat(site.mesh.tallies())
+        .flatMap(Tally::flows)
+        .filteredOn(flow -> flow.outcome().shown() == Outcome.BLOCKED)
+        .extracting(FlowCount::source)
+        .containsExactlyInAnyOrder("t_old", "page", "page", "prayer", "matcher");
+    assertThat(counted(Outcome.SHADOW_ALLOWED))
+        .extracting(FlowCount::source)
+        .containsExactlyInAnyOrder("t_old", "page", "matcher");
+  }
+
+  @Test
+  void aStatementBreaksInShadowIfItsFunctionIsNoLongerPure() throws SQLException {
+    for (String name : List.of("slug", "kept")) {
+      site.admin(
+          "CREATE FUNCTION %s(text) RETURNS text LANGUAGE sql IMMUTABLE RETURN $1".formatted(name));
+    }
+    site.mesh.apply(Site.POLICY + "pure_functions: [slug, kept]\n");
+    site.ask("app", "SELECT kept(body) FROM notes");
+    site.mesh.shadow(Site.POLICY + "pure_functions: [kept]\n");
+    site.ask("app", "SELECT slug(body) FROM notes");
+    site.ask("app", "SELECT slug(body) FROM notes");
+    site.ask("app", "SELECT kept(faith) FROM members");
+
+    List<FlowCount> broken = counted(Outcome.SHADOW_BLOCKED);
+    assertThat(broken).extracting(FlowCount::destination).containsOnly("notes");
+    assertThat(broken.stream().mapToLong(FlowCount::count).sum()).isEqualTo(2);
   }
 }

@@ -26,8 +26,20 @@ class MisspeltSourcesTest extends OnDatabase {
   }
 
   @Test
-  void aColumnToComeAndAnotherDatabasesTableAreNone() throws SQLException {
-    assertThat(problems("members.height", "notes.x", "orders.city")).isEmpty();
+  void aWhollyWrongColumnIsAProblemUntilItExistsOrEveryColumnIsListed() throws SQLException {
+    assertThat(problems("notes.creed"))
+        .singleElement()
+        .asString()
+        .contains("notes.creed names nothing", "notes.body, notes.id, notes.n");
+    assertThat(problems("notes.creed", "notes.body", "notes.id", "notes.n")).isEmpty();
+    site.admin("ALTER TABLE notes ADD creed text");
+    assertThat(problems("notes.creed")).isEmpty();
+  }
+
+  @Test
+  void aFormerNameAndAnotherDatabasesTableAreNone() throws SQLException {
+    site.admin("ALTER TABLE notes RENAME body TO creed");
+    assertThat(problems("notes.body", "notes.creed", "orders.city")).isEmpty();
   }
 
   private List<String> problems(String... sources) throws SQLException {

@@ -8,6 +8,8 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.kafka.Entries.Entry;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.audit.AuditEvent;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -123,7 +125,13 @@ public final class KeyedState<K, V> implements AutoCloseable {
   private void touch(Zone zone, Entry entry) {
     Label label = topic.under(gate.policy()).onRead(entry.label());
     gate.check(label, topic.target, topic.name, zone.id());
-    gate.check(label.join(zone.label()), gate.self(), topic.name, zone.id());
+    Label both = label.join(zone.label());
+    List<AuditEvent.Entry> parts = new ArrayList<>();
+    if (!gate.allows(gate.policy(), both, gate.self())) {
+      parts.addAll(zone.trail());
+      parts.add(new AuditEvent.Entry(topic.name, label));
+    }
+    gate.check(both, gate.self(), topic.name, zone.id(), parts);
     zone.join(label, topic.name);
   }
 

@@ -41,15 +41,17 @@ record Declassification(Gate gate, Zone zone, Label label, String name) {
       return fail(gate.refuse(Reason.STALE_POLICY));
     }
     if (!gate.self().allows(policy, label)) {
-      return block(policy, service(), gate.self().under(policy).why(label).rule());
+      return block(policy, Outcome.BLOCKED, service(), gate.self().under(policy).why(label).rule());
     }
     Optional<Declassifier> usable = policy.declassifier(name).filter(d -> d.usableBy(service()));
     return usable.isPresent()
         ? next.apply(policy, usable.get())
-        : block(policy, name, "declassifiers/" + name);
+        : block(policy, Outcome.NOT_DECLASSIFIED, name, "declassifiers/" + name);
   }
 
-  private CompletableFuture<Zone> block(Policy policy, String destination, String rule) {
+  private CompletableFuture<Zone> block(
+      Policy policy, Outcome outcome, String destination, String rule) {
+    gate.tallies().flows().count(service(), gate.target(destination), label, outcome);
     return fail(
         gate.block(label, service(), destination, rule, policy.version(), zone.id(), zone.trail()));
   }

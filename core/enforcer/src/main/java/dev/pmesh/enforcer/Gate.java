@@ -17,6 +17,7 @@ import dev.pmesh.protocol.audit.AuditSink;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * fails the build of code that ignores a verdict.
  */
 public final class Gate {
+  private static final String NO_SOURCE = "no source";
+
   private final LoadingCache<String, Target> targets =
       CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(Target::new));
   private final Target self;
@@ -136,6 +139,16 @@ public final class Gate {
     Denial.requireNone(tryCheck(label, target, source, reference));
   }
 
+  /**
+   * As {@link #check(Label, Target, String, String)}, for a label that is made of several.
+   *
+   * @param parts where each came from, for the record of a block
+   */
+  public void check(
+      Label label, Target target, String source, String reference, List<AuditEvent.Entry> parts) {
+    Denial.requireNone(judge(policy(), label, target, source, null, reference, denials, parts));
+  }
+
   /** See {@link #check}. */
   @CheckReturnValue
   public @Nullable Denial tryCheck(Label label, Target target, String source, String reference) {
@@ -176,6 +189,16 @@ public final class Gate {
     flows.count(origin, target, label, outcome);
   }
 
+  /**
+   * Counts public data that goes to a sink unchecked, since its source may gain a category.
+   *
+   * @param sink gives the policy's entry for the place, if it has one
+   */
+  public void countPublic(PerVersion<Optional<String>, RuntimeException> sink) {
+    sink.under(lease.held().policy())
+        .ifPresent(entry -> flows.count(self.name(), target(entry), Label.PUBLIC, Outcome.ALLOWED));
+  }
+
   /** Like {@link #send}, for a transfer that stays in flight until it is closed. */
   @CheckReturnValue
   public Transfer begin(Zone zone, Target target) {
@@ -199,7 +222,16 @@ public final class Gate {
   /** Blocks data whose label is missing or damaged. */
   @CheckReturnValue
   public Denial reject(String source, String destination, String rule, String reference) {
+    Outcome outcome = rule.equals(NO_SOURCE) ? Outcome.UNSOURCED : Outcome.REJECTED;
+    flows.count(source, target(destination), Label.PUBLIC, outcome);
     return block(null, source, destination, rule, version(), reference, List.of());
+  }
+
+  /** Blocks a read of data that has no label, and that a source would give one. */
+  @CheckReturnValue
+  public Denial rejectUnsourced(Origin origin, String rule, String reference) {
+    flows.count(origin, self, Label.PUBLIC, Outcome.UNSOURCED);
+    return block(null, origin.name(), self.name(), rule, version(), reference, List.of());
   }
 
   /** Blocks a label that a zone sends, by a rule that the adapter has of its own. */
@@ -271,6 +303,18 @@ public final class Gate {
       @Nullable Zone zone,
       String reference,
       Denials via) {
+    return judge(policy, label, to, source, zone, reference, via, List.of());
+  }
+
+  private @Nullable Denial judge(
+      Policy policy,
+      Label label,
+      Target to,
+      String source,
+      @Nullable Zone zone,
+      String reference,
+      Denials via,
+      List<AuditEvent.Entry> parts) {
     Destination destination = to.under(policy);
     Verdict verdict = destination.check(label);
     if (verdict == Verdict.UNKNOWN_ID) {
@@ -280,6 +324,8 @@ public final class Gate {
     if (verdict == Verdict.ALLOW) {
       return null;
     }
+    List<AuditEvent.Entry> trail =
+        parts.isEmpty() ? List.of(new AuditEvent.Entry(source, label)) : parts;
     return via.block(
         new AuditEvent(
             AuditEvent.Kind.BLOCK,
@@ -289,7 +335,7 @@ public final class Gate {
             destination.rule(label),
             policy.version(),
             zone == null ? reference : zone.id(),
-            zone == null ? List.of(new AuditEvent.Entry(source, label)) : zone.trail(),
+            zone == null ? trail : zone.trail(),
             1));
   }
 

@@ -14,6 +14,7 @@ import dev.pmesh.audit.query.AuditRecord;
 import dev.pmesh.audit.query.FlowReport;
 import dev.pmesh.audit.query.Search;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.audit.AuditEvent;
@@ -29,6 +30,7 @@ import dev.pmesh.protocol.audit.wire.ListHeldRequest;
 import dev.pmesh.protocol.tls.Role;
 import io.grpc.Status;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -241,6 +243,31 @@ class AuditCellTest {
         .singleElement()
         .extracting(FlowReport.Gap::service, FlowReport.Gap::from, FlowReport.Gap::to)
         .containsExactly("gateway", Instant.ofEpochSecond(11), Instant.ofEpochSecond(100));
+  }
+
+  @Test
+  void anEnforcerWhoseCountsForASpanArriveAfterItsEnd() {
+    gateway.report(tally(1_000, 500_000, 5));
+    await()
+        .atMost(PATIENCE)
+        .until(() -> !auditor.flows(Instant.EPOCH, Instant.now()).reporters().isEmpty());
+    FlowReport report = flows();
+    assertThat(report.total().flows()).isEmpty();
+    ExpectedFailure.of("K35", () -> assertThat(report.gaps()).isNotEmpty());
+  }
+
+  @Test
+  void whatAStolenDiskTellsOfARecord() throws Exception {
+    gateway.append(block("ads", "request-of-member-7")).get();
+    StringBuilder stored = new StringBuilder();
+    for (MemoryDisk disk : disks) {
+      for (String name : disk.list()) {
+        MemoryDisk.MemoryFile file = disk.open(name);
+        stored.append(StandardCharsets.ISO_8859_1.decode(file.read(0, (int) file.size())));
+      }
+    }
+    assertThat(stored).isNotEmpty();
+    ExpectedFailure.of("K54", () -> assertThat(stored.indexOf("request-of-member-7")).isNegative());
   }
 
   private FlowReport flows() {

@@ -11,6 +11,7 @@ import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.audit.query.FlowReport;
 import dev.pmesh.audit.report.CopiesView;
 import dev.pmesh.audit.report.Replay;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.internal.review.Diff;
@@ -268,6 +269,49 @@ class CopiesTest {
                 replay(combined, flow("t_a", "ads", "city"), flow("t_b", "ads", "clicks"), join)
                     .broken()))
         .containsExactly("ads -> ads 2");
+  }
+
+  @Test
+  void narrowerPurposesAreForEachOwnerOfTheSourceToWaive() {
+    Policy before = POLICY.next(TEXT + "  surveys: [city, clicks]\n");
+    String text = TEXT + "  surveys: {categories: [city, clicks], purposes: [matchmaking]}\n";
+    Evidence flows =
+        complete(
+            List.of(flow("surveys", "app", "city clicks"), flow("app", "t_copy", "city clicks")));
+    CopiesView copies = copies(text, flows, POLICY, before);
+    assertThat(copies.owners().values()).containsExactlyInAnyOrder("geo", "web");
+    assertThat(copies.stores().get(0).open()).hasSize(2);
+  }
+
+  @Test
+  void blocksWithNoLabelOpenOnlyWhereTheNewSourceMayGo() {
+    Replay replay =
+        replay(
+            TEXT + "  surveys: [religion]\n",
+            flow("surveys", "app", "").with(Outcome.UNSOURCED, 2),
+            flow("surveys", "ads", "").with(Outcome.UNSOURCED, 3),
+            flow("surveys", "app", "").with(Outcome.REJECTED, 4));
+    assertThat(replay.transfers()).isEqualTo(9);
+    assertThat(ends(replay.opened())).containsExactly("surveys -> app 2");
+    assertThat(replay.opened().get(0).flow())
+        .matches(flow -> flow.unlabelled() && flow.outcome().equals("blocked"));
+  }
+
+  @Test
+  void replaySaysWhenItCannotSeeWherePublicDataWent() {
+    assertThat(replay(ANSWER, READ).exitsUnseen()).isTrue();
+    assertThat(replay(ANSWER, read("surveys.answer", "app", "clicks")).exitsUnseen()).isFalse();
+  }
+
+  @Test
+  void copyOfATableThatWasRenamedAndNotUsedSince() {
+    FlowCount read = flow("t_before", "t_copy", "");
+    FlowCount usedSince =
+        new FlowCount("surveys", List.of("t_before"), "surveys", Label.PUBLIC, Outcome.RENAMED, 1);
+    String text = TEXT + "  surveys: [religion]\n";
+    assertThat(open(copies(text, complete(List.of(read, usedSince)), POLICY))).contains("t_copy");
+    List<String> unused = open(copies(text, complete(List.of(read)), POLICY));
+    ExpectedFailure.of("K26", () -> assertThat(unused).contains("t_copy"));
   }
 
   private static Replay replay(String text, FlowCount... flows) {

@@ -6,7 +6,6 @@ import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.audit.query.FlowReport;
 import dev.pmesh.audit.query.Page;
 import dev.pmesh.audit.query.Search;
-import dev.pmesh.audit.report.Categories;
 import dev.pmesh.audit.report.Export;
 import dev.pmesh.audit.report.FlowsView;
 import dev.pmesh.audit.report.Misspelling;
@@ -175,7 +174,7 @@ record AuditApi(Mesh mesh) {
         .service(exchange.parameter("service"))
         .reference(exchange.parameter("reference"))
         .kind(kind == null ? null : choice(AuditEvent.Kind.class, kind))
-        .coveringAny(Categories.under(names, exchange.parameter("category")));
+        .category(names, exchange.parameter("category"));
   }
 
   private static @Nullable Instant time(@Nullable String text) {

@@ -2,6 +2,7 @@ package dev.pmesh.console;
 
 import com.google.common.net.HostAndPort;
 import dev.pmesh.control.ControlNode;
+import dev.pmesh.control.root.PreviewRoom;
 import dev.pmesh.policy.Policy;
 import java.io.Closeable;
 import java.io.IOException;
@@ -49,7 +50,7 @@ final class Console implements Closeable {
     Page.addTo(router);
     sessions.addTo(router);
     new Monitoring(node).addTo(router);
-    new PolicyApi(mesh).addTo(router);
+    new PolicyApi(mesh, new PreviewRoom()).addTo(router);
     new AuditApi(mesh).addTo(router);
     // Twice the largest policy, for JSON's escapes.
     SizeLimitHandler limit = new SizeLimitHandler(2L * Policy.MAX_TEXT_LENGTH, -1);

@@ -2,7 +2,10 @@ package dev.pmesh.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.net.InetAddresses;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
@@ -14,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
@@ -25,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
   static final ObjectMapper JSON = new ObjectMapper();
 
+  private static final int MAX_TOKENS = 500_000;
+  private static final int SMALL_BODY_BYTES = 4 << 20;
+  private static final Pattern PASSED_ON =
+      Pattern.compile("via|forwarded|x-forwarded-.*|x-real-ip");
+
   private final Request request;
   private final Response response;
   private @Nullable Identity caller;
@@ -34,8 +43,18 @@ final class Exchange {
     this.response = response;
   }
 
+  /**
+   * A proxy on this machine has its address too, and a page of another site can be pointed at it.
+   * So the request must also name this machine, and bear no mark of having been passed on.
+   */
   boolean fromOwnMachine() {
-    return request.getConnectionMetaData().getRemoteSocketAddress()
+    String host = Objects.requireNonNullElse(request.getHttpURI().getHost(), "");
+    return (host.equalsIgnoreCase("localhost")
+            || (InetAddresses.isUriInetAddress(host)
+                && InetAddresses.forUriString(host).isLoopbackAddress()))
+        && request.getHeaders().stream()
+            .noneMatch(field -> PASSED_ON.matcher(field.getLowerCaseName()).matches())
+        && request.getConnectionMetaData().getRemoteSocketAddress()
             instanceof InetSocketAddress peer
         && peer.getAddress().isLoopbackAddress();
   }
@@ -92,9 +111,26 @@ final class Exchange {
     return number;
   }
 
+  /** Whether the body is large, or may turn out to be. */
+  boolean isLarge() {
+    return request.getLength() > SMALL_BODY_BYTES
+        || (request.getLength() < 0 && request.getMethod().equals("POST"));
+  }
+
   /** The body, as a message of the admin API in its standard JSON form. */
   <B extends Message.Builder> B body(B builder) throws IOException {
-    JsonFormat.parser().merge(Content.Source.asString(request, UTF_8), builder);
+    String text = Content.Source.asString(request, UTF_8);
+    // Protobuf's parser first builds a tree, at dozens of times the size of a list of digits.
+    try (JsonParser tokens = JSON.createParser(text)) {
+      for (int count = 0; tokens.nextToken() != null; count++) {
+        if (count > MAX_TOKENS) {
+          throw new HttpProblem(413, "the body has over " + MAX_TOKENS + " JSON values");
+        }
+      }
+    } catch (JsonProcessingException e) {
+      throw new HttpProblem(400, "the body is not JSON: " + e.getOriginalMessage());
+    }
+    JsonFormat.parser().merge(text, builder);
     return builder;
   }
 

@@ -52,6 +52,7 @@ record FlowMap(List<Node> nodes, List<Edge> edges, Map<String, Long> refusals, F
       FlowReport report, Policy policy, @Nullable String category, @Nullable String focus) {
     List<FlowCount> flows =
         FlowsView.matching(report, policy, category)
+            .map(f -> f.with(f.outcome().shown(), f.count()))
             .filter(f -> focus == null || focus.equals(f.source()) || focus.equals(f.destination()))
             .toList();
     List<Node> nodes = new ArrayList<>();

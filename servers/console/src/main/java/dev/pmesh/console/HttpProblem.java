@@ -26,6 +26,8 @@ final class HttpProblem extends RuntimeException {
             case PERMISSION_DENIED -> 403;
             case NOT_FOUND -> 404;
             case ABORTED, FAILED_PRECONDITION -> 409;
+            case OUT_OF_RANGE -> 413;
+            case RESOURCE_EXHAUSTED -> 429;
             default -> 503;
           };
       return new HttpProblem(status, Objects.toString(call.getStatus().getDescription(), "failed"));

@@ -23,6 +23,8 @@ import java.util.function.Supplier;
 final class Mesh implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  private static final int AT_ONCE = 3;
+
   private record Window(String since, String until) {}
 
   final AdminClient admin;
@@ -31,7 +33,7 @@ final class Mesh implements AutoCloseable {
   private final Supplier<ClusterStatus> status;
   private final LoadingCache<Long, Policy> policies;
   private final LoadingCache<Window, FlowReport> flows;
-  private final Semaphore heavyWork = new Semaphore(3);
+  private final Semaphore heavyWork = new Semaphore(AT_ONCE, true);
 
   Mesh(ControlNode node) {
     admin =
@@ -87,17 +89,18 @@ final class Mesh implements AutoCloseable {
   /** Bounds what the console can take of the heap that the node's leases share. */
   Router.Action heavy(Router.Action action) {
     return exchange -> {
-      acquire();
+      int weight = exchange.isLarge() ? AT_ONCE : 1;
+      acquire(weight);
       try {
         action.run(exchange);
       } finally {
-        heavyWork.release();
+        heavyWork.release(weight);
       }
     };
   }
 
-  private void acquire() {
-    if (!Uninterruptibles.tryAcquireUninterruptibly(heavyWork, PATIENCE)) {
+  private void acquire(int weight) {
+    if (!Uninterruptibles.tryAcquireUninterruptibly(heavyWork, weight, PATIENCE)) {
       throw new HttpProblem(429, "this console is busy; try again, or use another node's");
     }
   }

@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import dev.pmesh.audit.report.CopiesView;
 import dev.pmesh.audit.report.Moments;
 import dev.pmesh.audit.report.Replay;
+import dev.pmesh.control.root.PreviewRoom;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.internal.review.Diff;
 import dev.pmesh.policy.internal.review.Reach;
@@ -25,7 +26,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The policy's routes. A change is passed to the roots in its caller's name, and they judge it. */
-record PolicyApi(Mesh mesh) {
+record PolicyApi(Mesh mesh, PreviewRoom room) {
   record Version(
       long version, String committed, String author, String comment, List<String> approvedBy) {
     static Version of(VersionInfo info) {
@@ -77,16 +78,36 @@ record PolicyApi(Mesh mesh) {
 
   private void pastChange(Exchange exchange) throws IOException {
     Policy after = mesh.policy(exchange.positive("version"));
-    exchange.json(Diff.between(mesh.policy(after.version() - 1), after));
+    // Versions jump when a restored control plane is resumed.
+    long before =
+        mesh.admin.history().stream()
+            .mapToLong(VersionInfo::getVersion)
+            .filter(version -> version < after.version())
+            .max()
+            .orElse(0);
+    exchange.json(diff(mesh.policy(before), after));
+  }
+
+  /** A short text can have a vast diff, through aliases or many purposes. */
+  private Diff diff(Policy before, Policy after) {
+    return Diff.within(2L * room.capacity(), before, after)
+        .orElseThrow(
+            () ->
+                new HttpProblem(
+                    413, "the diff is too large for the console; use 'pmesh policy diff'"));
   }
 
   private void preview(Exchange exchange) throws IOException {
     Change change = exchange.body(Change.newBuilder()).build();
+    exchange.json(room.with(change.getYaml().length(), () -> preview(change, exchange)));
+  }
+
+  private Preview preview(Change change, Exchange exchange) {
     Policy current = mesh.admin.policy();
     Policy candidate = current.next(change.getYaml());
     CopiesView copies = unlessDown(() -> CopiesView.of(mesh.admin.copies(change)));
     Replay replay = unlessDown(() -> Replay.of(mesh.flows(exchange), current, candidate));
-    exchange.json(new Preview(current.version(), Diff.between(current, candidate), replay, copies));
+    return new Preview(current.version(), diff(current, candidate), replay, copies);
   }
 
   private static <T> @Nullable T unlessDown(Supplier<T> question) {

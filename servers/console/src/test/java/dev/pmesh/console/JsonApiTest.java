@@ -2,17 +2,22 @@ package dev.pmesh.console;
 
 import static dev.pmesh.console.LiveMesh.PATIENCE;
 import static dev.pmesh.console.LiveMesh.POLICY;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.net.HostAndPort;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.internal.link.OnBehalf;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.PolicyQuery;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -216,6 +221,40 @@ class JsonApiTest {
                       "pmesh_refusals_total{cause=\"no_zone\"} 1.0",
                       "pmesh_audit_repair_lag_seconds");
             });
+  }
+
+  @Test
+  void oneIdMakesOneVersionAndCannotStandForAnotherText() throws Exception {
+    String text = mesh.admin.stored(PolicyQuery.getDefaultInstance()).getYaml();
+    Object change = Map.of("id", "77", "change", Map.of("yaml", text));
+    JsonNode first = json(admin.post("/api/v1/policy/apply", change));
+    assertThat(json(admin.post("/api/v1/policy/apply", change))).isEqualTo(first);
+    Object other = Map.of("id", "77", "change", Map.of("yaml", text + "# other\n"));
+    assertThat(admin.post("/api/v1/policy/apply", other).body()).contains("another change");
+    assertThat(mesh.admin.policy().version()).isEqualTo(first.get("version").asLong());
+  }
+
+  @Test
+  void aRequestThatAProxyPassedOnIsNotFromTheNodesOwnMachine() throws Exception {
+    assertThat(nobody.get("/metrics").statusCode()).isEqualTo(200);
+    for (String header : List.of("Via", "Forwarded", "X-Forwarded-For")) {
+      assertThat(nobody.send(nobody.to("/metrics").header(header, "x")).statusCode())
+          .isEqualTo(403);
+    }
+    HostAndPort web = HostAndPort.fromString(mesh.web);
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), web.getPort())) {
+      String request =
+          "GET /metrics HTTP/1.1\r\nHost: console.example\r\nConnection: close\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 403");
+    }
+  }
+
+  @Test
+  void aBodyOfCountlessValuesIsRefusedBeforeItIsBuilt() throws Exception {
+    Object digits = Map.of("yaml", new int[600_000]);
+    assertThat(auditor.post("/api/v1/policy/diff", digits).statusCode()).isEqualTo(413);
   }
 
   private static JsonNode json(HttpResponse<String> response) throws Exception {

@@ -7,14 +7,18 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.audit.query.AuditRecord;
+import dev.pmesh.audit.query.Search;
 import dev.pmesh.audit.report.CopiesView;
+import dev.pmesh.audit.report.RecordView;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.Child;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
@@ -22,6 +26,7 @@ import dev.pmesh.protocol.internal.link.Adoption;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Change;
 import dev.pmesh.protocol.wire.CommitRequest;
+import dev.pmesh.protocol.wire.PolicyQuery;
 import dev.pmesh.protocol.wire.WaiveRequest;
 import dev.pmesh.protocol.wire.Waiver;
 import java.nio.file.Path;
@@ -75,6 +80,7 @@ class EarlierCopiesTest {
     privacy = plane.client(Role.OWNER, "privacy");
     List.of("profile", "survey", "poll", "quiz", "form", "bio", "essay", "plain-app", "answers")
         .forEach(route -> sources.put(route, ""));
+    List.of("checkup", "diary", "idle").forEach(route -> sources.put(route, ""));
     plane.admin.apply(with());
   }
 
@@ -230,6 +236,54 @@ class EarlierCopiesTest {
 
   @Test
   @Order(7)
+  void waiverKeepsTheNameOfACategoryWhoseIdGoesToAnother() {
+    try (Enforcer pollster = plane.enforcer("pollster")) {
+      store(pollster, "checkup", "t_charts");
+    }
+    String text =
+        with().replace("categories:\n", "categories:\n  health: {owner: privacy, allow: []}\n");
+    Waiver waiver =
+        privacy.waive(
+            waiver(text.replace("checkup: []", "checkup: [health]")).setAll(true).build());
+    plane.admin.apply(
+        with().replace("categories:\n", "categories:\n  payments: {owner: finance, allow: []}\n"));
+    plane.admin.apply(text);
+
+    Policy names = plane.admin.policy();
+    try (var audit = new AuditReader(plane.credentials(Role.AUDITOR, "a"), plane.admin::cells)) {
+      assertThat(audit.page(Search.ALL.category(names, "payments")).records()).isEmpty();
+      assertThat(audit.page(Search.ALL.category(names, "health")).records())
+          .map(found -> RecordView.of(found, names))
+          .allMatch(view -> List.of("health").equals(view.categories()))
+          .extracting(RecordView::id)
+          .contains(waiver.getAuditId());
+    }
+  }
+
+  @Test
+  @Order(8)
+  void textOfARollbackHasTheSourcesThatItKept() {
+    var back = CommitRequest.newBuilder().setChange(Change.newBuilder().setRollbackTo(1));
+    plane.admin.apply(back.build(), step -> {});
+    String shown = plane.admin.stored(PolicyQuery.getDefaultInstance()).getYaml();
+    assertThat(shown).contains("survey: [religion]", "new_route: [religion]");
+    plane.admin.apply(shown);
+  }
+
+  @Test
+  @Order(9)
+  void dataThatAServiceHoldsWhenItsSourceGainsACategory() {
+    try (Enforcer gateway = plane.enforcer("gateway");
+        Scope job = gateway.enter("diary")) {
+      apply("diary");
+      Gate gate = gateway.gate();
+      Label sent = gate.send(gate.target("ranker"));
+      ExpectedFailure.of("K25", () -> assertThat(sent).isEqualTo(gateway.label("religion")));
+    }
+  }
+
+  @Test
+  @Order(10)
   void afterAnEnforcerDiedAllThatThePolicyAllowedIsOpenButNotForANewRoute() {
     Path credentials = plane.credentialsDir(Role.SERVICE, "gateway");
     plane.credentials(Role.SERVICE, "gateway");
@@ -246,6 +300,18 @@ class EarlierCopiesTest {
     privacy.waive(waiver(text).setUnrecorded(true).build());
     apply("form");
     apply("another_new_route");
+
+    CopiesView later = copies(with("idle"));
+    ExpectedFailure.of("K67", () -> assertThat(later.open()).isZero());
+  }
+
+  @Test
+  @Order(11)
+  void aRootRefusesToPreviewWhatItsHeapCannotHold() {
+    String padding = "#".repeat(Policy.MAX_TEXT_LENGTH - with().length());
+    assertThatThrownBy(() -> copies(with() + padding))
+        .hasMessageContainingAll("OUT_OF_RANGE", "larger heap");
+    assertThat(copies(with() + "#".repeat(100_000)).open()).isZero();
   }
 
   /** Makes a copy, and dies before it has reported that. */

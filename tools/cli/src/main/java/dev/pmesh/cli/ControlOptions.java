@@ -10,6 +10,7 @@ import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import io.grpc.Status;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,23 @@ public final class ControlOptions {
       defaultValue = "${env:PMESH_CREDENTIALS}",
       description = "A folder with ca.pem, cert.pem and key.pem, in place of that cluster's.")
   private @Nullable Path credentials;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to keep trying the control plane.")
+  private @Nullable Integer timeoutSeconds;
+
+  /** A client of the control plane that keeps trying for the time given, or else for the usual. */
+  public AdminClient client(Credentials as, Duration usual) {
+    Duration patience = timeoutSeconds == null ? usual : Duration.ofSeconds(timeoutSeconds);
+    return new AdminClient(as, addresses(), patience);
+  }
+
+  /** A client of the control plane. */
+  public AdminClient client(Credentials as) {
+    return client(as, Duration.ofMinutes(1));
+  }
 
   public ClusterFolder cluster() {
     return cluster.folder();
@@ -68,7 +86,7 @@ public final class ControlOptions {
 
   /** A client of the control plane, in the role that the command needs. */
   public AdminClient client(Role role) {
-    return new AdminClient(credentials(role), addresses());
+    return client(credentials(role));
   }
 
   /** The policy in force. */

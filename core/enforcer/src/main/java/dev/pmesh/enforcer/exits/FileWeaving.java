@@ -55,6 +55,9 @@ public final class FileWeaving implements Weaving {
       HandOver passed = pass == null ? null : pass.handOver();
       Zone zone = pass == null ? Backlog.writer(out, Exits.holder()) : null;
       if (passed == null && zone == null) {
+        if (!StandardStreams.include(descriptor)) {
+          LocalExit.countPublic(descriptor, path);
+        }
         return false;
       }
       ByteBuffer bytes = bytes(arguments);
@@ -114,6 +117,7 @@ public final class FileWeaving implements Weaving {
       }
       Zone zone = Backlog.writer(file, Exits.holder());
       if (zone == null) {
+        LocalExit.countPublic(descriptor, path);
         return null;
       }
       HandOver handOver =
@@ -201,8 +205,14 @@ public final class FileWeaving implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This ProcessBuilder builder) throws IOException {
       Zone zone = Exits.unchecked();
-      if (zone != null && !builder.command().isEmpty()) {
-        LocalExit.process(builder.command().get(0)).check(zone);
+      if (builder.command().isEmpty()) {
+        return;
+      }
+      LocalExit exit = LocalExit.process(builder.command().get(0));
+      if (zone != null) {
+        exit.check(zone);
+      } else {
+        exit.countPublic();
       }
     }
 

@@ -60,6 +60,21 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
         descriptor, unused -> path == null ? new LocalExit(NAMELESS) : file(path));
   }
 
+  /** As {@link #countPublic()}. Most writes are in no zone, and need not find their exit. */
+  static void countPublic(FileDescriptor descriptor, @Nullable String path) {
+    if (Exits.zone() != null) {
+      behind(descriptor, path).countPublic();
+    }
+  }
+
+  /** Counts a use that needs no check, if a zone with public data makes it. */
+  void countPublic() {
+    Zone zone = Exits.zone();
+    if (zone != null && Pass.current() == null) {
+      zone.gate().countPublic(this);
+    }
+  }
+
   void isBehind(FileDescriptor descriptor) {
     OPEN.put(descriptor, this);
   }

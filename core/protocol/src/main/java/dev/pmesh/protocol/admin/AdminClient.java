@@ -95,7 +95,8 @@ public final class AdminClient implements AutoCloseable {
 
   /** Commits a change. Enforcers may go on under the old version until {@link #fence} returns. */
   public CommitReply commit(CommitRequest request) {
-    CommitRequest once = request.toBuilder().setId(RandomIds.draw()).build();
+    CommitRequest once =
+        request.getId() != 0 ? request : request.toBuilder().setId(RandomIds.draw()).build();
     return call(QUICK.plusMillis(request.getSerializedSize() / 200), admin -> admin.commit(once));
   }
 

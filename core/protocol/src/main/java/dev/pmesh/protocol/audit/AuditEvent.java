@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param destination where it was going, or the declassifier's name
  * @param rule the rule that decided
  * @param reference the request id or offset
- * @param trail where the zone's label rose, oldest first
+ * @param trail where the zone's label rose, oldest first; for a waiver, what is {@link #waived}
  * @param count how many rows or records the event stands for
  */
 public record AuditEvent(
@@ -34,6 +34,11 @@ public record AuditEvent(
     rule = Strings.nullToEmpty(rule);
     reference = Strings.nullToEmpty(reference);
     trail = List.copyOf(trail);
+  }
+
+  /** The names of what a waiver is for. Other records, and the first waivers, have only a label. */
+  public List<String> waived() {
+    return kind == Kind.WAIVER ? trail.stream().map(Entry::origin).toList() : List.of();
   }
 
   AuditEvent withReference(String other) {

@@ -53,7 +53,20 @@ public record FlowCount(
      * No data moved. The source is a table or column that has also had the names in {@code
      * through}.
      */
-    RENAMED;
+    RENAMED,
+    /** Blocked, as the data had no label and no source. It is counted under the public label. */
+    UNSOURCED,
+    /** Blocked for a fault that no source mends, such as a damaged label. Counted as public too. */
+    REJECTED,
+    /** Blocked, as the source may not use a declassifier of the destination's name. */
+    NOT_DECLASSIFIED,
+    /** A statement ran on the policy's word that the functions in {@code through} are pure. */
+    CALLED;
+
+    /** The outcome for a report, in which all blocks are alike. */
+    public Outcome shown() {
+      return this == UNSOURCED || this == REJECTED || this == NOT_DECLASSIFIED ? BLOCKED : this;
+    }
 
     /** Whether data was let through. */
     public boolean tookPlace() {
@@ -62,7 +75,10 @@ public record FlowCount(
 
     /** Whether it says that data went, or tried to go, from one place to another. */
     public boolean isTransfer() {
-      return this == ALLOWED || this == BLOCKED || this == SHADOW_BLOCKED || this == SHADOW_ALLOWED;
+      return this == ALLOWED
+          || shown() == BLOCKED
+          || this == SHADOW_BLOCKED
+          || this == SHADOW_ALLOWED;
     }
   }
 }

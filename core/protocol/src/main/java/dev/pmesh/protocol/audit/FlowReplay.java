@@ -38,14 +38,15 @@ public record FlowReplay(Policy current, Policy candidate) {
 
   /** As {@link #breaks(FlowCount)}, if its label has gained more on the way. */
   public Optional<Supplier<String>> breaks(FlowCount flow, Label upstream) {
-    return flow.outcome().tookPlace() && obstacle(current, flow, flow.label()).isEmpty()
+    return (flow.outcome().tookPlace() || flow.outcome() == FlowCount.Outcome.CALLED)
+            && obstacle(current, flow, flow.label()).isEmpty()
         ? obstacle(candidate, flow, flow.label().join(gain(flow)).join(upstream))
         : Optional.empty();
   }
 
   /** Why a blocked flow is still blocked now, if the candidate lets it pass. */
   public Optional<Supplier<String>> opens(FlowCount flow) {
-    return flow.outcome() == FlowCount.Outcome.BLOCKED
+    return flow.outcome().shown() == FlowCount.Outcome.BLOCKED
             && obstacle(candidate, flow, flow.label().join(gain(flow))).isEmpty()
         ? obstacle(current, flow, flow.label())
         : Optional.empty();
@@ -54,14 +55,26 @@ public record FlowReplay(Policy current, Policy candidate) {
   private Optional<Supplier<String>> obstacle(Policy policy, FlowCount flow, Label label) {
     Destination to = policy.destination(flow.destination());
     return switch (flow.outcome()) {
-      case DECLASSIFIED -> release(policy, flow, label);
+      case DECLASSIFIED, NOT_DECLASSIFIED -> release(policy, flow, label);
+      case REJECTED -> Optional.of(() -> "the data had no valid label");
+      case UNSOURCED ->
+          policy.source(flow.source()).isEmpty()
+              ? Optional.of(() -> flow.source() + " has no source")
+              : transfer(policy, flow, to, label);
+      case CALLED ->
+          flow.through().stream()
+              .filter(function -> !policy.isPure(function))
+              .findFirst()
+              .map(function -> () -> "the function " + function + " is not among pure_functions");
       // Its parts are flows of their own, which show every other obstacle.
       case DERIVED -> verdict(to, label).filter(why -> to.rule(label).startsWith(COMBINATION));
-      default ->
-          verdict(to, label)
-              .or(() -> atSource(policy, flow, label))
-              .or(() -> compaction(policy, to, label));
+      default -> transfer(policy, flow, to, label);
     };
+  }
+
+  private Optional<Supplier<String>> transfer(
+      Policy policy, FlowCount flow, Destination to, Label label) {
+    return verdict(to.asWritten(), label).or(() -> atSource(policy, flow, label));
   }
 
   /**
@@ -80,12 +93,6 @@ public record FlowReplay(Policy current, Policy candidate) {
     return usable.isPresent()
         ? verdict(policy.destination(flow.source()), label)
         : Optional.of(() -> flow.source() + " has no declassifier " + flow.destination());
-  }
-
-  private static Optional<Supplier<String>> compaction(Policy policy, Destination to, Label label) {
-    return to.compacted() && !policy.source(to.name()).orElseThrow().covers(label)
-        ? Optional.of(() -> to.name() + " is compacted, and its source does not cover the label")
-        : Optional.empty();
   }
 
   private static Optional<Supplier<String>> verdict(Destination place, Label label) {

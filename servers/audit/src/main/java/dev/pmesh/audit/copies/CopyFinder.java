@@ -3,11 +3,13 @@ package dev.pmesh.audit.copies;
 import com.google.common.collect.Iterables;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.internal.review.Growth;
 import dev.pmesh.protocol.wire.EarlierCopies;
 import dev.pmesh.protocol.wire.Waiver;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -85,10 +87,31 @@ public final class CopyFinder {
         .orElseGet(() -> policy.describe(part));
   }
 
+  /** Narrower purposes are the concern of each owner of what the source holds. */
   private void add(Label part, List<String> names, List<Waiver> waivers) {
-    List<String> sources = aliases.of(names);
     String category = category(next, part);
-    found.putOwners(category, owner(category));
+    if (next.purposes(part).isEmpty()) {
+      add(part, category, owner(category), names, waivers);
+      return;
+    }
+    Map<String, Set<String>> byOwner = new TreeMap<>();
+    for (String name : names) {
+      List<String> held = next.categories(Growth.leastLabel(next, name).orElseThrow());
+      for (String owner : held.isEmpty() ? List.of("") : held.stream().map(this::owner).toList()) {
+        byOwner.computeIfAbsent(owner, first -> new LinkedHashSet<>()).add(name);
+      }
+    }
+    byOwner.forEach(
+        (owner, own) -> {
+          String whose = owner.isEmpty() ? category : category + " of " + owner + "'s data";
+          add(part, whose, owner, List.copyOf(own), waivers);
+        });
+  }
+
+  private void add(
+      Label part, String category, String owner, List<String> names, List<Waiver> waivers) {
+    List<String> sources = aliases.of(names);
+    found.putOwners(category, owner);
     Set<String> waived = new HashSet<>();
     boolean gapsWaived = false;
     for (Waiver waiver : waivers) {

@@ -3,6 +3,7 @@ package dev.pmesh.audit.query;
 import dev.pmesh.audit.store.BatchStore;
 import dev.pmesh.audit.store.Term;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Names;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.EventColumns;
 import dev.pmesh.protocol.audit.EventEncoder;
@@ -74,6 +75,9 @@ public final class RecordScan {
         && (!request.hasSource() || request.getSource().equals(shape.source()))
         && (!request.hasKind() || request.getKind().equals(shape.kind().name()))
         && (coveringAny.isEmpty()
-            || (label != null && coveringAny.stream().anyMatch(label::covers)));
+            || (label != null && coveringAny.stream().anyMatch(label::covers))
+            || (request.hasOrWaiving()
+                && shape.waived().stream()
+                    .anyMatch(name -> Names.within(name, request.getOrWaiving()))));
   }
 }

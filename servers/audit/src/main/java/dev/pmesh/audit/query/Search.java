@@ -1,7 +1,9 @@
 package dev.pmesh.audit.query;
 
 import com.google.protobuf.ByteString;
+import dev.pmesh.audit.report.Categories;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.wire.SearchRequest;
 import java.time.Instant;
@@ -60,6 +62,12 @@ public final class Search {
     return with(
         labels.stream().map(label -> ByteString.copyFrom(label.encode())).toList(),
         SearchRequest.Builder::addAllCoveringAny);
+  }
+
+  /** With this category or one below it, by the label or by a waiver's words. */
+  public Search category(Policy policy, @Nullable String category) {
+    return coveringAny(Categories.under(policy, category))
+        .with(category, SearchRequest.Builder::setOrWaiving);
   }
 
   public Search newestFirst(boolean newestFirst) {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param purposes null unless the label declares what the data was collected for
  * @param outcome allowed, blocked, shadow_blocked or shadow_allowed; in a replay also declassified,
- *     or derived for the whole result of a join
+ *     derived for the whole result of a join, or called for a statement's functions
+ * @param unlabelled whether it was blocked with no valid label, so that its categories are unknown
  */
 public record FlowRow(
     String source,
@@ -19,7 +20,8 @@ public record FlowRow(
     List<String> categories,
     @Nullable List<String> purposes,
     String outcome,
-    long count) {
+    long count,
+    boolean unlabelled) {
 
   static FlowRow of(FlowCount flow, Policy names) {
     return new FlowRow(
@@ -27,7 +29,9 @@ public record FlowRow(
         flow.destination(),
         names.categories(flow.label()),
         names.purposes(flow.label()).orElse(null),
-        flow.outcome().name().toLowerCase(Locale.ROOT),
-        flow.count());
+        flow.outcome().shown().name().toLowerCase(Locale.ROOT),
+        flow.count(),
+        flow.outcome() == FlowCount.Outcome.UNSOURCED
+            || flow.outcome() == FlowCount.Outcome.REJECTED);
   }
 }

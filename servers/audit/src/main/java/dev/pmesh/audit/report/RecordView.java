@@ -36,6 +36,7 @@ public record RecordView(
   public static RecordView of(AuditRecord found, Policy names) {
     AuditEvent event = found.event();
     Label label = event.label();
+    List<String> waived = event.waived();
     return new RecordView(
         found.id().toString(),
         Moments.format(found.time()),
@@ -43,13 +44,14 @@ public record RecordView(
         found.service(),
         event.source(),
         event.destination(),
-        label == null ? null : names.categories(label),
+        label == null ? null : waived.isEmpty() ? names.categories(label) : waived,
         label == null ? null : names.purposes(label).orElse(null),
         event.rule(),
         event.policyVersion(),
         event.reference(),
         event.count(),
         event.trail().stream()
+            .filter(entry -> waived.isEmpty())
             .map(entry -> new Step(entry.origin(), names.categories(entry.label())))
             .toList());
   }

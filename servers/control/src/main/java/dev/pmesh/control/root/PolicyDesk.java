@@ -43,6 +43,7 @@ final class PolicyDesk {
   private final PolicyCompiler compiler;
   private final CopyDesk copies;
   private final Credentials credentials;
+  private final PreviewRoom previews = new PreviewRoom();
 
   PolicyDesk(
       Consensus consensus, PolicyCompiler compiler, CopyDesk copies, Credentials credentials) {
@@ -59,7 +60,7 @@ final class PolicyDesk {
     Ledger.View view = ledger.view();
     Optional<Outcome> earlier = ledger.outcome(request.getId());
     if (earlier.isPresent()) {
-      return Consensus.accepted(earlier.get()).getCommit();
+      return repeated(request, Consensus.accepted(earlier.get()).getCommit(), ledger.history());
     }
     if (request.hasReplaces()) {
       Ledger.requireCurrent(request.getReplaces(), view.policy());
@@ -96,6 +97,21 @@ final class PolicyDesk {
         .addAllWaivers(ledger.waivers(digest));
     Outcome outcome = write(Ledger.command().setId(request.getId()).setVersion(version));
     return outcome.getCommit().toBuilder().addAllNotes(notes).build();
+  }
+
+  /** The first answer would pass for that of another text, which nobody has committed. */
+  private static CommitReply repeated(CommitRequest request, CommitReply first, History history) {
+    Change change = request.getChange();
+    if (first.getVersion() == 0
+        || (change.hasYaml()
+            && History.yaml(history.version(first.getVersion()))
+                .filter(text -> !text.equals(change.getYaml()))
+                .isPresent())) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription("this id was used for another change; draw a new one")
+          .asRuntimeException();
+    }
+    return first;
   }
 
   ApproveReply approve(ApproveRequest request, String owner) throws IOException {
@@ -135,8 +151,10 @@ final class PolicyDesk {
 
   EarlierCopies copies(Change change) throws IOException {
     Ledger ledger = consensus.read();
-    return copies.preview(
-        ledger, Proposal.of(change, ledger.view().policy(), ledger.history(), compiler));
+    Policy current = ledger.view().policy();
+    return previews.with(
+        Proposal.textOf(change, ledger.history()).length(),
+        () -> copies.preview(ledger, Proposal.of(change, current, ledger.history(), compiler)));
   }
 
   Waiver waive(WaiveRequest request, String owner) throws IOException {

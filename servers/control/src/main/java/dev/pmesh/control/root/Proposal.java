@@ -27,16 +27,23 @@ record Proposal(Policy current, Policy next, String yaml) {
       if (!change.hasRollbackTo()) {
         return new Proposal(current, compiler.next(current, change.getYaml()), change.getYaml());
       }
-      long target = change.getRollbackTo();
-      String yaml =
-          History.yaml(history.version(target))
-              .orElseThrow(
-                  Status.NOT_FOUND.withDescription("the text of version " + target + " is gone")
-                      ::asRuntimeException);
-      return new Proposal(current, compiler.rollBack(current, yaml), yaml);
+      String whole = compiler.rollBackText(current, textOf(change, history));
+      return new Proposal(current, compiler.rollBack(current, whole), whole);
     } catch (PolicyException e) {
       throw Status.INVALID_ARGUMENT.withDescription(e.getMessage()).asRuntimeException();
     }
+  }
+
+  /** The text that a change gives, or that of the version which it goes back to. */
+  static String textOf(Change change, History history) {
+    if (!change.hasRollbackTo()) {
+      return change.getYaml();
+    }
+    long target = change.getRollbackTo();
+    return History.yaml(history.version(target))
+        .orElseThrow(
+            Status.NOT_FOUND.withDescription("the text of version " + target + " is gone")
+                ::asRuntimeException);
   }
 
   /** Names exactly this change to exactly this version. */

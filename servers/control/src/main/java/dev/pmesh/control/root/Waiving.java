@@ -54,14 +54,21 @@ final class Waiving {
         .build();
   }
 
-  /** One record for each store, so that a search by destination finds it. */
+  /**
+   * One record for each store, so that a search by destination finds it. The trail names what is
+   * waived, since the change may never be applied, and its new ids may go to other names.
+   */
   static List<AuditEvent> records(Waiver waiver, Proposal proposal) {
-    Policy next = proposal.next();
+    Policy current = proposal.current();
     Label label =
-        next.label(
+        current.label(
             waiver.getCategoriesList().stream()
-                .filter(name -> next.rules().categories().find(name).isPresent())
+                .filter(name -> current.rules().categories().find(name).isPresent())
                 .toList());
+    List<AuditEvent.Entry> names =
+        waiver.getCategoriesList().stream()
+            .map(name -> new AuditEvent.Entry(name, Label.PUBLIC))
+            .toList();
     List<String> stores = new ArrayList<>(waiver.getStoresList());
     if (waiver.getUnrecorded()) {
       stores.add(UNRECORDED);
@@ -78,7 +85,7 @@ final class Waiving {
                     waiver.getReason(),
                     proposal.current().version(),
                     digest,
-                    List.of(),
+                    names,
                     1))
         .toList();
   }

@@ -17,7 +17,7 @@ record AuditSession(AdminClient admin, AuditReader reader) implements AutoClosea
 
   static AuditSession open(ControlOptions control) {
     Credentials credentials = control.credentials(Role.AUDITOR);
-    AdminClient admin = new AdminClient(credentials, control.addresses(), PATIENCE);
+    AdminClient admin = control.client(credentials, PATIENCE);
     return new AuditSession(admin, new AuditReader(credentials, Suppliers.memoize(admin::cells)));
   }
 

@@ -1,7 +1,6 @@
 package dev.pmesh.cli.audit;
 
 import dev.pmesh.audit.query.Search;
-import dev.pmesh.audit.report.Categories;
 import dev.pmesh.audit.report.Misspelling;
 import dev.pmesh.audit.report.Moments;
 import dev.pmesh.policy.Policy;
@@ -71,6 +70,6 @@ final class Filters {
         .service(service)
         .kind(kind)
         .reference(reference)
-        .coveringAny(Categories.under(policy, category));
+        .category(policy, category);
   }
 }

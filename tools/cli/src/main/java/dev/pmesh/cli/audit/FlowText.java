@@ -57,6 +57,11 @@ public final class FlowText {
     if (!table.toString().isEmpty()) {
       lines.add(table.toString());
     }
+    if (replay.exitsUnseen()) {
+      lines.add(
+          "GAP: public data gains a label. What it fed to logs, ports and unlisted files or processes"
+              + " was not counted, and may stop too.");
+    }
     lines.add(coverage(replay.coverage()));
     return String.join("\n", lines);
   }
@@ -70,7 +75,7 @@ public final class FlowText {
   }
 
   private static String label(FlowRow flow) {
-    return label(flow.categories(), flow.purposes());
+    return label(flow.unlabelled() ? null : flow.categories(), flow.purposes());
   }
 
   private static void rows(Table table, String verb, List<Replay.Change> changes) {

@@ -12,18 +12,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 /** A command that works through the admin API. */
 abstract class AdminCommand implements Subcommand {
   @Mixin Output output;
   @Mixin ControlOptions control;
-
-  @Option(
-      names = "--timeout",
-      paramLabel = "SECONDS",
-      description = "How long to keep trying the control plane (default: ${DEFAULT-VALUE}).")
-  private int timeoutSeconds = 30;
 
   abstract int run(AdminClient admin) throws IOException;
 
@@ -39,9 +32,7 @@ abstract class AdminCommand implements Subcommand {
 
   @Override
   public final Integer call() throws IOException {
-    Duration patience = Duration.ofSeconds(timeoutSeconds);
-    try (var admin =
-        new AdminClient(control.credentials(identity()), control.addresses(), patience)) {
+    try (var admin = control.client(control.credentials(identity()), Duration.ofSeconds(30))) {
       return run(admin);
     } catch (StatusRuntimeException e) {
       Status status = e.getStatus();

@@ -38,7 +38,7 @@ abstract class TopicCommand implements Subcommand {
   public final Integer call() {
     Credentials admin = control.credentials(Role.ADMIN);
     List<Decided> decided = new ArrayList<>();
-    try (AdminClient client = new AdminClient(admin, control.addresses())) {
+    try (AdminClient client = control.client(admin)) {
       Policy policy = client.policy();
       List<Cell> cells = client.cells();
       try (Brokers brokers = Brokers.connect(kafka.operator(control), home());

@@ -78,7 +78,7 @@ public final class DiffCommand implements Subcommand {
   private Result againstTheCluster() throws IOException {
     Moments.requireSpan(since, Instant.now());
     Credentials credentials = control.credentials(Role.ADMIN);
-    try (var admin = new AdminClient(credentials, control.addresses());
+    try (var admin = control.client(credentials);
         var audit = new AuditReader(credentials, Suppliers.memoize(admin::cells))) {
       Policy current = admin.policy();
       Policy candidate = PolicyFile.after(current, file);

@@ -24,7 +24,7 @@ final class FlowQuestions {
     try {
       JsonNode question = JsonLines.parse(line);
       require(question.isObject(), "the line is not a JSON object");
-      Destination to = policy.destination(text(question, "to"));
+      Destination to = policy.destination(text(question, "to")).asWritten();
       Label label = declassified(joined(question.path("inputs")), question.path("declassify"));
       return write(label, to.check(label) == Verdict.ALLOW ? null : to.why(label).text());
     } catch (IllegalArgumentException e) {

@@ -6,7 +6,6 @@ import dev.pmesh.cli.Subcommand;
 import dev.pmesh.cli.audit.Moment;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.internal.review.Reach;
-import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,7 +56,7 @@ public final class WhereCommand implements Subcommand {
     if (under.file != null) {
       return PolicyFile.after(Policy.EMPTY, under.file);
     }
-    try (var admin = new AdminClient(control.credentials(Role.ADMIN), control.addresses())) {
+    try (var admin = control.client(Role.ADMIN)) {
       return under.time == null ? admin.policy() : admin.policyAt(under.time);
     }
   }

@@ -47,7 +47,7 @@ public final class VouchCommand implements Subcommand {
   public Integer call() throws SQLException {
     Credentials credentials = control.credentials(Role.ADMIN);
     List<AuditId> recorded = new ArrayList<>();
-    try (AdminClient admin = new AdminClient(credentials, control.addresses());
+    try (AdminClient admin = control.client(credentials);
         Connection operator = database.connect(control)) {
       List<Cell> cells = admin.cells();
       try (AuditClient audit = new AuditClient(credentials, () -> cells)) {

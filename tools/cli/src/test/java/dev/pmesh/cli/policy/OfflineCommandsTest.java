@@ -158,4 +158,29 @@ class OfflineCommandsTest {
     expect(1, "policy", "where", "religion", "--policy", policy);
     expect(2, "policy", "where", "profile", "--policy", policy, "--at", "1h");
   }
+
+  @Test
+  void checkBlocksWhatACompactedTopicsSourceDoesNotCover() throws IOException {
+    String text =
+        example()
+            .replace(
+                "destinations:\n",
+                "destinations:\n  latest: {kind: topic, carrier: true, compacted: true}\n")
+            .replace("sources:\n", "sources:\n  latest: [profile]\n");
+    var questions = new FlowQuestions(Policy.EMPTY.next(text));
+    assertThat(List.of("profile", "profile.religion"))
+        .map("{\"inputs\": [{\"categories\": [\"%s\"]}], \"to\": \"latest\"}"::formatted)
+        .map(
+            line -> questions.answer(line.getBytes(StandardCharsets.UTF_8)).get("verdict").asText())
+        .containsExactly("allow", "block");
+  }
+
+  @Test
+  void everyCommandThatAsksTheControlPlaneTakesATimeout() throws IOException {
+    String policy = file(example());
+    expect(0, "policy", "diff", policy, "--from", policy, "--timeout", "30");
+    for (String command : List.of("policy where", "audit", "audit flows", "audit export", "why")) {
+      assertThat(expect(0, (command + " --help").split(" ")).out()).contains("--timeout");
+    }
+  }
 }

@@ -10,6 +10,7 @@ import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
+import dev.pmesh.protocol.audit.AuditEvent;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
@@ -99,7 +100,10 @@ final class Clearance {
       Input input = inputs.get(i);
       String table = input.table().name();
       if (!isWhole(rows.get(i), sources, i) || !isWhole(input.table().floor(), sources, i)) {
-        throw gate.reject(table, gate.self().name(), NO_LABEL, zone.id()).await();
+        boolean damaged = rows.get(i).damaged() || input.table().floor().damaged();
+        throw damaged
+            ? gate.reject(table, gate.self().name(), NO_LABEL, zone.id()).await()
+            : gate.rejectUnsourced(footprint.origins(gate).of(i), NO_LABEL, zone.id()).await();
       }
       labels[i] = sources.fixed().get(i).join(rows.get(i).label());
       if (input.store().under(policy).check(labels[i]) != Verdict.ALLOW) {
@@ -110,7 +114,7 @@ final class Clearance {
     label = inputs.size() == 1 ? labels[0].join(labels[1]) : Label.joinAll(Arrays.asList(labels));
     for (Target reader : readers.targets()) {
       if (reader.under(policy).check(label) != Verdict.ALLOW) {
-        gate.check(label, reader, culprit(policy, reader), zone.id());
+        gate.check(label, reader, culprit(policy, reader), zone.id(), parts());
       }
     }
     for (int i = 0; i < inputs.size(); i++) {
@@ -151,6 +155,11 @@ final class Clearance {
 
   static boolean isWhole(StoredLabel stored, Sources sources, int input) {
     return !stored.damaged() && (!stored.predates() || sources.sourced().get(input));
+  }
+
+  /** What each table and view has given to the result. Check first. */
+  List<AuditEvent.Entry> parts() {
+    return footprint.parts(Arrays.asList(labels));
   }
 
   /** The first table that is forbidden by itself, for the audit. */

@@ -97,7 +97,7 @@ final class Conflicts {
     Label label = clearance.check(zone).join(others.label());
     for (Target reader : session.readers().targets()) {
       if (reader.under(gate.policy()).check(label) != Verdict.ALLOW) {
-        gate.check(label, reader, footprint.origin(), zone.id());
+        gate.check(label, reader, footprint.origin(), zone.id(), clearance.parts());
       }
       footprint.origins(gate).countWhole(reader, label);
     }

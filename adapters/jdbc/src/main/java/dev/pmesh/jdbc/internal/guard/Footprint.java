@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.PerVersion;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.Sql;
@@ -132,6 +133,19 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
   /** Its tables in a few words, for the audit. */
   String origin() {
     return origin;
+  }
+
+  /** Names a label for each input, and a last one for the views, for the record of a block. */
+  List<AuditEvent.Entry> parts(List<Label> labels) {
+    List<AuditEvent.Entry> parts = new ArrayList<>();
+    for (int i = 0; i < inputs.size(); i++) {
+      parts.add(new AuditEvent.Entry(inputs.get(i).table().name(), labels.get(i)));
+    }
+    if (!views.isEmpty()) {
+      String names = describe(views.stream().map(Table::name).toList());
+      parts.add(new AuditEvent.Entry(names, labels.get(inputs.size())));
+    }
+    return parts.stream().distinct().toList();
   }
 
   /** A query for the labels of all rows that matter. Run it after the statement. */

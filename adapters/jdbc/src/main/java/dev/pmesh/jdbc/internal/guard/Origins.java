@@ -45,6 +45,10 @@ final class Origins {
                 gate.count(new Origin(now, former), input.store(), Label.PUBLIC, Outcome.RENAMED));
   }
 
+  Origin of(int input) {
+    return origins.get(input);
+  }
+
   /** Counts an allowed flow from one input to a reader or a table. */
   void count(int input, Target to, Label label) {
     boolean stays = inputs.get(input).store() == to;

@@ -3,12 +3,15 @@ package dev.pmesh.jdbc.internal.guard;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Origin;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Call;
 import dev.pmesh.jdbc.internal.store.LockLabels;
 import dev.pmesh.jdbc.internal.store.Recent;
 import dev.pmesh.jdbc.internal.store.Schema;
 import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analyzer;
 import dev.pmesh.sql.Column;
@@ -93,7 +96,20 @@ final class Plans {
   /** Null also if the policy no longer allows it, in which case {@link #analyze} says why. */
   @Nullable Plan cached(String sql) {
     Entry entry = recent.get(sql);
-    return entry == null || refusal(entry.calls).isPresent() ? null : entry.plan;
+    return entry == null || refusal(entry.calls).isPresent() ? null : use(sql, entry);
+  }
+
+  /** Counts the functions that a plan relies on, so that a policy which drops one can be tried. */
+  private Plan use(String sql, Entry entry) {
+    if (!entry.calls.isEmpty() && !sql.startsWith(UNKEYED)) {
+      List<String> functions = entry.calls.stream().map(Call::function).toList();
+      gate.count(
+          new Origin(gate.self().name(), functions),
+          gate.target(entry.plan.footprint().origin()),
+          Label.PUBLIC,
+          FlowCount.Outcome.CALLED);
+    }
+    return entry.plan;
   }
 
   private Optional<UntraceableException> refusal(List<Call> calls) {
@@ -151,8 +167,9 @@ final class Plans {
             : new WritePlan(analysis, footprint, stamp, whole(access, write.table()), target);
     List<Call> calls = calls(plan, access);
     requirePure(calls);
-    plans.put(sql, new Entry(plan, calls));
-    return plan;
+    Entry entry = new Entry(plan, calls);
+    plans.put(sql, entry);
+    return use(sql, entry);
   }
 
   /** Only the server knows all of its grammar. */

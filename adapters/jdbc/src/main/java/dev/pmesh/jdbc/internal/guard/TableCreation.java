@@ -5,9 +5,12 @@ import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Verdict;
+import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Sql;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -27,7 +30,9 @@ record TableCreation(
     Label before = inputs.check(gate.zone());
     Label label = gate.send(table).join(before);
     if (table.under(gate.policy()).check(label) != Verdict.ALLOW) {
-      gate.check(label, table, plan.footprint().origin(), gate.zone().id());
+      List<AuditEvent.Entry> parts = new ArrayList<>(gate.zone().trail());
+      parts.addAll(inputs.parts());
+      gate.check(label, table, plan.footprint().origin(), gate.zone().id(), parts);
     }
     inputs.countInto(table);
     String text = StoredLabel.text(label);

@@ -6,11 +6,14 @@ import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
+import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.sql.Sql;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +49,11 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     Label held = plan.whole().held(policy, label.join(plan.writtenSources(policy)));
     if (plan.whole().store().under(policy).check(held) != Verdict.ALLOW) {
       session.requireFresh(plans);
-      gate.check(held, plan.whole().store(), plan.footprint().origin(), gate.zone().id());
+      List<AuditEvent.Entry> parts = new ArrayList<>(gate.zone().trail());
+      String origin = plan.footprint().origin();
+      parts.add(new AuditEvent.Entry(origin, label));
+      parts.add(new AuditEvent.Entry(plan.table().name(), held));
+      gate.check(held, plan.whole().store(), origin, gate.zone().id(), parts);
     }
     if (!plan.isBlind()) {
       // Before the high-water label rises, which no rollback undoes.

@@ -1,0 +1,16 @@
+# why-names-wrong-table
+
+**Found by** an independent tester (a model).
+
+**How it showed.** For a blocked join, `why` said that email came from a table that never held any.
+
+**Cause.** The record's trail was one entry: the whole result's label under the first forbidden table.
+
+**Fix.** `Gate.check` takes the parts of a label. A read names each table and its views. A write, `CREATE TABLE AS` and keyed state put the zone's own
+trail first.
+
+**Still open.** A write that reads several tables names them together, as `a + b`. `--source` finds a block by its first forbidden table only.
+
+**Cost.** None for a transfer that is allowed, but for one more check at each touch of keyed state.
+
+**Test.** `FlowCountsTest.aBlockedJoinSaysWhichTableBroughtWhat`, for a read and a write. The other places have no test of their own.
