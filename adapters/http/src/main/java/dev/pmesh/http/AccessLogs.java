@@ -25,9 +25,11 @@ public final class AccessLogs implements Weaving {
   @Override
   public void declare(Weaver weaver) {
     String valves = "org.apache.catalina.valves.";
-    weaver.advise(
-        valves + "AbstractAccessLogValve", named("log").and(takesArguments(3)), InZone.class);
     weaver.advise(valves + "AccessLogValve", named("log").and(takesArguments(1)), Line.class);
+    if (Filters.canGuardTomcat()) {
+      weaver.advise(
+          valves + "AbstractAccessLogValve", named("log").and(takesArguments(3)), InZone.class);
+    }
   }
 
   static final class InZone {

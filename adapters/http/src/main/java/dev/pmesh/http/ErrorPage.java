@@ -23,6 +23,11 @@ record ErrorPage(String location, int status, @Nullable String message, @Nullabl
     Finder NONE = (status, message, cause) -> null;
 
     @Nullable ErrorPage find(int status, @Nullable String message, @Nullable Throwable cause);
+
+    /** The status that the container would give a servlet's failure. */
+    default int statusOf(Throwable failure) {
+      return HttpServletResponse.SC_INTERNAL_SERVER_ERROR;
+    }
   }
 
   /** Whether a dispatch comes from {@link #show}, and not from the container. */

@@ -3,7 +3,6 @@ package dev.pmesh.http;
 import jakarta.servlet.ServletContext;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.catalina.Container;
 import org.apache.catalina.Context;
 import org.apache.catalina.connector.Request;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +12,17 @@ final class Filters {
   private static final Map<Object, MeshFilter> BY_CONTEXT = new ConcurrentHashMap<>();
 
   private Filters() {}
+
+  /** Advice must leave alone a Tomcat that this module cannot see, or one for {@code javax}. */
+  static boolean canGuardTomcat() {
+    try {
+      ClassLoader ours = Filters.class.getClassLoader();
+      return Class.forName("jakarta.servlet.http.HttpSession", false, ours)
+          .isAssignableFrom(Class.forName(TomcatSessions.FACADE, false, ours));
+    } catch (ClassNotFoundException absent) {
+      return false;
+    }
+  }
 
   static void add(ServletContext application, MeshFilter filter) {
     Context context = TomcatErrorPages.contextOf(application);
@@ -35,7 +45,7 @@ final class Filters {
 
   /** Whether any application has a filter on the server that took this request. */
   static boolean guardServerOf(Request request) {
-    Container engine = request.getConnector().getService().getContainer();
+    Object engine = request.getConnector().getService().getContainer();
     return BY_CONTEXT.keySet().stream()
         .anyMatch(context -> engine.equals(((Context) context).getParent().getParent()));
   }

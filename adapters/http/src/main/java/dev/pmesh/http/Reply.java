@@ -324,7 +324,8 @@ final class Reply extends ServletOutputStream {
       cut();
     } else {
       abandon();
-      int status = HttpServletResponse.SC_INTERNAL_SERVER_ERROR;
+      int status = errorPages.statusOf(failure);
+      container.setStatus(status);
       if (!awaitErrorPage(status, failure.getMessage(), failure)) {
         finish();
       }

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class RequestListeners implements Weaving {
   @Override
   public void declare(Weaver weaver) {
+    if (!Filters.canGuardTomcat()) {
+      return;
+    }
     weaver.advise(
         "org.apache.catalina.core.StandardContext",
         namedOneOf("fireRequestInitEvent", "fireRequestDestroyEvent"),

@@ -21,6 +21,9 @@ import org.apache.coyote.ActionCode;
 public final class TomcatBodies implements Weaving {
   @Override
   public void declare(Weaver weaver) {
+    if (!Filters.canGuardTomcat()) {
+      return;
+    }
     weaver.advise(
         "org.apache.tomcat.util.http.fileupload.servlet.ServletRequestContext",
         named("getInputStream"),

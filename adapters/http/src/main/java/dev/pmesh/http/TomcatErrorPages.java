@@ -2,10 +2,13 @@ package dev.pmesh.http;
 
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.ServletException;
+import jakarta.servlet.http.HttpServletResponse;
 import java.util.Objects;
 import org.apache.catalina.Context;
 import org.apache.catalina.Globals;
 import org.apache.catalina.WebResourceRoot;
+import org.apache.coyote.BadRequestException;
+import org.apache.tomcat.util.http.InvalidParameterException;
 import org.jspecify.annotations.Nullable;
 
 /** An application's error pages on Tomcat. The Servlet API has no way to ask for them. */
@@ -21,6 +24,19 @@ record TomcatErrorPages(Context context) implements ErrorPage.Finder {
   static @Nullable Context contextOf(ServletContext application) {
     Object resources = application.getAttribute(Globals.RESOURCES_ATTR);
     return resources == null ? null : ((WebResourceRoot) resources).getContext();
+  }
+
+  @Override
+  public int statusOf(Throwable failure) {
+    if (failure instanceof InvalidParameterException invalid) {
+      return invalid.getErrorCode();
+    }
+    if (failure.getCause() instanceof InvalidParameterException invalid) {
+      return invalid.getErrorCode();
+    }
+    return failure instanceof BadRequestException
+        ? HttpServletResponse.SC_BAD_REQUEST
+        : ErrorPage.Finder.super.statusOf(failure);
   }
 
   @Override

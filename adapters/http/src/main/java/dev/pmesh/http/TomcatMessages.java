@@ -32,6 +32,9 @@ public final class TomcatMessages implements Weaving {
 
   @Override
   public void declare(Weaver weaver) {
+    if (!Filters.canGuardTomcat()) {
+      return;
+    }
     weaver.advise("org.apache.juli.logging.DirectJDKLog", named("log"), Log.class);
   }
 

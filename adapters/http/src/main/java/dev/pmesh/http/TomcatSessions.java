@@ -32,6 +32,9 @@ public final class TomcatSessions implements Weaving {
 
   @Override
   public void declare(Weaver weaver) {
+    if (!Filters.canGuardTomcat()) {
+      return;
+    }
     weaver.advise(FACADE, named("getAttribute"), Read.class);
     weaver.advise(FACADE, named("getAttributeNames"), Names.class);
     weaver.advise(FACADE, namedOneOf("setAttribute", "removeAttribute"), Write.class);

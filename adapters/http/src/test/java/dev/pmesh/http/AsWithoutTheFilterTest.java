@@ -22,6 +22,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
+import org.apache.tomcat.util.http.InvalidParameterException;
 import org.junit.jupiter.api.Test;
 
 /** With public data, a servlet answers services and plain callers as it does on Tomcat alone. */
@@ -161,6 +162,15 @@ class AsWithoutTheFilterTest extends WebFixture {
           out.getOutputStream().write("ab".getBytes(UTF_8));
           out.getOutputStream().write("cd".getBytes(UTF_8));
           throw new IllegalStateException("the work after the answer failed");
+        });
+  }
+
+  @Test
+  void aRequestThatTomcatCannotParse() throws Exception {
+    answers(
+        "413 []an error page",
+        (in, out) -> {
+          throw new InvalidParameterException("the form is too large", 413);
         });
   }
 

@@ -210,17 +210,22 @@ class StreamedBodiesTest extends WebFixture {
     assertThat(Web.get(plain("legacy"), uri).body().lines()).hasSize(100);
   }
 
-  @Test
-  void aTighteningCutsOffAPlainCallerThatDoesNotRead() throws Exception {
+  /** Tomcat treats a failed flush otherwise than a failed write. Small pieces wait in a flush. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTighteningCutsOffAPlainCallerThatDoesNotRead(boolean inAFlush) throws Exception {
     long total = 256L << 20;
     AtomicLong written = new AtomicLong();
     URI uri =
         web.guarded(
             profiles,
             (in, out) -> {
-              byte[] piece = readFaith().repeat(1000).getBytes(UTF_8);
+              byte[] piece = readFaith().repeat(inAFlush ? 300 : 1000).getBytes(UTF_8);
               while (written.addAndGet(piece.length) < total) {
                 out.getOutputStream().write(piece);
+                if (inAFlush) {
+                  out.flushBuffer();
+                }
               }
             });
     InputStream body =
