@@ -8,6 +8,8 @@
 
 **Fix.** The same as for [http2-cut](http2-cut.md): a broken response is never finished.
 
+**A second race.** The test then failed once with one more piece written. The interrupt had woken the write, which found room and ended, still within its hand-over. The block was in the audit, but the servlet heard of it only a piece later. `Interruption.handOverPiece` now throws at once.
+
 **Cost.** None.
 
-**Test.** `StreamedBodiesTest.aTighteningCutsOffAPlainCallerThatDoesNotRead` has a second case, with pieces so small that only a flush can block.
+**Test.** `StreamedBodiesTest.aTighteningCutsOffAPlainCallerThatDoesNotRead` has a second case, with pieces so small that only a flush can block. Both failed without the fix. `InterruptionTest` forces the second race.

@@ -1,5 +1,6 @@
 package dev.pmesh.exits;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.exits.Pass;
@@ -37,6 +38,20 @@ public final class Interruption {
    * @throws dev.pmesh.enforcer.FlowException if it is denied, or aborted before it was done
    */
   public static void handOver(Peer peer, Zone zone, Label label, Write write) throws IOException {
+    run(peer, zone, label, write);
+  }
+
+  /**
+   * As {@link #handOver}, for a piece that is not the last. It also throws if the write was aborted
+   * and ended all the same, as when the interrupt wakes it and it finds room.
+   */
+  public static void handOverPiece(Peer peer, Zone zone, Label label, Write write)
+      throws IOException {
+    run(peer, zone, label, write).require();
+  }
+
+  @CanIgnoreReturnValue
+  private static HandOver run(Peer peer, Zone zone, Label label, Write write) throws IOException {
     Interruption interruption = new Interruption();
     HandOver handOver = peer.handOver(zone, label, aborted -> interruption.interruptUntilDone());
     handOver.require();
@@ -49,6 +64,7 @@ public final class Interruption {
     } finally {
       interruption.done();
     }
+    return handOver;
   }
 
   private void interruptUntilDone() {

@@ -215,8 +215,10 @@ final class Reply extends ServletOutputStream {
   private void send(byte[] bytes, int offset, int length, boolean last) throws IOException {
     Zone from = touch();
     try {
-      if (caller.plain()) {
-        Interruption.handOver(caller, from, label, () -> pass(bytes, offset, length, last));
+      if (caller.plain() && last) {
+        Interruption.handOver(caller, from, label, () -> pass(bytes, offset, length, true));
+      } else if (caller.plain()) {
+        Interruption.handOverPiece(caller, from, label, () -> pass(bytes, offset, length, false));
       } else {
         Denial.requireNone(caller.send(from, label));
         pass(bytes, offset, length, last);
