@@ -10,4 +10,4 @@ Found by the developers (models), who listed it as known.
 
 **Cost.** One more synced file for each renewal.
 
-**Test.** `MutualTlsTest.aRenewalThatWasCutShortLeavesTheOldPairOrTheNew`.
+**Test.** `MutualTlsTest.aRenewalThatWasCutShortLeavesTheOldPairOrTheNew`. It failed when a start did not finish the renewal.

@@ -16,4 +16,4 @@ with their memory; and a standby that replayed across diverged logs between two 
 
 **Cost.** One query and one read of the roots for each new connection to a server without keepers. If that read fails, the guard's open transactions have to run again.
 
-**Test.** `RecoveryTest.machineThatWentBackWithItsMemoryIsFoundOutByANewConnection` puts the old contents back with SQL, and uses no real snapshot of a machine. `aRollbackThatAnOperatorVouchedForKeepsLabels` shows what is open.
+**Test.** `RecoveryTest.machineThatWentBackWithItsMemoryIsFoundOutByANewConnection` puts the old contents back with SQL, and uses no real snapshot of a machine. `aRollbackThatAnOperatorVouchedForKeepsLabels` shows what is open. The first failed without the check.

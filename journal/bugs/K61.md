@@ -18,4 +18,4 @@ An insert floors the table at what it and its namesakes have lost past the guard
 **Cost.** A truncated table stays under its high-water label until corrected. Each guarded insert and delete evaluates one condition, and enrolment sends two more commands for each table. Neither was measured.
 Guards of format 1 write no table that has a trigger, so an upgraded database gets them at `sql close`.
 
-**Test.** In `RestoredTablesTest`, from `rowsThatASuperuserCopiesBackIntoAnEnrolledTableKeepTheirLabels` to `anOperatorsDeleteAndAnAnnouncedLoadLeaveOtherRowsOpen`.
+**Test.** In `RestoredTablesTest`, from `rowsThatASuperuserCopiesBackIntoAnEnrolledTableKeepTheirLabels` to `anOperatorsDeleteAndAnAnnouncedLoadLeaveOtherRowsOpen`. With no trigger, those that copy rows back after a truncation, delete or drop found no block, and nor did that of the truncated key.

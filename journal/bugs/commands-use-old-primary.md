@@ -12,4 +12,4 @@ Found by an independent tester (a model).
 
 **Cost.** A command connects to each server, and asks the control plane. If that is down, it waits 6 s and goes on with a sole primary.
 
-**Test.** `OldPrimaryTest.commandsFindTheNewPrimaryAndNameTheOldOne`, `TwoServersTest`.
+**Test.** `OldPrimaryTest.commandsFindTheNewPrimaryAndNameTheOldOne`, `TwoServersTest`. The first failed when `ShardCheck` did not ask the mark.

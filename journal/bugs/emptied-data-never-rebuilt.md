@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** None.
 
-**Test.** `FailoverTest.standbyWhoseDataIsTakenAwayStopsConfirmingAndIsRebuilt`.
+**Test.** `FailoverTest.standbyWhoseDataIsTakenAwayStopsConfirmingAndIsRebuilt`. Without the fix the copy never came back.

@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** A first `up` of release 0.1 that failed before it made the database needs the file `new` by hand. `up` does not promote by itself, as the disk may only be unmounted.
 
-**Test.** `TwoServersTest.noLostDiskAndNoOldPrimaryCostsARow`, `OldPrimaryTest.aPrimaryThatLostItsDataIsNotMadeAnewAndOneThatWasIsFoundOut`.
+**Test.** `TwoServersTest.noLostDiskAndNoOldPrimaryCostsARow`, `OldPrimaryTest.aPrimaryThatLostItsDataIsNotMadeAnewAndOneThatWasIsFoundOut`. Both failed with the checks for lost data taken out.

@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** Such a takeover waits for an enrolment's open transaction, and is refused after 10 s.
 
-**Test.** `RestoredTablesTest.aSchemaKeepsItsLabelsWhetherAGuardComesBeforeItsTablesAreEnrolledOrAfter`.
+**Test.** `RestoredTablesTest.aSchemaKeepsItsLabelsWhetherAGuardComesBeforeItsTablesAreEnrolledOrAfter`. When a takeover leaves `pmesh.absent` alone and no names are recalled, it finds no block.

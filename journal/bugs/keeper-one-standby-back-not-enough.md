@@ -12,4 +12,4 @@ Found by an independent tester (a model).
 
 **Cost.** It still takes the operator, or the third copy.
 
-**Test.** `FailoverTest.operatorsWordLetsAPrimaryGoOnWithOneOfTwoStandbysThatFailedTogether`.
+**Test.** `FailoverTest.operatorsWordLetsAPrimaryGoOnWithOneOfTwoStandbysThatFailedTogether`. It failed when the primary did not resign.

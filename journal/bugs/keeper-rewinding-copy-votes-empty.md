@@ -12,4 +12,4 @@ Found by an independent tester (a model).
 
 **Cost.** With the third copy down, the old primary needs a whole copy, and writes wait for that.
 
-**Test.** `FailoverTest.oldPrimaryIsNotRewoundWhileOnlyTheNewOneHasItsCommits`.
+**Test.** `FailoverTest.oldPrimaryIsNotRewoundWhileOnlyTheNewOneHasItsCommits`. It failed with the whole fix taken out. It passed when only the wait for the third copy was, so it does not show that part alone.

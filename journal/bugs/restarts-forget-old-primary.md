@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** A mark can grow to some 30 KB. Its format is the same, but a guard of release 0.1 still cuts the list to 16 when it takes over.
 
-**Test.** `OldPrimaryTest.restartsOfTheNewPrimaryDoNotBringTheOldOneBack`.
+**Test.** `OldPrimaryTest.restartsOfTheNewPrimaryDoNotBringTheOldOneBack`. It failed with one list of 16.

@@ -12,4 +12,4 @@ Found by an independent tester (a model).
 
 **Cost.** Every reconnection is a full handshake. That was not measured.
 
-**Test.** `ResumedSessionsTest`, for TLS 1.2 and 1.3.
+**Test.** `ResumedSessionsTest`, for TLS 1.2 and 1.3. The JDK's four cases failed with its part of the fix taken out, and gRPC's two with tickets and the cache left on.

@@ -12,4 +12,4 @@ Found by an independent tester (a model).
 
 **Cost.** A table that an operator drops, makes again and fills before enrolling it inherits the old label, since a dump from before enrolment looks the same. The schema gains a table, an index and a trigger.
 
-**Test.** `RestoredTablesTest`.
+**Test.** `RestoredTablesTest`. With the inheritance taken out of enrolment, its tests of single tables found no block, and so did that of `--rolled-back` without its change.

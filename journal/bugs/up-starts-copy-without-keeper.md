@@ -12,4 +12,4 @@ Found by an independent tester (a model).
 
 **Cost.** The other keepers are the operator's to start.
 
-**Test.** `TwoServersTest.aServerThatWasGivenAKeeperIsNeverStartedWithoutIt`.
+**Test.** `TwoServersTest.aServerThatWasGivenAKeeperIsNeverStartedWithoutIt`. It failed when `up` went by `cluster.json` alone.

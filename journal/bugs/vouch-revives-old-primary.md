@@ -12,4 +12,4 @@ Found by an independent tester (a model).
 
 **Cost.** A standby that was behind, and is older than such a vouch, needs `touch PG_VERSION` before it may take over.
 
-**Test.** `OldPrimaryTest.norDoesAVouchForAControlPlaneThatWentBack`.
+**Test.** `OldPrimaryTest.norDoesAVouchForAControlPlaneThatWentBack`. Both its cases failed when the vouch wrote no former primaries.
