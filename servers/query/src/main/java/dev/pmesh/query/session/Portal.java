@@ -69,7 +69,7 @@ final class Portal {
       with.client.receive(command, zone);
       boolean creates = command.verb().equals("CREATE");
       statement =
-          (creates ? with.transaction.standalone() : with.transaction.connection())
+          (creates ? with.transaction.standalone() : with.transaction.connection(command))
               .prepareStatement(command.sql());
       statement.setFetchSize(FIRST_FETCH_ROWS);
       Argument.bind(arguments, statement);

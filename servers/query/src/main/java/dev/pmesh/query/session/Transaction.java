@@ -2,6 +2,7 @@ package dev.pmesh.query.session;
 
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.GuardedConnection;
+import dev.pmesh.jdbc.internal.guard.RelayedConnection;
 import dev.pmesh.policy.Label;
 import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.syntax.Span;
@@ -44,9 +45,22 @@ final class Transaction {
 
   /** The connection for one statement, set up for this client whoever had it before. */
   Connection connection() throws SQLException {
+    return connection(false);
+  }
+
+  /** The same to run a statement. After a write that gives no rows, only its commit may be due. */
+  Connection connection(Command command) throws SQLException {
+    return connection(
+        !command.returnsRows()
+            && command.kind() == Command.Kind.WRITE
+            && (!explicit || command.brief()));
+  }
+
+  private Connection connection(boolean brief) throws SQLException {
     requireHealthy();
     Connection borrowed = borrow();
-    GuardedConnection guarded = borrowed.unwrap(GuardedConnection.class);
+    RelayedConnection guarded = borrowed.unwrap(RelayedConnection.class);
+    guarded.setBrief(brief);
     guarded.setPermittedRowsOnly(settings.permittedRowsOnly());
     guarded.setTimeZone(settings.get("TimeZone"));
     // Also for a single query: the driver streams only inside a transaction.
@@ -110,6 +124,9 @@ final class Transaction {
       case "BEGIN", "START", "SET" -> {
         requireHealthy();
         explicit |= !command.verb().equals("SET");
+        if (connection != null) {
+          connection.unwrap(RelayedConnection.class).setBrief(false);
+        }
         if (rest < tokens.size()) {
           // The driver has begun already, and a second BEGIN sets the transaction's modes.
           run(connection(), "BEGIN " + tokens.text(new Span(rest, tokens.size())));

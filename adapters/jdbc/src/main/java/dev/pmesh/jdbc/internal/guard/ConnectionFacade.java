@@ -1,7 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.pmesh.jdbc.GuardedConnection;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.sql.Relation;
 import java.lang.reflect.Method;
@@ -60,7 +59,7 @@ final class ConnectionFacade extends Facade {
   }
 
   Connection proxy() {
-    return as(GuardedConnection.class);
+    return as(RelayedConnection.class);
   }
 
   @Override
@@ -179,6 +178,7 @@ final class ConnectionFacade extends Facade {
       }
       case "setReader" -> session.setReader((String) arguments[0]);
       case "setPermittedRowsOnly" -> session.setPermittedRowsOnly((Boolean) arguments[0]);
+      case "setBrief" -> transaction.setBrief((Boolean) arguments[0]);
       case "setTimeZone" -> setTimeZone((String) arguments[0]);
       case "getMetaData" -> {
         return Descriptions.database(physical.getMetaData(), session.visibleSchema(), self);

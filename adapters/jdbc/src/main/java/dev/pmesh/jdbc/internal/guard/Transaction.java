@@ -51,6 +51,7 @@ final class Transaction {
   private final Map<Table, Label> floors = new HashMap<>();
   private @Nullable List<String> opening = new ArrayList<>();
   private boolean guards;
+  private boolean brief;
   private boolean limited;
   private boolean unconfirmed;
   private volatile boolean aborted;
@@ -174,9 +175,17 @@ final class Transaction {
 
   /** Call before taking locks. Not sooner, as a transaction that has begun is not run again. */
   void limitIdling() throws SQLException {
-    if (guards && !limited) {
+    if ((guards || brief) && !limited) {
       Queries.run(physical, LIMIT_IDLING);
       limited = true;
+    }
+  }
+
+  void setBrief(boolean brief) throws SQLException {
+    this.brief = brief;
+    if (!brief && limited && driver.getTransactionState() == TransactionState.OPEN) {
+      Queries.run(physical, "SET LOCAL idle_in_transaction_session_timeout TO DEFAULT");
+      limited = false;
     }
   }
 

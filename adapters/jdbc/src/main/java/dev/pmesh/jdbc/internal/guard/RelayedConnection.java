@@ -1,0 +1,13 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.jdbc.GuardedConnection;
+import java.sql.SQLException;
+
+/** A guarded connection as the query engine sees it, which runs transactions for others. */
+public interface RelayedConnection extends GuardedConnection {
+  /**
+   * Says whether the transaction will end without a pause, as one of the guard's own does. If so,
+   * the server ends it should this process freeze after a write. Lasts until the next call.
+   */
+  void setBrief(boolean brief) throws SQLException;
+}

@@ -1,0 +1,78 @@
+package dev.pmesh.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.expected.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Many sessions that each keep within their limits, on a node with a heap of a known size. */
+class CrowdTest {
+  @Test
+  void nodeTurnsStatementsDownBeforeItsHeapIsFull(@TempDir Path dir, @TempDir Path out)
+      throws Exception {
+    Path log = out.resolve("log");
+    Path verdict = out.resolve("verdict");
+    Process node =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx384m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Crowd.class.getName(),
+                dir.toString(),
+                verdict.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    try {
+      assertThat(node.waitFor(5, TimeUnit.MINUTES)).isTrue();
+    } finally {
+      node.destroy();
+    }
+    assertThat(node.exitValue()).as(Files.readString(log)).isZero();
+    String outcome = Files.readString(verdict);
+    ExpectedFailure.of("K45", () -> assertThat(outcome).isEqualTo("turned down"));
+  }
+
+  /** Adds sessions until one is turned down. It stops short of running out of memory. */
+  static final class Crowd {
+    private static final String STATEMENT = "SELECT '" + "x".repeat(100_000) + "'";
+    private static final int STATEMENTS = 150;
+
+    private Crowd() {}
+
+    public static void main(String[] arguments) throws Exception {
+      OnEngine.start(Path.of(arguments[0]));
+      try {
+        Files.writeString(Path.of(arguments[1]), fill());
+      } finally {
+        OnEngine.stop();
+      }
+    }
+
+    private static String fill() throws IOException {
+      List<RawClient> clients = new ArrayList<>();
+      Runtime heap = Runtime.getRuntime();
+      do {
+        RawClient client = new RawClient("visitor");
+        clients.add(client);
+        for (int i = 0; i < STATEMENTS; i++) {
+          client.send('P', "s" + i, STATEMENT, (short) 0);
+        }
+        client.send('S');
+        if (client.types().contains("E")) {
+          return clients.size() > 1 ? "turned down" : "even one session was turned down";
+        }
+        System.gc();
+      } while (heap.totalMemory() - heap.freeMemory() < heap.maxMemory() * 3 / 4);
+      return clients.size() + " sessions filled three quarters of the heap";
+    }
+  }
+}
