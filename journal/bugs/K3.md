@@ -27,6 +27,8 @@ The second tester lost outputs in four more ways, all mended. After one slow tas
 after the call had found that it had none, so callbacks that are yet to run now count. `completeAsync` was not watched. And a future that was cancelled or timed out
 ended the wait while its task still ran.
 
+Reading the code showed one more: a task whose send or write was refused, as with no lease, ended like any other, and its input was committed. Such a refusal now fails the call.
+
 Still open: threads, queue items, periodic tasks and tasks of over 30 s are not waited for. Nothing tells a late one from an endless one.
 
 **Cost.** With transactions or state, tasks of different calls no longer overlap, and a delayed task holds up the consumer for its delay. Each task costs a stack trace.

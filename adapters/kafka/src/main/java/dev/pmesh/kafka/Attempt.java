@@ -1,5 +1,6 @@
 package dev.pmesh.kafka;
 
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import java.time.Duration;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,8 @@ final class Attempt implements AutoCloseable, Errand.Sender {
 
   private final Tasks tasks;
   private final Errands errands;
+  private final Thread caller = Thread.currentThread();
+  private @Nullable RefusedException refusal;
   private boolean aborted;
   private int pending;
 
@@ -71,6 +75,26 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   /** The call that a zone works for, if any. */
   static @Nullable Attempt of(Zone zone) {
     return zone.owner() instanceof Attempt attempt ? attempt : null;
+  }
+
+  /**
+   * Does something for a zone. A handler that is refused gets its input again by throwing. A task
+   * has nobody to throw to, so its refusal fails its call.
+   */
+  static <T> T heeding(Zone zone, Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (RefusedException e) {
+      Attempt attempt = of(zone);
+      if (attempt != null && !attempt.caller.equals(Thread.currentThread())) {
+        attempt.refused(e);
+      }
+      throw e;
+    }
+  }
+
+  private synchronized void refused(RefusedException e) {
+    refusal = e;
   }
 
   /** Whether the call is not over yet. A task that it leaves behind writes on its own. */
@@ -206,6 +230,9 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   synchronized @Nullable Exception failure() {
     if (errands.areAbandoned()) {
       return new KafkaException("the consumer was closed before a task of the handler had ended");
+    }
+    if (refusal != null) {
+      return refusal;
     }
     for (Output output : failed) {
       Exception failure = output.unheardFailure();

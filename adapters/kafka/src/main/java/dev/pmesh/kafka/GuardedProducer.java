@@ -92,8 +92,12 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
     Zone zone = gate.zone();
     ProducerRecord<byte[], byte[]> bytes = serialize(record);
     Output output = new Output(zone, interceptors.before(callback, bytes.headers()));
-    Denial.requireNone(trySend(zone, zone.label(), bytes, output));
-    return output;
+    return Attempt.heeding(
+        zone,
+        () -> {
+          Denial.requireNone(trySend(zone, zone.label(), bytes, output));
+          return output;
+        });
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.pmesh.kafka;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.utils.Bytes;
@@ -47,11 +49,14 @@ public final class KeyedState<K, V> implements AutoCloseable {
   public Optional<V> get(K key) {
     Zone zone = gate.zone();
     Bytes bytes = bytes(key);
-    try (Entries.View view = entries.view(zone, false)) {
-      Entry entry = view.get(bytes);
-      touch(zone, entry);
-      return Optional.ofNullable(entry.value()).map(this::value);
-    }
+    return inView(
+        zone,
+        false,
+        view -> {
+          Entry entry = view.get(bytes);
+          touch(zone, entry);
+          return Optional.ofNullable(entry.value()).map(this::value);
+        });
   }
 
   /**
@@ -72,10 +77,25 @@ public final class KeyedState<K, V> implements AutoCloseable {
   }
 
   private void write(Zone zone, Bytes key, byte @Nullable [] value) {
-    try (Entries.View view = entries.view(zone, true)) {
-      touch(zone, view.get(key));
-      view.put(zone, key, value);
-    }
+    inView(
+        zone,
+        true,
+        view -> {
+          touch(zone, view.get(key));
+          view.put(zone, key, value);
+          return key;
+        });
+  }
+
+  @CanIgnoreReturnValue
+  private <T> T inView(Zone zone, boolean writes, Function<Entries.View, T> work) {
+    return Attempt.heeding(
+        zone,
+        () -> {
+          try (Entries.View view = entries.view(zone, writes)) {
+            return work.apply(view);
+          }
+        });
   }
 
   /**

@@ -171,6 +171,38 @@ class HandlerTasksTest extends KafkaScenario {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"send", "state"})
+  void anInputComesAgainIfItsTaskWasRefused(String kind) {
+    var producer = producer("worker");
+    var state = open();
+    Runnable work =
+        kind.equals("send")
+            ? () -> producer.send(new ProducerRecord<>(out, "a"))
+            : () -> count(state, "a");
+    free.complete(null);
+    emit("a");
+    closing(
+        consumer("worker", events)
+            .start(
+                record -> {
+                  boolean first = seen.isEmpty();
+                  seen.add(record.value());
+                  pool.submit(first ? () -> withNoLease(work) : work);
+                }));
+    awaitCommitted(1);
+    assertThat(kind.equals("send") ? broker.readRaw(out).size() : stored("a")).isEqualTo(1);
+  }
+
+  private void withNoLease(Runnable work) {
+    mesh.dropLeases();
+    try {
+      work.run();
+    } finally {
+      mesh.restoreLeases();
+    }
+  }
+
   @Test
   void whatATaskSendsAndWritesIsUndoneWithItsCall() {
     var producer = transactional(PATIENT);
