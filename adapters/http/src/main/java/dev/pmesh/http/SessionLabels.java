@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,17 @@ record SessionLabels(
     return name != null && name.startsWith(LABEL);
   }
 
+  /** The attribute that a label is for. Any other name stays as it is. */
+  static String subjectOf(String name) {
+    return isLabel(name) ? name.substring(LABEL.length()) : name;
+  }
+
+  /** Whether the attribute has a label for which the test of a name and value holds. */
+  boolean hasLabel(String name, BiPredicate<String, Object> test) {
+    Object stored = get.apply(LABEL + name);
+    return stored != null && test.test(LABEL + name, stored);
+  }
+
   /** Null until a filter has given the session to a request. */
   @Nullable Gate gate() {
     return SERVED.get(session);
@@ -62,9 +74,7 @@ record SessionLabels(
   /** Gives the names that are the application's. */
   Enumeration<String> afterListing(Enumeration<String> all) {
     List<String> names = Collections.list(all);
-    names.stream()
-        .filter(SessionLabels::isLabel)
-        .forEach(name -> gain(label(name.substring(LABEL.length()))));
+    names.stream().filter(SessionLabels::isLabel).forEach(name -> gain(label(subjectOf(name))));
     return Collections.enumeration(names.stream().filter(name -> !isLabel(name)).toList());
   }
 

@@ -18,6 +18,7 @@ import java.lang.reflect.Field;
 import java.util.Enumeration;
 import java.util.Map;
 import net.bytebuddy.asm.Advice;
+import org.apache.catalina.Manager;
 import org.apache.catalina.session.StandardSession;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ public final class TomcatSessions implements Weaving {
     weaver.advise(session, named("removeAttributeInternal"), Remove.class);
     weaver.advise(session, named("expire").and(takesArguments(1)), Expire.class);
     weaver.advise(session, namedOneOf("passivate", "activate"), Move.class);
+    weaver.advise(session, named("exclude"), Exclude.class);
+    weaver.advise(
+        "org.apache.catalina.session.ManagerBase", named("willAttributeDistribute"), Store.class);
   }
 
   static final class Read {
@@ -117,6 +121,27 @@ public final class TomcatSessions implements Weaving {
     }
   }
 
+  /** A manager's filter of names judges a label as it does its attribute. */
+  static final class Store {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@Advice.AssignReturned.ToArguments.ToArgument(0))
+    static String enter(@Advice.Argument(0) String name) {
+      return SessionLabels.subjectOf(name);
+    }
+  }
+
+  /** Its filter of classes may still drop a label, and then the value must go too. */
+  static final class Exclude {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static boolean exit(
+        @Advice.This Object session,
+        @Advice.Argument(0) String name,
+        @Advice.Return boolean excluded) {
+      return excluded || Sessions.wouldLoseLabel(session, name);
+    }
+  }
+
   /** Apart from the advice, whose methods the agent reads also where there is no Tomcat. */
   private static final class Sessions {
     /** The methods for it throw once a session has ended, and its listeners run after that. */
@@ -167,6 +192,13 @@ public final class TomcatSessions implements Weaving {
       SessionLabels labels = labels(session);
       Label label = labels.ofValue(name);
       return Custody.covers(label) ? null : apart(labels.gate(), label);
+    }
+
+    static boolean wouldLoseLabel(Object session, String name) {
+      Manager manager = ((StandardSession) session).getManager();
+      return manager != null
+          && labels(session)
+              .hasLabel(name, (label, value) -> !manager.willAttributeDistribute(label, value));
     }
 
     static Runnable aboutMove(Object session) {

@@ -7,7 +7,9 @@ import static org.awaitility.Awaitility.await;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.testkit.WebServer;
+import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletRequestEvent;
 import jakarta.servlet.ServletRequestListener;
 import jakarta.servlet.http.HttpSession;
@@ -15,14 +17,24 @@ import jakarta.servlet.http.HttpSessionAttributeListener;
 import jakarta.servlet.http.HttpSessionBindingEvent;
 import jakarta.servlet.http.HttpSessionEvent;
 import jakarta.servlet.http.HttpSessionListener;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.EventListener;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.catalina.Valve;
+import org.apache.catalina.connector.Request;
+import org.apache.catalina.connector.Response;
+import org.apache.catalina.session.StandardManager;
+import org.apache.catalina.valves.ValveBase;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The container calls listeners past the filter. They hold the label of what they are given. */
 class ListenersTest extends WebFixture {
@@ -146,6 +158,58 @@ class ListenersTest extends WebFixture {
       hear("kept", ofListener.getAttribute("faith"));
     }
     assertThat(heard).containsExactly("kept dark", "kept pastafarian (held)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStoredValueNeverComesBackWithoutItsLabel(boolean byName, @TempDir Path dir)
+      throws Exception {
+    inALaterRequest((in, out) -> in.getSession().setAttribute("language", "fi"));
+    String id = ofRequest.getId();
+    var manager =
+        (StandardManager) TomcatErrorPages.contextOf(ofRequest.getServletContext()).getManager();
+    if (byName) {
+      manager.setSessionAttributeNameFilter("language|faith");
+    } else {
+      manager.setSessionAttributeValueClassNameFilter("java\\.lang\\..*");
+    }
+    manager.setPathname(dir.resolve("sessions").toString());
+    manager.unload();
+    manager.load();
+    heard.clear();
+    try (Scope scope = profiles.enter("entry")) {
+      HttpSession loaded = manager.findSession(id).getSession();
+      hear("loaded", loaded.getAttribute("language"));
+      hear("loaded", loaded.getAttribute("faith"));
+    }
+    assertThat(heard)
+        .containsExactly("loaded fi", byName ? "loaded pastafarian (held)" : "loaded null");
+  }
+
+  @Test
+  void aValveOfTheApplicationsOwn() throws Exception {
+    Valve valve =
+        new ValveBase() {
+          @Override
+          public void invoke(Request request, Response response)
+              throws IOException, ServletException {
+            hear("valve", request.getQueryString());
+            getNext().invoke(request, response);
+          }
+        };
+    URI uri =
+        web.start(
+            profiles.credentials(),
+            context -> {
+              new MeshFilter(profiles).register(context);
+              TomcatErrorPages.contextOf(context).getPipeline().addValve(valve);
+            },
+            (in, out) -> {});
+    try (Scope scope = matchmaking.enter("entry")) {
+      Web.get(client(matchmaking, "profiles", uri), uri.resolve("/?" + readFaith()));
+    }
+    assertThat(heard).singleElement().asString().startsWith("valve pastafarian");
+    ExpectedFailure.of("own-valves", () -> assertThat(heard.get(0)).endsWith("(held)"));
   }
 
   @Test

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.io.Closeables;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
@@ -79,7 +78,7 @@ class StreamedBodiesTest extends WebFixture {
                       BodySubscribers.mapping(
                           BodySubscribers.ofInputStream(),
                           body -> {
-                            Closeables.closeQuietly(body);
+                            ((Step) body::readAllBytes).runUnchecked();
                             return Zone.find().map(Zone::label);
                           }));
       assertThat(response.body()).contains(religion);
