@@ -2,6 +2,7 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Policy;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -40,6 +41,12 @@ class MisspeltSourcesTest extends OnDatabase {
   void aFormerNameAndAnotherDatabasesTableAreNone() throws SQLException {
     site.admin("ALTER TABLE notes RENAME body TO creed");
     assertThat(problems("notes.body", "notes.creed", "orders.city")).isEmpty();
+  }
+
+  @Test
+  void aWhollyWrongTable() throws SQLException {
+    List<String> found = problems("memos.body");
+    ExpectedFailure.of("K28", () -> assertThat(found).isNotEmpty());
   }
 
   private List<String> problems(String... sources) throws SQLException {
