@@ -12,3 +12,4 @@ that its next tightening was applied. So the root rejects a known id with anothe
 **Cost.** None.
 
 **Test.** `JsonApiTest.oneIdMakesOneVersionAndCannotStandForAnotherText` and `OfflineCommandsTest.everyCommandThatAsksTheControlPlaneTakesATimeout`.
+The second was not run without the fix.

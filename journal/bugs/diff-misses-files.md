@@ -16,3 +16,4 @@ public data gains a label.
 **Cost.** A look-up of the thread's zone for each write to a file, and a count if it has one. Not measured.
 
 **Test.** `PublicExitsTest`, whose second test shows what is open, and `CopiesTest.replaySaysWhenItCannotSeeWherePublicDataWent`.
+The last is of a new field, so it was not run without the fix.
