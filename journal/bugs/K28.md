@@ -15,3 +15,4 @@ the column exists or each column of the table has a source.
 
 **Test.** `MisspeltSourcesTest.aWhollyWrongColumnIsAProblemUntilItExistsOrEveryColumnIsListed`. It replaces an assertion that such a source is no
 problem.
+`aWhollyWrongTable` shows what is open.
