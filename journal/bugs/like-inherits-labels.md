@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** An empty table that is restored beside itself and renamed looks the same, and starts with no label.
 
-**Test.** `RestoredTablesTest.aTableThatIsMadeLikeAnotherGetsItsLabelOnlyWithItsRows`. It was blocked without the fix.
+**Test.** `RestoredTablesTest.aTableThatIsMadeLikeAnotherGetsItsLabelOnlyWithItsRows`. It was blocked without the fix. The finder's script now passes.

@@ -14,4 +14,4 @@ Also restore-after-swap-leaks, which an independent tester (a model) found. The 
 
 **Cost.** Each guard makes one commit of the roots for each such name. A restored column whose old name is in no source is refused until it is listed.
 
-**Test.** `RestoredTablesTest.aDatabaseFromBeforeARenamingGetsTheSourcesOfTheLaterName`, `soDoesATableThatIsEnrolledAfterTheLossOfTheSchema` and `aTableGetsTheLabelOfOneThatTookItsNameAfterTheDump`. All failed when no names were recalled.
+**Test.** `RestoredTablesTest.aDatabaseFromBeforeARenamingGetsTheSourcesOfTheLaterName`, `soDoesATableThatIsEnrolledAfterTheLossOfTheSchema` and `aTableGetsTheLabelOfOneThatTookItsNameAfterTheDump`. All failed when no names were recalled. The finder's script now passes.

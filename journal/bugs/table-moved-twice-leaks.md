@@ -12,4 +12,4 @@ Also upgraded-table-has-no-passport. Found by an independent tester (a model).
 
 **Cost.** Enrolling a table with no comment lists the labels of all databases, and may label it too high.
 
-**Test.** `RestoredTablesTest.aTableFromAnotherDatabaseGetsWhatTheControlPlaneKnowsOfIt` and `enrolmentGivesATableTheCommentAndTheTriggerThatItLacks`. Each case failed with its part of the fix taken out.
+**Test.** `RestoredTablesTest.aTableFromAnotherDatabaseGetsWhatTheControlPlaneKnowsOfIt` and `enrolmentGivesATableTheCommentAndTheTriggerThatItLacks`. Each case failed with its part of the fix taken out. The finder's scripts now pass.
