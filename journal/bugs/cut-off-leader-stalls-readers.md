@@ -18,4 +18,4 @@ young when a hung disk keeps the metadata old. A short `metadata.max.age.ms` in 
 
 **Test.** `BrokerFailoverTest`, `FitnessTest`, and `GroupCommitTest.aSyncThatHangsShowsUntilItEnds`. They were not run without the fix. In the finder's script all six groups
 now have the record in 1 s. A hung disk needs a preloaded library, and was checked with a script alone: no record got through in 45 s without `Fitness`,
-and all did in 4 to 6 s with it, in four hangs of the journal or the whole folder.
+and all did in 4 to 7 s with it, in eight hangs of the journal or the whole folder.

@@ -7,7 +7,7 @@ loses nothing, but leaves `logs/` incomplete without the journal. An empty journ
 
 **Cause.** Kafka waits five minutes for a controller to take a stopping broker's partitions, and the last node has none.
 
-**Fix.** It waits 5 s.
+**Fix.** It waits 5 s, and then empties its journal. The process ended after 11 s.
 
 **Cost.** A hand-over that takes longer is finished as after a crash.
 
