@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** The fix of [keeper-backup-outranks-newer-data](keeper-backup-outranks-newer-data.md) had a lone folder that was put in place lose to any other data. It assumed that another copy has each commit.
 
-**Fix.** That rule is gone. The data folder notes its newest term in a file of its own. If the ledger beside it knows that term, the folder counts with its log. If not, it counts as the oldest.
+**Fix.** That rule now holds only [beside two copies in place](tried-backup-wins.md). The data folder notes its newest term in a file of its own. If the ledger beside it knows that term, the folder counts with its log. If not, it counts as the oldest.
 
 **What was wrong on the way.** PostgreSQL's history files cannot tell, since two databases that were made alike have the same ones.
 

@@ -30,6 +30,7 @@ CREATE OR REPLACE FUNCTION pmesh.on_bypass() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   own record;
+  present text;
 BEGIN
   SELECT id, names, columns, high_water INTO own FROM pmesh.tables WHERE rel = TG_RELID;
   IF NOT FOUND THEN
@@ -40,6 +41,14 @@ BEGIN
     PERFORM pmesh.raise_floor(own.id, own.high_water);
   ELSIF current_setting('pmesh.loading', true) IS DISTINCT FROM 'on' THEN
     PERFORM pmesh.take_back(TG_RELID);
+    -- Rows from elsewhere may have labels that scans do not expect. A table of only the new rows
+    -- would be filled for guards' inserts too.
+    EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM %s', TG_RELID::regclass)
+    INTO present;
+    IF NOT pmesh.covers(own.high_water || ',-', present) THEN
+      PERFORM pmesh.new_epoch();
+      UPDATE pmesh.tables SET high_water = pmesh.merge(high_water, present) WHERE id = own.id;
+    END IF;
   END IF;
   RETURN NULL;
 END $$;
@@ -48,10 +57,15 @@ END $$;
 CREATE OR REPLACE FUNCTION pmesh.watch(target regclass) RETURNS void
 LANGUAGE plpgsql SET pmesh.busy = on AS $$
 BEGIN
-  IF NOT EXISTS (SELECT FROM pg_trigger
-    WHERE tgrelid = target AND tgname = 'pmesh_bypass' AND tgenabled = 'A') THEN
-    EXECUTE format('CREATE OR REPLACE TRIGGER pmesh_bypass AFTER INSERT OR DELETE OR TRUNCATE ON %1$s
-      WHEN (pg_catalog.current_setting(''role'') <> ''pmesh_guard'') EXECUTE FUNCTION pmesh.on_bypass();
-      ALTER TABLE %1$s ENABLE ALWAYS TRIGGER pmesh_bypass', target);
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = 'pmesh_bypass') THEN
+    EXECUTE format('CREATE TRIGGER pmesh_bypass AFTER INSERT OR DELETE OR TRUNCATE ON %s
+      WHEN (pg_catalog.current_setting(''role'') <> ''pmesh_guard'') EXECUTE FUNCTION pmesh.on_bypass()',
+      target);
+    -- Earlier guards write no table that has any other kind. Dumps leave it out.
+    UPDATE pg_trigger SET tgisinternal = true WHERE tgrelid = target AND tgname = 'pmesh_bypass';
+  END IF;
+  IF EXISTS (SELECT FROM pg_trigger
+    WHERE tgrelid = target AND tgname = 'pmesh_bypass' AND tgenabled <> 'A') THEN
+    EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER pmesh_bypass', target);
   END IF;
 END $$;

@@ -25,6 +25,5 @@ BEGIN
         target, target);
     END IF;
   END IF;
-  -- Guards of format 1 write no table that has a trigger.
   PERFORM pmesh.watch(target);
 END $$;

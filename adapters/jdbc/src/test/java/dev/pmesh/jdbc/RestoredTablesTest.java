@@ -245,6 +245,24 @@ class RestoredTablesTest extends OnDatabase {
   }
 
   @Test
+  void rowsFromElsewhereRaiseTheLabelOfScans() throws Exception {
+    site.write(RAISE, "religion");
+    site.create("CREATE TABLE t_notes (id int PRIMARY KEY, body text)");
+    String copy = "INSERT INTO t_notes SELECT id, body, pmesh_label FROM notes WHERE id = ";
+    site.admin(copy + 2);
+    assertThat(site.ask("ads", "SELECT body FROM t_notes").rows()).hasSize(1);
+    site.admin(copy + 1);
+    assertBlocked(() -> site.ask("ads", "SELECT body FROM t_notes"));
+    assertThat(site.ask("ads", "SELECT id FROM t_notes WHERE id = 2").rows()).hasSize(1);
+  }
+
+  @Test
+  void noTableHasATriggerThatAnEarlierGuardWouldRefuse() throws Exception {
+    assertThat(site.admin("SELECT tgrelid::regclass FROM pg_trigger WHERE NOT tgisinternal"))
+        .containsExactly("pmesh.tables");
+  }
+
+  @Test
   void aKeyKeepsItsLabelThroughATruncation() throws Exception {
     site.write(RAISE, "no_ads");
     site.admin("TRUNCATE notes, t_open");

@@ -35,9 +35,6 @@ public final class DdlCatalog implements Catalog {
           revoke security select show start truncate update vacuum with
           """);
 
-  /** A dump of an enrolled table has it. It never fires for a guard. */
-  private static final String ENROLMENTS_TRIGGER = "pmesh_bypass";
-
   private final Map<List<String>, TableDraft> relations = new LinkedHashMap<>();
 
   private final Predicate<String> pure;
@@ -98,7 +95,7 @@ public final class DdlCatalog implements Catalog {
       case "create" -> {
         if (relation && !(tokens.is(kind + 1, "if") && relations.containsKey(key(tokens, name)))) {
           create(tokens, kind, name);
-        } else if (tokens.is(kind, "trigger") && !tokens.is(kind + 1, ENROLMENTS_TRIGGER)) {
+        } else if (tokens.is(kind, "trigger")) {
           existing(tokens, tokens.find(all, "on") + 1).unwritable = "it has a trigger";
         } else if (tokens.is(kind, "rule")) {
           existing(tokens, tokens.find(all, "to") + 1).unwritable = "it has a rule";

@@ -46,7 +46,11 @@ final class Election {
 
   /** Counts the votes of a quorum. */
   static Mandate decide(List<Reply> votes, long term) {
-    Reply winner = Collections.max(votes, RANK);
+    // A folder that was put there may have a log of its own making. One of two others has every
+    // commit.
+    List<Reply> inPlace =
+        votes.stream().filter(vote -> held(vote).position() > 0 && !held(vote).copied()).toList();
+    Reply winner = Collections.max(inPlace.size() >= 2 ? inPlace : votes, RANK);
     long quiet = votes.stream().mapToLong(Reply::quietMillis).max().orElseThrow();
     return new Mandate(winner.standing().copy(), lineage(votes, held(winner), term), quiet);
   }
@@ -55,11 +59,7 @@ final class Election {
     Lineage last = best.lineage();
     String listed = votes.stream().map(Reply::seat).sorted().toList().toString();
     String seats = UUID.nameUUIDFromBytes(listed.getBytes(UTF_8)).toString();
-    // A folder that was put there may be a backup. It proves nothing, but two others may.
-    List<Holding> withData =
-        votes.stream().map(Election::held).filter(one -> one.position() > 0).toList();
-    long inPlace = withData.stream().filter(one -> !one.copied()).count();
-    if (best.copied() ? inPlace < 2 || best.logTerm() == 0 : withData.size() < 2) {
+    if (best.copied() || votes.stream().filter(vote -> held(vote).position() > 0).count() < 2) {
       return new Lineage(term, term, term, seats);
     }
     if (votes.stream().anyMatch(vote -> vote.standing().whole())) {

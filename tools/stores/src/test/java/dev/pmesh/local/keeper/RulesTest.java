@@ -68,6 +68,7 @@ class RulesTest {
     Holding moved = new Holding(5, 900, OLD, true, false);
     assertThat(winner(held(5, 100), moved, moved)).isEqualTo(1);
     assertThat(winner(held(5, 100), moved, NOTHING)).isEqualTo(1);
+    assertThat(winner(moved, held(5, 100), held(5, 200))).isEqualTo(2);
     assertThat(coldStart(moved, held(5, 100))).containsExactly(1L, 9L, 9L);
   }
 

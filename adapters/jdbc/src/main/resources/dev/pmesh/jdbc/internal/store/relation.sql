@@ -40,8 +40,7 @@ SELECT
     WHEN relrowsecurity AND ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = c.oid) <> '{pmesh_guard_only}' THEN 'it has row security'
   END AS unreadable,
   CASE
-    WHEN relhastriggers AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal
-      AND tgfoid IS DISTINCT FROM to_regproc('pmesh.on_bypass'))
+    WHEN relhastriggers AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal)
       THEN 'it has a trigger'
     WHEN relhasrules AND EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid)
       THEN 'it has a rule'
