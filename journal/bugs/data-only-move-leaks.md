@@ -1,4 +1,4 @@
-# Rows that were copied in from elsewhere were scanned as public
+# Rows that were copied in from elsewhere were scanned as public (partly mended)
 
 Found by an independent tester (a model).
 
@@ -12,4 +12,4 @@ Found by an independent tester (a model).
 
 **Cost.** Each such statement scans the table, except on a `Loader`'s connection. That makes a dump with `--inserts` slow.
 
-**Test.** `RestoredTablesTest.rowsFromElsewhereRaiseTheLabelOfScans`. It was not run without the fix.
+**Test.** `RestoredTablesTest.rowsFromElsewhereRaiseTheLabelOfScans`. It was not run without the fix. `rowsFromElsewhereKeepTheLabelOfTheirWholeTable` shows what is open.

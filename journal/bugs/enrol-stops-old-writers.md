@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** It writes PostgreSQL's catalog directly. Dumps leave the trigger out, so after a restore it is missing until `sql enrol`, and `doctor` does not say so.
 
-**Test.** `RestoredTablesTest.noTableHasATriggerThatAnEarlierGuardWouldRefuse`. It was not run without the fix.
+**Test.** `RestoredTablesTest.noTableHasATriggerThatAnEarlierGuardWouldRefuse`. It was not run without the fix. The finder's script now passes.

@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Left.** If a second copy is empty as well, such a backup still passes for a folder that was moved. That is two disks gone at once.
 
-**Test.** `RulesTest.folderThatWasMovedCountsWithItsCommitsAndProvesNoLineage`. It was not run without the fix.
+**Test.** `RulesTest.folderThatWasMovedCountsWithItsCommitsAndProvesNoLineage`. It was not run without the fix. The finder's script now passes.

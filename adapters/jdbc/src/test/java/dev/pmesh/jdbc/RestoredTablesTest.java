@@ -257,6 +257,15 @@ class RestoredTablesTest extends OnDatabase {
   }
 
   @Test
+  void rowsFromElsewhereKeepTheLabelOfTheirWholeTable() throws Exception {
+    site.write("DELETE FROM notes WHERE id IN (SELECT id FROM members WHERE faith <> 'quaker')");
+    site.create("CREATE TABLE t_notes (id int PRIMARY KEY)");
+    site.admin("INSERT INTO t_notes SELECT id, pmesh_label FROM notes");
+    List<String> label = site.ask("app", "SELECT id FROM t_notes").label();
+    ExpectedFailure.of("data-only-move-leaks", () -> assertThat(label).contains("religion"));
+  }
+
+  @Test
   void noTableHasATriggerThatAnEarlierGuardWouldRefuse() throws Exception {
     assertThat(site.admin("SELECT tgrelid::regclass FROM pg_trigger WHERE NOT tgisinternal"))
         .containsExactly("pmesh.tables");
