@@ -8,9 +8,8 @@ DECLARE
   buried text;
 BEGIN
   SELECT id, names, columns, floor INTO STRICT was FROM pmesh.tables WHERE rel = target;
-  -- A read joins a row's tombstone, unless that is one of format 1.
-  SELECT string_agg(DISTINCT label, ',') INTO buried FROM pmesh.tombstones
-  WHERE tbl = was.id AND key = 0 AND (SELECT bool_or(migrated) FROM pmesh.state);
+  -- Reads join a row's tombstone, but a change of key leaves that behind.
+  SELECT string_agg(DISTINCT label, ',') INTO buried FROM pmesh.tombstones WHERE tbl = was.id;
   IF buried IS NULL AND NOT EXISTS (SELECT FROM pmesh.absent WHERE name = ANY (was.names))
     AND NOT EXISTS (SELECT FROM pmesh.tables WHERE names && was.names AND rel <> target) THEN
     RETURN;

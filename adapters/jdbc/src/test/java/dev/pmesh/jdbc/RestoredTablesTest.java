@@ -228,7 +228,9 @@ class RestoredTablesTest extends OnDatabase {
     site.write("DELETE FROM notes WHERE id = 1");
     restore("-e");
     assertBlocked(() -> site.ask("ads", NOTE));
-    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 2").rows()).hasSize(1);
+    site.write("UPDATE notes SET id = 101 WHERE id = 1");
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM notes WHERE id = 101"));
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
   }
 
   @Test

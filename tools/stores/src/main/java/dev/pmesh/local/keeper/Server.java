@@ -42,7 +42,8 @@ final class Server {
 
   /** One whose drop was cut short has that limit. */
   private static final String HAS_DATABASE =
-      "SELECT EXISTS (SELECT FROM pg_database WHERE datname = 'pmesh' AND datconnlimit <> -2)";
+      "SELECT EXISTS (SELECT FROM pg_database WHERE datname = 'pmesh'"
+          + " AND datallowconn AND datconnlimit <> -2)";
 
   private final PostgresNode node;
   private final Path roleFile;
