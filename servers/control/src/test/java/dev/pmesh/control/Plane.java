@@ -93,6 +93,14 @@ final class Plane implements AutoCloseable {
     nodes.put(name, node);
   }
 
+  /** Starts a root that can be called, but has no way to the other roots. */
+  void startCutOff(String name) {
+    Map<String, String> real = Map.copyOf(addresses);
+    roots.stream().filter(root -> !root.equals(name)).forEach(this::relocate);
+    start(name);
+    addresses.putAll(real);
+  }
+
   Child launch(String name, Class<?> main, List<String> args) {
     List<String> quickStart = List.of("-XX:TieredStopAtLevel=1");
     return own(

@@ -7,19 +7,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.Empty;
 import dev.pmesh.control.Policies.Outcome;
 import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.admin.CellRetirement;
+import dev.pmesh.protocol.internal.link.Channels;
+import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.CellEntry;
 import dev.pmesh.protocol.wire.CommitRequest;
+import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.LeasesGrpc;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +96,44 @@ class RestoreTest {
       startFrom(plane, restore);
       assertKnowsTheCells(plane);
       assertThat(plane.admin.cells()).extracting(Cell::name).containsOnly("cell0", "added");
+    }
+  }
+
+  @Test
+  void wardensThatSawARestoreGrantAgainOnceItIsGivenUp() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      plane.admin.apply(LOOSE);
+      List<String> wardens = plane.addCell("apart");
+      List<String> restore = backUp(plane);
+      plane.admin.apply(TIGHT);
+      plane.roots.forEach(root -> plane.node(root).kill());
+      plane.roots.forEach(root -> plane.start(root, dir.resolve(root + "-new"), restore));
+      plane.awaitWhole();
+      for (String warden : wardens) {
+        await().atMost(Plane.LONG).until(() -> discover(plane, warden).getRestored() > 0);
+      }
+
+      powerCut(plane);
+      for (String warden : wardens) {
+        await()
+            .atMost(Plane.LONG)
+            .until(
+                () ->
+                    discover(plane, warden).getRestored() == 0
+                        && plane.status(warden).getAsWarden().getGrantMillis() > 0);
+      }
+      Enforcer gateway = plane.enforcer("gateway");
+      assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
+      assertThat(verdict(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
+    }
+  }
+
+  private static Directory discover(Plane plane, String node) {
+    try (Channels channels = new Channels(plane.credentials(Role.ADMIN, "admin"))) {
+      return LeasesGrpc.newBlockingStub(channels.to(plane.address(node)))
+          .withWaitForReady()
+          .withDeadlineAfter(Plane.LONG.toSeconds(), TimeUnit.SECONDS)
+          .discover(Empty.getDefaultInstance());
     }
   }
 

@@ -130,6 +130,29 @@ class RootFaultsTest {
     }
   }
 
+  @Test
+  void wardensLeaveAReplacedRootThatStillAnswersThem() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      plane.admin.apply(TIGHT);
+      plane.node("c1").kill();
+      plane.startCutOff("c1");
+      await().atMost(Plane.LONG).until(() -> leasingFrom(plane, "c1") >= 2);
+
+      plane.relocate("c1");
+      plane.start("c1", dir.resolve("new-machine"), List.of());
+      plane.awaitWhole();
+      await().atMost(Plane.LONG).until(() -> leasingFrom(plane, "c1") >= 3);
+      plane.node("c2").kill();
+      Enforcer gateway = plane.enforcer("gateway");
+      assertThat(verdict(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
+      assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
+    }
+  }
+
+  private static long leasingFrom(Plane plane, String root) {
+    return plane.status(root).getAsRoot().getHoldersOrDefault(1, 0);
+  }
+
   /** A folder that has gone fails the log when it starts its next segment, as a full disk would. */
   @Test
   void aRootWhoseLogHasFailedJoinsAgain() throws Exception {

@@ -91,6 +91,9 @@ public final class FenceScenario {
       chaos.sometimes(this::loseAllDisks);
       chaos.ambush(Mark.ACKNOWLEDGEMENT, this::loseAllDisks);
       chaos.ambush(Mark.RESUMED, () -> world.after(3 * mesh.term, this::spoilDisk));
+    } else if (world.chance(0.2)) {
+      chaos.sometimes(mesh.restore::beginAndAbandon);
+      chaos.ambush(Mark.ACKNOWLEDGEMENT, mesh.restore::beginAndAbandon);
     }
     chaos.ambush(Mark.SEED_WRITTEN, () -> outage(world.chance(0.5) ? mesh.lastFounder : ""));
     chaos.ambush(Mark.COMMIT, this::spoilDisk);
@@ -153,6 +156,9 @@ public final class FenceScenario {
   }
 
   private void copyDisks() {
+    if (mesh.restore.willBeAbandoned()) {
+      return;
+    }
     for (Post<RootProcess> each : mesh.roots) {
       copies
           .computeIfAbsent(each.name(), name -> new ArrayList<>())

@@ -6,6 +6,7 @@ import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.simulation.world.Mark;
 import dev.pmesh.simulation.world.Post;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ final class Restore {
   private String restoredAt = "";
   private long lostUpTo;
   private boolean underWay;
+  private boolean abandoning;
 
   /** A restore made on a wrong clock may be outranked, which must suspend the roots again. */
   boolean clockStepped;
@@ -30,6 +32,10 @@ final class Restore {
     return underWay;
   }
 
+  boolean willBeAbandoned() {
+    return abandoning;
+  }
+
   /** What {@code --restore} gives a root. The flag is never taken away again. */
   Remains backupOf(String root) {
     return root.equals(restoredAt) ? Remains.ofBackup(backup) : Remains.NONE;
@@ -37,7 +43,7 @@ final class Restore {
 
   void backUp() {
     RootState state = mesh.world.pick(mesh.roots).node().state();
-    if (lostUpTo == 0 && state != null && !state.getPolicy().isEmpty()) {
+    if (lostUpTo == 0 && !underWay && state != null && !state.getPolicy().isEmpty()) {
       backup = state;
     }
   }
@@ -46,7 +52,7 @@ final class Restore {
    * Whether the disks were lost. Supervisors may start the roots empty before the operator does.
    */
   boolean loseAllDisks() {
-    if (backup == null || lostUpTo > 0 || mesh.hasZombie()) {
+    if (!mayBegin()) {
       return false;
     }
     underWay = true;
@@ -59,6 +65,34 @@ final class Restore {
       mesh.world.after(3 * mesh.term, this::restoreAfterEmptyStart);
     }
     return true;
+  }
+
+  /** Begins a restore on new disks. The real ones are back before anybody resumes. */
+  void beginAndAbandon() {
+    if (!mayBegin() || !mesh.behind.isEmpty()) {
+      backUp();
+      return;
+    }
+    underWay = true;
+    abandoning = true;
+    restartRoots();
+    Map<String, SimulatedDisk> real = Map.copyOf(mesh.disks);
+    mesh.roots.forEach(root -> mesh.disks.put(root.name(), new SimulatedDisk()));
+    restoredAt = mesh.world.pick(mesh.roots).name();
+    mesh.world.after(
+        mesh.world.between(mesh.term, 5 * mesh.term),
+        () -> {
+          restartRoots();
+          mesh.disks.putAll(real);
+          restoredAt = "";
+          underWay = false;
+          abandoning = false;
+          mesh.world.mark("roots", Mark.RESTORE_ABANDONED);
+        });
+  }
+
+  private boolean mayBegin() {
+    return backup != null && lostUpTo == 0 && !underWay && !mesh.hasZombie();
   }
 
   /** Notes whether a founding has cause to suspend the roots. */

@@ -71,7 +71,7 @@ final class RootProcess extends Node {
 
   /** An admin's change, which only the leader takes. */
   void change(int allowed) {
-    if (raft != null && raft.isLeader()) {
+    if (raft != null && raft.isLeader() && !mesh.restore.willBeAbandoned()) {
       Ledger.View view = raft.view();
       if (view.policy().version() == 0 && mesh.restore.isUnderWay()) {
         return;
@@ -100,8 +100,16 @@ final class RootProcess extends Node {
       log(() -> "no leader");
       restart();
     }
+    overtakeHolders();
     step();
     after(world.between(mesh.term / 20, mesh.term / (isMember() ? 1 : 5)), this::poll);
+  }
+
+  private void overtakeHolders() {
+    long revision = root.witnessedRevision();
+    if (isMember() && raft.isLeader() && raft.view().isOutbid(revision, root.witnessed())) {
+      raft.submit(Ledger.command().setWitnessedRevision(revision).build());
+    }
   }
 
   /** A connection stays with its process until it fails, so a zombie goes on being heard. */

@@ -36,13 +36,26 @@ public final class Ledger {
   private static final int OUTCOMES_KEPT = 20_000;
   private static final int APPROVALS_KEPT = 1_000;
 
+  /** Far beyond any time of day, and far from overflow. */
+  private static final long HIGHEST_REVISION = Long.MAX_VALUE / 2;
+
+  /** Other holders may have heard a little more of the same restore, and a tie would go unseen. */
+  private static final long REVISIONS_TO_SPARE = 1_000;
+
   /** What leases depend on. */
   public record View(
-      long lineage,
-      Policy policy,
-      Directory directory,
-      long longestTermMillis,
-      boolean suspended) {}
+      long lineage, Policy policy, Directory directory, long longestTermMillis, boolean suspended) {
+    /**
+     * Whether holders ignore this directory and roster for those of a restore that was given up. If
+     * they also have a later version it was not given up, and these roots must not outbid it.
+     */
+    public boolean isOutbid(long witnessedRevision, long witnessedVersion) {
+      return !suspended
+          && witnessedVersion <= policy.version()
+          && witnessedRevision > directory.getRevision()
+          && witnessedRevision < HIGHEST_REVISION;
+    }
+  }
 
   private final long epoch;
   private final Records records;
@@ -206,6 +219,7 @@ public final class Ledger {
             publish(Cells.recall(view.directory, command.getRecalled().getCellsList()));
         case REGISTRY -> outcome.setRegistry(records.write(command.getRegistry()));
         case WITNESSED -> suspendIfBehind(command.getWitnessed(), command.getMillis());
+        case WITNESSED_REVISION -> overtake(command.getWitnessedRevision());
         // Unlike a count, the revision does not repeat after a restore.
         case ROLL_CALL ->
             publish(
@@ -252,6 +266,14 @@ public final class Ledger {
       Seeds.revise(directory.setRestored(revision), revision);
       branch += millis + 1;
       view = new View(view.lineage, view.policy, directory.build(), view.longestTermMillis, true);
+    }
+  }
+
+  private void overtake(long revision) {
+    if (view.isOutbid(revision, 0)) {
+      Directory.Builder directory = view.directory.toBuilder();
+      Seeds.revise(directory, revision + REVISIONS_TO_SPARE);
+      view = new View(view.lineage, view.policy, directory.build(), view.longestTermMillis, false);
     }
   }
 

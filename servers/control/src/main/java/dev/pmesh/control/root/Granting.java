@@ -41,6 +41,10 @@ final class Granting {
     return root.witnessed();
   }
 
+  long witnessedRevision() {
+    return root.witnessedRevision();
+  }
+
   /** The roster that grants name from now on. */
   Roster roster() {
     return roster;

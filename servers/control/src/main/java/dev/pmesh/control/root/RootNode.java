@@ -17,6 +17,7 @@ import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.ProbeRequest;
@@ -248,28 +249,34 @@ public final class RootNode implements Closeable {
 
   /**
    * If most disks were put back to an earlier time, no root can tell, but a holder that outlived
-   * them can. Only a cold start can bring that about, so holders are believed just after one.
+   * them can. Only a cold start can bring that about, so holders are believed just after one. A
+   * later directory alone costs nothing to believe.
    */
   private void checkForRollback() {
-    long witnessed = granting.witnessed();
-    boolean behind =
-        current
-            .ledger()
-            .map(Ledger::view)
-            .filter(view -> !view.suspended() && view.policy().version() < witnessed)
-            .isPresent();
-    // Not on this thread: with no leader it takes seconds, in which a cold start would wait for it.
-    if (behind && current.foundedWithin(ROLLBACK_WATCH) && rollbackCheck.isDone()) {
-      rollbackCheck = CompletableFuture.runAsync(() -> submitWitnessed(witnessed));
+    long revision = granting.witnessedRevision();
+    long version = granting.witnessed();
+    Ledger.View view = current.ledger().map(Ledger::view).orElse(null);
+    if (view == null || view.suspended() || !rollbackCheck.isDone()) {
+      return;
+    }
+    if (view.policy().version() < version && current.foundedWithin(ROLLBACK_WATCH)) {
+      submit(Ledger.command().setWitnessed(version).setMillis(System.currentTimeMillis()));
+    } else if (view.isOutbid(revision, version)) {
+      submit(Ledger.command().setWitnessedRevision(revision));
     }
   }
 
-  private void submitWitnessed(long version) {
-    try {
-      consensus.write(Ledger.command().setWitnessed(version).setMillis(System.currentTimeMillis()));
-    } catch (IOException e) {
-      LOG.info("Cannot yet tell whether version {} was lost: {}", version, e.getMessage());
-    }
+  /** Not on this thread: with no leader it takes seconds, in which a cold start would wait. */
+  private void submit(Command.Builder witnessed) {
+    rollbackCheck =
+        CompletableFuture.runAsync(
+            () -> {
+              try {
+                consensus.write(witnessed);
+              } catch (IOException e) {
+                LOG.info("Cannot yet tell whether holders are ahead: {}", e.getMessage());
+              }
+            });
   }
 
   private void askAdmission(Seat leader) {

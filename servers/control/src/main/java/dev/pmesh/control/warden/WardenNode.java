@@ -123,14 +123,21 @@ public final class WardenNode implements Closeable {
     }
   }
 
-  /** A frozen root keeps its connections up, so nothing else would lead to its replacement. */
+  /**
+   * A root that is frozen, or cut off from the other roots, keeps its connections up, so nothing
+   * else would lead to its replacement. That may even have the same address, by a name that moved.
+   */
   private void followRoster(Member root) {
     LeaseLine line = lines.get(root.name());
     String seated = addressOf(root);
-    if (line != null
-        && !line.ended()
-        && !line.address().equals(seated)
-        && line.silentFor(SILENCE)) {
+    if (line == null || line.ended()) {
+      return;
+    }
+    boolean astray =
+        line.address().equals(seated)
+            ? line.hasServed() && line.unseatedFor(SILENCE)
+            : line.silentFor(SILENCE) || line.unseatedFor(SILENCE);
+    if (astray) {
       lines.remove(root.name());
       line.windDown();
       dial(root, seated);

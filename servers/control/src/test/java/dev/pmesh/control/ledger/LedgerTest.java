@@ -79,6 +79,27 @@ class LedgerTest {
     assertThat(later.view().longestTermMillis()).isEqualTo(40_000);
   }
 
+  @Test
+  void aLaterDirectoryIsOvertakenUnlessItsRestoreWasResumedOrTheseRootsAreSuspended() {
+    Command witnessed = Ledger.command().setWitnessedRevision(5_000).build();
+    Ledger ledger = new Ledger(NEW);
+    assertThat(ledger.view().isOutbid(5_000, 1)).isFalse();
+    assertThat(ledger.view().isOutbid(Long.MAX_VALUE, 0)).isFalse();
+    assertThat(ledger.view().isOutbid(5_000, 0)).isTrue();
+
+    ledger.apply(witnessed);
+    Ledger.View overtaken = ledger.view();
+    assertThat(overtaken.directory().getRevision()).isGreaterThan(5_001);
+    assertThat(overtaken.directory().getRoster().getRevision()).isGreaterThan(5_001);
+    ledger.apply(witnessed);
+    assertThat(ledger.view()).isEqualTo(overtaken);
+
+    Ledger suspended = new Ledger(NEW.toBuilder().setSuspended(true).build());
+    Ledger.View before = suspended.view();
+    suspended.apply(witnessed);
+    assertThat(suspended.view()).isEqualTo(before);
+  }
+
   private static void assertIsTheSample(RootState state) {
     Ledger ledger = new Ledger(state);
     assertThat(ledger.view().policy().version()).isEqualTo(2);

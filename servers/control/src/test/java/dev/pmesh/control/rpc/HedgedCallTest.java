@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,33 @@ class HedgedCallTest {
                             Status.PERMISSION_DENIED.asRuntimeException())))
         .hasMessageContaining("PERMISSION_DENIED");
     assertThat(firsts).isCancelled();
+  }
+
+  @Test
+  void callsThatRunOutOfPatienceGoOnToTheNodesNotYetAsked() {
+    List<String> six = IntStream.rangeClosed(1, 6).mapToObj(port -> "127.0.0.1:" + port).toList();
+    Failover cells = new Failover(channels, () -> six);
+    Supplier<String> once =
+        () ->
+            cells.callHedged(
+                FOREVER,
+                Duration.ZERO,
+                (node, deadline) -> {
+                  asked.add(node.authority());
+                  int index = six.indexOf(node.authority());
+                  if (index == 1) {
+                    firsts.setException(Status.DEADLINE_EXCEEDED.asRuntimeException());
+                  }
+                  return switch (index) {
+                    case 0, 1 -> firsts;
+                    case 2 -> SettableFuture.create();
+                    default -> Futures.immediateFuture("answer");
+                  };
+                });
+
+    assertThatThrownBy(once::get).hasMessageContaining("UNAVAILABLE");
+    assertThat(once.get()).isEqualTo("answer");
+    assertThat(asked).isEqualTo(six.subList(0, 4));
   }
 
   private String call(Supplier<ListenableFuture<String>> seconds) {

@@ -24,6 +24,7 @@ final class StatusText {
   static boolean healthy(ClusterStatus status) {
     return !status.getSuspended()
         && status.getFenced() == status.getVersion()
+        && !noWardenGrants(status)
         && status.getNodesList().stream()
             .allMatch(
                 node ->
@@ -34,9 +35,20 @@ final class StatusText {
                             || node.getRoot().getPhase() == RootReport.Phase.MEMBER));
   }
 
+  /** A warden that has no policy yet may only just have started. */
+  private static boolean noWardenGrants(ClusterStatus status) {
+    List<GrantorStatus> wardens =
+        status.getNodesList().stream().map(NodeStatus::getAsWarden).toList();
+    return wardens.stream().anyMatch(warden -> warden.getVersion() > 0)
+        && wardens.stream().allMatch(warden -> warden.getGrantMillis() == 0);
+  }
+
   static String of(ClusterStatus status) {
     List<String> lines = new ArrayList<>();
     lines.add(headline(status));
+    if (!status.getSuspended() && noWardenGrants(status)) {
+      lines.add("No warden can grant a lease, so all traffic is refused.");
+    }
     if (status.getDirectory().hasShadow()) {
       lines.add("A candidate runs in shadow.");
     }

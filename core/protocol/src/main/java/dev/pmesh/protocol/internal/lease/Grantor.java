@@ -44,6 +44,7 @@ public abstract class Grantor {
   private final Set<Session> sessions = new LinkedHashSet<>();
   private final Set<Session> shortChanged = new LinkedHashSet<>();
   private volatile long witnessed;
+  private volatile long witnessedRevision;
   private volatile Directory directory = Directory.getDefaultInstance();
 
   Grantor(LongSupplier clock) {
@@ -76,6 +77,8 @@ public abstract class Grantor {
     session.drained = request.getDrained();
     if (request.getLineage() == lineage()) {
       witnessed = Math.max(witnessed, request.getWitnessed());
+      long revision = Math.max(request.getDirectoryRevision(), request.getWitnessedRevision());
+      witnessedRevision = Math.max(witnessedRevision, revision);
     }
     if (request.getRelease()) {
       book.release(session.holder);
@@ -107,6 +110,14 @@ public abstract class Grantor {
   /** The newest version that any holder has had. May be read from any thread. */
   public final long witnessed() {
     return witnessed;
+  }
+
+  /**
+   * The newest directory that any holder has had. May be read from any thread, and {@link
+   * #witnessed} then covers that holder too.
+   */
+  public final long witnessedRevision() {
+    return witnessedRevision;
   }
 
   /** May be read from any thread. */

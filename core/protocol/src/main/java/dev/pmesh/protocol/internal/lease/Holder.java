@@ -47,6 +47,7 @@ public final class Holder {
   private long lineage;
   private long drained;
   private long witnessed;
+  private long witnessedRevision;
   private long nextFetch;
   private Fetch fetch = Fetch.DELTA;
   private boolean released;
@@ -136,9 +137,10 @@ public final class Holder {
     return holdings.remaining(version, clock.getAsLong());
   }
 
-  /** Passes up a version that some holder further down has. */
-  void witness(long version) {
+  /** Passes up a version and a directory's revision that some holder further down has. */
+  void witness(long version, long revision) {
     witnessed = version;
+    witnessedRevision = revision;
   }
 
   private long deadline(Policy of) {
@@ -192,6 +194,7 @@ public final class Holder {
         .setHeld(policy.version())
         .setDrained(drained)
         .setWitnessed(Math.max(witnessed, policy.version()))
+        .setWitnessedRevision(witnessedRevision)
         .setLineage(lineage)
         .setDirectoryRevision(directory.getRevision());
   }

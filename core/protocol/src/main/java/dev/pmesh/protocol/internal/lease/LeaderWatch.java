@@ -1,8 +1,13 @@
 package dev.pmesh.protocol.internal.lease;
 
+import dev.pmesh.protocol.wire.RaftGroupName;
 import dev.pmesh.protocol.wire.RootReport;
+import dev.pmesh.protocol.wire.RootReport.Phase;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Notices a Raft group that cannot elect a leader although every root answers. Its members may look
@@ -26,26 +31,29 @@ public final class LeaderWatch {
 
   /** Whether this root should restart. Call it with each new set of reports. */
   public boolean isStuck(RootReport self, Collection<RootReport> others, long nowNanos) {
-    long members =
-        1 + others.stream().filter(other -> other.getPhase() == RootReport.Phase.MEMBER).count();
-    long witnesses =
-        others.stream()
-            .filter(other -> other.getPhase() == RootReport.Phase.WAITING)
-            .filter(other -> other.getDisk().getWitness())
-            .count();
-    boolean onlySilenceUpholds =
-        members < Rosters.majority(roots) && members + witnesses >= ColdStart.quorum(roots);
     boolean all = others.size() == roots - 1;
+    List<RootReport> heard = Stream.concat(Stream.of(self), others.stream()).toList();
     if (!leaderless) {
       since = nowNanos;
     }
     leaderless =
-        self.getPhase() == RootReport.Phase.MEMBER
-            && !self.getLeader()
-            && (all || onlySilenceUpholds)
-            && others.stream().noneMatch(RootReport::getLeader);
+        all
+            ? self.getPhase() == Phase.MEMBER && heard.stream().noneMatch(RootReport::getLeader)
+            : self.getPhase() != Phase.WAITING && onlySilenceUpholds(self.getGroup(), heard);
     long terms = all ? TERMS_OF_PATIENCE : TERMS_FOR_THE_SILENT;
     return leaderless
         && nowNanos - since > terms * TimeUnit.MILLISECONDS.toNanos(self.getTermMillis());
+  }
+
+  /**
+   * A newcomer upholds nothing, even if it votes or leads: it takes a majority of members to admit
+   * it. Founders need no admission, so a slow founding is left alone.
+   */
+  private boolean onlySilenceUpholds(RaftGroupName group, List<RootReport> heard) {
+    Predicate<RootReport> upholds =
+        root -> root.getPhase() == Phase.MEMBER || root.getPledge().getGroup().equals(group);
+    long witnesses = heard.stream().filter(upholds.or(root -> root.getDisk().getWitness())).count();
+    return heard.stream().filter(upholds).count() < Rosters.majority(roots)
+        && witnesses >= ColdStart.quorum(roots);
   }
 }

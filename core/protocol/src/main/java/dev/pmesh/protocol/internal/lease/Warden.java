@@ -54,7 +54,7 @@ public final class Warden extends Grantor {
 
   @Override
   void progress() {
-    holder.witness(witnessed());
+    holder.witness(witnessed(), witnessedRevision());
     holder.drained(clear());
     // Rule 6: only after all that it handed down has ended.
     if (leaving && !left && !hasUnexpiredGrants()) {

@@ -21,8 +21,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -67,8 +69,10 @@ public final class Failover {
   public <T> T call(Duration each, Duration patience, BiFunction<Channel, Deadline, T> call) {
     return inTurn(
         patience,
-        (known, index) ->
-            new Answer<>(index, call.apply(channels.to(known.get(index)), after(each))));
+        (known, next) -> {
+          int index = next.getAsInt();
+          return new Answer<>(index, call.apply(channels.to(known.get(index)), after(each)));
+        });
   }
 
   /**
@@ -79,29 +83,33 @@ public final class Failover {
       Duration each, Duration patience, BiFunction<Channel, Deadline, ListenableFuture<T>> call) {
     return inTurn(
         patience,
-        (known, index) -> {
+        (known, next) -> {
           Deadline deadline = after(each);
           try (Race<T> race =
               new Race<>(node -> call.apply(channels.to(known.get(node)), deadline))) {
-            race.enter(index);
+            race.enter(next.getAsInt());
             if (known.size() > 1 && !race.isOverWithin(HEDGE)) {
-              race.enter((index + 1) % known.size());
+              race.enter(next.getAsInt());
             }
             return race.winner();
           }
         });
   }
 
-  private <T> T inTurn(Duration patience, BiFunction<List<String>, Integer, Answer<T>> attempt) {
+  /** An attempt draws the nodes that it asks, so the next attempt and call begin after them. */
+  private <T> T inTurn(
+      Duration patience, BiFunction<List<String>, IntSupplier, Answer<T>> attempt) {
     Deadline end = after(patience);
     Status last = Status.UNAVAILABLE.withDescription("no node is known yet");
-    int turn = preferred;
+    int first = preferred;
+    AtomicInteger turn = new AtomicInteger(first);
     do {
       List<String> known = addresses.get();
       if (!known.isEmpty()) {
-        String address = known.get(turn % known.size());
+        int began = turn.get();
+        String address = known.get(began % known.size());
         try {
-          Answer<T> answer = attempt.apply(known, turn % known.size());
+          Answer<T> answer = attempt.apply(known, () -> turn.getAndIncrement() % known.size());
           preferred = answer.node;
           served = true;
           return answer.value;
@@ -110,15 +118,17 @@ public final class Failover {
             throw e;
           }
           channels.failed(address, e);
+          if (preferred % known.size() == began % known.size()) {
+            preferred = turn.get() % known.size();
+          }
           // A node's own words say more than a connection error does.
           boolean answered = e.getCause() == null && e.getStatus().getCode() == last.getCode();
-          if (answered || last.getCause() != null || turn == preferred) {
+          if (answered || last.getCause() != null || began == first) {
             last =
                 Status.UNAVAILABLE.withDescription(address + ": " + why(e)).withCause(e.getCause());
           }
         }
       }
-      turn++;
       Uninterruptibles.sleepUninterruptibly(PAUSE);
     } while (!end.isExpired() && !Context.current().isCancelled());
     throw last.asRuntimeException();

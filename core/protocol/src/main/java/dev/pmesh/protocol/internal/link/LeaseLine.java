@@ -1,6 +1,7 @@
 package dev.pmesh.protocol.internal.link;
 
 import dev.pmesh.protocol.internal.lease.Holder;
+import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.wire.LeaseNotice;
 import dev.pmesh.protocol.wire.LeaseRequest;
 import dev.pmesh.protocol.wire.LeasesGrpc;
@@ -61,6 +62,9 @@ public final class LeaseLine {
   private long awaitingSince = System.nanoTime();
   private boolean generous;
   private long generousAt = System.nanoTime();
+  private long grantor;
+  private boolean unseated;
+  private long seatedAt = System.nanoTime();
 
   /**
    * Connects.
@@ -96,6 +100,16 @@ public final class LeaseLine {
   /** Whether it has answered, but with little or nothing, for at least this long. */
   public boolean barrenFor(Duration time) {
     return answered && !generous && System.nanoTime() - generousAt > time.toNanos();
+  }
+
+  /** Whether a root has answered for this long as none of the newest roster's incarnations. */
+  public boolean unseatedFor(Duration time) {
+    return unseated && System.nanoTime() - seatedAt > time.toNanos();
+  }
+
+  /** Whether the process that answers has ever served as a grantor. */
+  public boolean hasServed() {
+    return grantor != 0;
   }
 
   /** Whether a request has been without an answer for at least this long. */
@@ -186,6 +200,11 @@ public final class LeaseLine {
         generous = notice.getGrant().getDurationNanos() > term().toNanos() / 2;
         if (generous) {
           generousAt = System.nanoTime();
+        }
+        grantor = notice.getGrant().getGrantor();
+        unseated = !Rosters.seats(origin.holder.directory().getRoster(), grantor);
+        if (!unseated) {
+          seatedAt = System.nanoTime();
         }
         // A grant runs from its request, so little or nothing is left of a late one.
         if (late) {

@@ -97,6 +97,37 @@ class MembershipTest {
   }
 
   @Test
+  void aNewcomerThatNobodyCanAdmitCountsTowardsAColdStart() {
+    Roster roster = roster(1, A, B, C, D, seat("e", 5));
+    RootReport self = member(A, roster).setTermMillis(1_000).build();
+    RootReport b = member(B, roster).build();
+    RootReport c = waiting(NEW_C).build();
+    RootReport.Builder d = started(seat("d", 44), roster);
+
+    assertThat(isStuckInTheEnd(self, b, c, d.build())).isTrue();
+    assertThat(isStuckInTheEnd(self.toBuilder().setLeader(true).build(), b, c, d.build())).isTrue();
+    assertThat(isStuckInTheEnd(self, b, c, d.setLeader(true).build())).isTrue();
+    assertThat(isStuckInTheEnd(self, b, c, d.clearDisk().build())).isFalse();
+  }
+
+  @Test
+  void twoFoundersLeftAloneStartOverAndASlowFoundingDoesNot() {
+    Founding plan = decide(5, waiting(A), waiting(B), waiting(C), waiting(D)).founding().get();
+    List<RootReport> founders =
+        Stream.of(A, B, C, D)
+            .map(seat -> started(seat, roster(1, A, B, C, D)).setGroup(plan.getGroup()))
+            .map(founder -> founder.setPledge(plan).setTermMillis(1_000).build())
+            .toList();
+    RootReport self = founders.get(0);
+    RootReport b = founders.get(1);
+    RootReport d = waiting(seat("d", 44)).build();
+
+    assertThat(isStuckInTheEnd(self, b, waiting(NEW_C).build(), d)).isTrue();
+    assertThat(isStuckInTheEnd(self, b, founders.get(2), founders.get(3))).isFalse();
+    assertThat(isStuckInTheEnd(self, b, waiting(C).setPledge(plan).build(), d)).isFalse();
+  }
+
+  @Test
   void aReplacedProcessThatHasStartedOverStillStopsAndANewProcessDoesNot() {
     Roster moved = roster(5, A, B, NEW_C.toBuilder().setAddress("elsewhere").build());
     RootReport.Builder[] group = {

@@ -1,0 +1,26 @@
+package dev.pmesh.cli.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.protocol.wire.ClusterStatus;
+import dev.pmesh.protocol.wire.NodeStatus;
+import org.junit.jupiter.api.Test;
+
+class StatusTextTest {
+  @Test
+  void aFencedPolicyIsNotHealthyIfNoWardenCanGrant() {
+    assertThat(StatusText.healthy(withGrants(0, 0))).isFalse();
+    assertThat(StatusText.of(withGrants(0, 0))).contains("No warden can grant");
+    assertThat(StatusText.healthy(withGrants(0, 4_000))).isTrue();
+  }
+
+  private static ClusterStatus withGrants(long... millis) {
+    ClusterStatus.Builder status = ClusterStatus.newBuilder().setVersion(2).setFenced(2);
+    for (long grant : millis) {
+      NodeStatus.Builder node = status.addNodesBuilder().setReachable(true);
+      node.getAsWardenBuilder().setVersion(2).setGrantMillis(grant);
+      node.getAuditBuilder().setWritable(true);
+    }
+    return status.build();
+  }
+}
