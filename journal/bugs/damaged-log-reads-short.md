@@ -1,4 +1,4 @@
-# damaged-log-reads-short
+# damaged-log-reads-short (open)
 
 **Found by** a developer (a model), by reading, while mending [unknown-snapshot-deleted](unknown-snapshot-deleted.md).
 
@@ -7,13 +7,12 @@ have served the policy from before an acknowledged tightening. It was shown on t
 
 **Cause.** Every error in a segment was taken for a write that a crash had torn.
 
-**Fix.** `OldLog` calls an entry torn only if nothing but padding follows it. After any other damage, or a gap between segments, the state so far counts as a
+**Tried, and taken back.** `OldLog` called an entry torn only if nothing but padding follows it. After any other damage, or a gap between segments, the state so far counts as a
 backup. It vouches for nothing, so the roots suspend unless a majority of sound disks is left.
 
 **Not taken.** Calling every bad checksum damage is simpler. But a power cut can tear the same entry on all roots, which would then wait for an operator.
 
-**Left.** Damage to the very last entry still reads as a torn write. Each root commits an empty entry every second, so a tightening is last for under a second.
+**Why it is out.** In the next full run, `OperationsTest.theLogStaysBoundedWhileARootIsDownAndSnapshotsCarryEverything` found the roots suspended after a plain restart.
+This change is the likely cause, though that is unproven. The suspects are the rule about gaps, and a kill in the middle of a large entry. I had not run that test with it.
 
-**Cost.** A power cut that writes a batch's pages out of order makes that disk count as a backup.
-
-**Test.** `RootDiskTest.aLogThatIsDamagedBeforeItsEndVouchesForNothing`, which failed before, and `aLogWhoseLastEntryIsTornVouchesForTheRest`.
+**Test.** `RootDiskTest.aLogThatIsDamagedBeforeItsEndVouchesForNothing`, expected to fail.
