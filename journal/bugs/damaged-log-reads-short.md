@@ -12,7 +12,8 @@ backup. It vouches for nothing, so the roots suspend unless a majority of sound 
 
 **Not taken.** Calling every bad checksum damage is simpler. But a power cut can tear the same entry on all roots, which would then wait for an operator.
 
-**Why it is out.** In the next full run, `OperationsTest.theLogStaysBoundedWhileARootIsDownAndSnapshotsCarryEverything` found the roots suspended after a plain restart.
-This change is the likely cause, though that is unproven. The suspects are the rule about gaps, and a kill in the middle of a large entry. I had not run that test with it.
+**Why it is out.** In the next full run, `OperationsTest.theLogStaysBoundedWhileARootIsDownAndSnapshotsCarryEverything` found the roots suspended.
+That test wipes one disk of three and damages a second, and expects service. With the change only one disk vouched. Suspending may well be right there, but
+the test must first be replaced by one as strict. I had not run it with the change.
 
 **Test.** `RootDiskTest.aLogThatIsDamagedBeforeItsEndVouchesForNothing`, expected to fail.
