@@ -10,6 +10,6 @@
 
 **Not taken.** Cutting down every logger's events on such a thread would also hide the messages of a servlet that starts within its first request.
 
-**Cost.** The access log no longer shows the URL or the address of a 401, a 403 or a malformed request. Not covered: an application's own valve (`own-valves`, shown by `ListenersTest.aValveOfTheApplicationsOwn`), and a replacement for Tomcat's `DirectJDKLog`.
+**Cost.** The access log no longer shows the URL or the address of a 401, a 403 or a malformed request. An application's own valves and loggers are in [own-valves](own-valves.md).
 
 **Test.** `AccessLogsTest.aRequestThatIsNotAdmittedIsInNoLog` and `ListenersTest.aRequestListenerHasTheRequestsLabelAndHearsOfNoBlockedOne`.

@@ -27,15 +27,15 @@ public final class AccessLogs implements Weaving {
     String valves = "org.apache.catalina.valves.";
     weaver.advise(valves + "AccessLogValve", named("log").and(takesArguments(1)), Line.class);
     if (Filters.canGuardTomcat()) {
-      weaver.advise(
-          valves + "AbstractAccessLogValve", named("log").and(takesArguments(3)), InZone.class);
+      weaver.advise("org.apache.catalina.core.AccessLogAdapter", named("log"), InZone.class);
     }
   }
 
   static final class InZone {
     @Advice.OnMethodEnter(inline = false, skipOn = Boolean.class)
-    static @Nullable Object enter(@Advice.This Object valve, @Advice.Argument(0) Object request) {
-      return Valve.enter(valve, request);
+    static @Nullable Object enter(
+        @Advice.FieldValue("logs") Object[] valves, @Advice.Argument(0) Object request) {
+      return Valve.enter(valves, request);
     }
 
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
@@ -56,7 +56,7 @@ public final class AccessLogs implements Weaving {
   /** Apart from the advice, whose methods the agent reads also where there is no Tomcat. */
   private static final class Valve {
     /** Gives the request's scope, or true if its line must not be written. */
-    static @Nullable Object enter(Object anyValve, Object anyRequest) {
+    static @Nullable Object enter(Object[] valves, Object anyRequest) {
       Request request = (Request) anyRequest;
       Reply reply = Reply.to(request);
       if (reply != null) {
@@ -65,13 +65,15 @@ public final class AccessLogs implements Weaving {
       if (!Filters.guardServerOf(request)) {
         return null;
       }
-      if (anyValve instanceof AccessLogValve valve
-          && valve.getState().isAvailable()
-          && valve.getEnabled()) {
-        String notice =
-            "(message withheld) [%s, status %d, a request that MeshFilter did not admit]"
-                .formatted(Instant.now(), request.getResponse().getStatus());
-        valve.log(new CharArrayWriter().append(notice));
+      for (Object anyValve : valves) {
+        if (anyValve instanceof AccessLogValve valve
+            && valve.getState().isAvailable()
+            && valve.getEnabled()) {
+          String notice =
+              "(message withheld) [%s, status %d, a request that MeshFilter did not admit]"
+                  .formatted(Instant.now(), request.getResponse().getStatus());
+          valve.log(new CharArrayWriter().append(notice));
+        }
       }
       return true;
     }

@@ -1,5 +1,7 @@
 package dev.pmesh.http;
 
+import com.google.common.collect.MapMaker;
+import dev.pmesh.enforcer.Gate;
 import jakarta.servlet.ServletContext;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The filters at work on this process's Tomcats, for advice on what Tomcat does around them. */
 final class Filters {
   private static final Map<Object, MeshFilter> BY_CONTEXT = new ConcurrentHashMap<>();
+  private static final Map<Object, Gate> GATES = new MapMaker().weakKeys().makeMap();
 
   private Filters() {}
 
@@ -24,10 +27,11 @@ final class Filters {
     }
   }
 
-  static void add(ServletContext application, MeshFilter filter) {
+  static void add(ServletContext application, MeshFilter filter, Gate gate) {
     Context context = TomcatErrorPages.contextOf(application);
     if (context != null) {
       BY_CONTEXT.put(context, filter);
+      GATES.put(context, gate);
     }
   }
 
@@ -41,6 +45,11 @@ final class Filters {
 
   static @Nullable MeshFilter of(Object context) {
     return BY_CONTEXT.get(context);
+  }
+
+  /** It outlasts the filter, as Tomcat saves an application's sessions after it has ended that. */
+  static @Nullable Gate lastGateOf(Object context) {
+    return GATES.get(context);
   }
 
   /** Whether any application has a filter on the server that took this request. */

@@ -85,7 +85,7 @@ public final class MeshFilter extends HttpFilter {
   public void init() {
     errorPages = TomcatErrorPages.of(getServletContext());
     leave = Accepted.filterServlets();
-    Filters.add(getServletContext(), this);
+    Filters.add(getServletContext(), this, enforcer.gate());
   }
 
   @Override
@@ -162,20 +162,34 @@ public final class MeshFilter extends HttpFilter {
     return admission;
   }
 
-  private void begin(HttpServletRequest request, HttpServletResponse response, FilterChain chain)
+  /** Checks a request. Null if it may not go on, and then it has had its answer. */
+  @Nullable Admission admitOrAnswer(HttpServletRequest request, HttpServletResponse response)
       throws IOException {
     Admission admission = admit(request);
     if (admission == null) {
       response.setStatus(HttpServletResponse.SC_UNAUTHORIZED);
-      return;
+      return null;
     }
-    Reply reply =
-        new Reply(response, admission.caller(), admission.zone(), admission.headers(), errorPages);
     Denial denial = admission.denial();
     if (denial != null) {
-      reply.stop(denial.await());
+      replyTo(admission, response).stop(denial.await());
+      return null;
+    }
+    return admission;
+  }
+
+  private Reply replyTo(Admission admission, HttpServletResponse response) {
+    return new Reply(
+        response, admission.caller(), admission.zone(), admission.headers(), errorPages);
+  }
+
+  private void begin(HttpServletRequest request, HttpServletResponse response, FilterChain chain)
+      throws IOException {
+    Admission admission = admitOrAnswer(request, response);
+    if (admission == null) {
       return;
     }
+    Reply reply = replyTo(admission, response);
     if (admission.framed()) {
       reply.expectFrames(request);
     }

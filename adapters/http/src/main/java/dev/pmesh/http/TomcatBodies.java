@@ -7,11 +7,20 @@ import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
 import jakarta.servlet.RequestDispatcher;
 import jakarta.servlet.ServletRequest;
+import java.io.IOException;
 import java.io.InputStream;
+import java.net.StandardSocketOptions;
+import java.nio.channels.NetworkChannel;
+import java.nio.channels.SocketChannel;
 import net.bytebuddy.asm.Advice;
 import org.apache.catalina.connector.Response;
 import org.apache.coyote.AbstractProcessor;
 import org.apache.coyote.ActionCode;
+import org.apache.coyote.http11.Http11Processor;
+import org.apache.tomcat.util.net.Nio2Channel;
+import org.apache.tomcat.util.net.NioChannel;
+import org.apache.tomcat.util.net.SocketWrapperBase;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What Tomcat does to bodies beneath the filter: it must not parse or compress frames, nor give a
@@ -31,6 +40,7 @@ public final class TomcatBodies implements Weaving {
     weaver.advise("org.apache.coyote.CompressionConfig", named("useCompression"), Compress.class);
     weaver.advise("org.apache.catalina.connector.Response", named("finishResponse"), Finish.class);
     weaver.advise("org.apache.coyote.http2.StreamProcessor", named("finishResponse"), End.class);
+    weaver.advise("org.apache.coyote.AbstractProcessor", named("setErrorState"), Reset.class);
   }
 
   static final class Parts {
@@ -64,6 +74,19 @@ public final class TomcatBodies implements Weaving {
     }
   }
 
+  /** With neither chunks nor a length, a connection that closes in order ends a whole body. */
+  static final class Reset {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(
+        @Advice.This Object processor,
+        @Advice.FieldValue("socketWrapper") @Nullable Object connection,
+        @Advice.Argument(1) @Nullable Throwable cause) {
+      if (cause instanceof MeshFilter.CutShort && connection != null) {
+        Bodies.resetIfUndelimited(processor, connection);
+      }
+    }
+  }
+
   /** Apart from the advice, whose methods the agent reads also where there is no Tomcat. */
   private static final class Bodies {
     static InputStream forParser(Object request, InputStream body) {
@@ -87,6 +110,26 @@ public final class TomcatBodies implements Weaving {
       }
       response.getCoyoteResponse().action(ActionCode.CLOSE_NOW, new MeshFilter.CutShort());
       return true;
+    }
+
+    static void resetIfUndelimited(Object processor, Object connection) {
+      var response = ((AbstractProcessor) processor).getRequest().getResponse();
+      if (!(processor instanceof Http11Processor)
+          || response.getMimeHeaders().getValue("Transfer-Encoding") != null
+          || response.getMimeHeaders().getValue("Content-Length") != null) {
+        return;
+      }
+      Object socket = ((SocketWrapperBase<?>) connection).getSocket();
+      try (NetworkChannel channel =
+          socket instanceof NioChannel nio
+              ? nio.getIOChannel()
+              : ((Nio2Channel) socket).getIOChannel()) {
+        if (channel instanceof SocketChannel) {
+          channel.setOption(StandardSocketOptions.SO_LINGER, 0);
+        }
+      } catch (IOException gone) {
+        // It has ended without the closing message of TLS.
+      }
     }
 
     static boolean wasAborted(Object processor) {

@@ -1,17 +1,17 @@
 package dev.pmesh.http;
 
 import static net.bytebuddy.implementation.bytecode.assign.Assigner.Typing.DYNAMIC;
-import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import com.google.auto.service.AutoService;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.internal.weave.Kind;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
 import java.util.List;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import net.bytebuddy.asm.Advice;
 import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class TomcatMessages implements Weaving {
   private static final String NOTICE =
       "(message withheld) [it may quote a request, outside the reach of MeshFilter]";
+  private static final List<String> LEVELS =
+      List.of("trace", "debug", "info", "warn", "error", "fatal");
   private static final List<String> CONNECTIONS =
       List.of(
           "org.apache.coyote.AbstractProtocol$ConnectionHandler",
@@ -35,27 +37,42 @@ public final class TomcatMessages implements Weaving {
     if (!Filters.canGuardTomcat()) {
       return;
     }
-    weaver.advise("org.apache.juli.logging.DirectJDKLog", named("log"), Log.class);
+    // Tomcat takes whichever implementation the class path offers.
+    Kind logs =
+        new Kind(List.of("juli.logging.Log", "juli/logging/Log"), name -> false, LEVELS::contains);
+    var writes = namedOneOf(LEVELS.toArray(String[]::new));
+    weaver.advise(logs, writes.and(takesArguments(Object.class)), Message.class);
+    weaver.advise(logs, writes.and(takesArguments(Object.class, Throwable.class)), Failure.class);
   }
 
-  static final class Log {
+  static final class Message {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@ToArgument(0))
+    static @Nullable Object enter(@Advice.Argument(0) @Nullable Object message) {
+      return mayQuote() ? NOTICE : message;
+    }
+  }
+
+  static final class Failure {
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments({
-      @ToArgument(value = 1, index = 0, typing = DYNAMIC),
-      @ToArgument(value = 2, index = 1, typing = DYNAMIC)
+      @ToArgument(value = 0, index = 0, typing = DYNAMIC),
+      @ToArgument(value = 1, index = 1, typing = DYNAMIC)
     })
     static @Nullable Object[] enter(
-        @Advice.FieldValue("logger") Logger logger,
-        @Advice.Argument(0) Level level,
-        @Advice.Argument(1) @Nullable String message,
-        @Advice.Argument(2) @Nullable Throwable failure) {
-      if (!logger.isLoggable(level) || !Filters.any() || Zone.find().isPresent() || !hasRequest()) {
+        @Advice.Argument(0) @Nullable Object message,
+        @Advice.Argument(1) @Nullable Throwable failure) {
+      if (!mayQuote()) {
         return new @Nullable Object[] {message, failure};
       }
       return failure instanceof MeshFilter.CutShort
           ? new @Nullable Object[] {failure.getMessage(), failure}
           : new @Nullable Object[] {NOTICE, failure == null ? null : withoutMessages(failure)};
     }
+  }
+
+  private static boolean mayQuote() {
+    return Filters.any() && Zone.find().isEmpty() && hasRequest();
   }
 
   /** A servlet that starts within its first request is given nothing of that. */

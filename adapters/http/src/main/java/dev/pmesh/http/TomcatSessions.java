@@ -143,7 +143,7 @@ public final class TomcatSessions implements Weaving {
   }
 
   /** Apart from the advice, whose methods the agent reads also where there is no Tomcat. */
-  private static final class Sessions {
+  static final class Sessions {
     /** The methods for it throw once a session has ended, and its listeners run after that. */
     private static final Field ATTRIBUTES = attributesField();
 
@@ -199,6 +199,13 @@ public final class TomcatSessions implements Weaving {
       return manager != null
           && labels(session)
               .hasLabel(name, (label, value) -> !manager.willAttributeDistribute(label, value));
+    }
+
+    static Label ofAll(Object session) {
+      SessionLabels labels = labels(session);
+      return attributes((StandardSession) session).keySet().stream()
+          .map(name -> labels.ofValue(SessionLabels.subjectOf((String) name)))
+          .reduce(Label.PUBLIC, Label::join);
     }
 
     static Runnable aboutMove(Object session) {

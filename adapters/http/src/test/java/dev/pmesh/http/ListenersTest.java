@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.testkit.WebServer;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletRequestEvent;
@@ -26,11 +25,16 @@ import java.util.Collections;
 import java.util.EventListener;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.catalina.AccessLog;
 import org.apache.catalina.Valve;
 import org.apache.catalina.connector.Request;
 import org.apache.catalina.connector.Response;
 import org.apache.catalina.session.StandardManager;
 import org.apache.catalina.valves.ValveBase;
+import org.apache.juli.logging.Log;
+import org.apache.tomcat.util.http.MimeHeaders;
+import org.apache.tomcat.util.http.Rfc6265CookieProcessor;
+import org.apache.tomcat.util.http.ServerCookies;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,15 +192,7 @@ class ListenersTest extends WebFixture {
 
   @Test
   void aValveOfTheApplicationsOwn() throws Exception {
-    Valve valve =
-        new ValveBase() {
-          @Override
-          public void invoke(Request request, Response response)
-              throws IOException, ServletException {
-            hear("valve", request.getQueryString());
-            getNext().invoke(request, response);
-          }
-        };
+    Valve valve = new Hearing();
     URI uri =
         web.start(
             profiles.credentials(),
@@ -205,11 +201,161 @@ class ListenersTest extends WebFixture {
               TomcatErrorPages.contextOf(context).getPipeline().addValve(valve);
             },
             (in, out) -> {});
+    assertThat(Web.get(plain("stranger"), uri.resolve("/?unknown")).statusCode()).isEqualTo(403);
     try (Scope scope = matchmaking.enter("entry")) {
+      Web.get(client(matchmaking, "profiles", uri), uri.resolve("/?dark"));
       Web.get(client(matchmaking, "profiles", uri), uri.resolve("/?" + readFaith()));
     }
-    assertThat(heard).singleElement().asString().startsWith("valve pastafarian");
-    ExpectedFailure.of("own-valves", () -> assertThat(heard.get(0)).endsWith("(held)"));
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(heard)
+                    .containsExactlyInAnyOrder(
+                        "valve dark",
+                        "logged dark",
+                        "valve pastafarian (held)",
+                        "logged pastafarian (held)"));
+  }
+
+  private final class Hearing extends ValveBase implements AccessLog {
+    @Override
+    public void invoke(Request request, Response response) throws IOException, ServletException {
+      hear("valve", request.getQueryString());
+      getNext().invoke(request, response);
+    }
+
+    @Override
+    public void log(Request request, Response response, long time) {
+      hear("logged", request.getQueryString());
+    }
+
+    @Override
+    public void setRequestAttributesEnabled(boolean enabled) {}
+
+    @Override
+    public boolean getRequestAttributesEnabled() {
+      return false;
+    }
+  }
+
+  @Test
+  void aLogOfTheApplicationsOwnForTomcat() throws Exception {
+    Log log = new HearingLog();
+    // Tomcat asks for this outside the filter, with a request's cookies at hand.
+    URI uri =
+        web.start(
+            profiles.credentials(),
+            context -> {
+              new MeshFilter(profiles).register(context);
+              TomcatErrorPages.contextOf(context)
+                  .setCookieProcessor(
+                      new Rfc6265CookieProcessor() {
+                        @Override
+                        public void parseCookieHeader(MimeHeaders headers, ServerCookies cookies) {
+                          log.warn(headers.getHeader("Cookie"));
+                        }
+                      });
+            },
+            (in, out) -> log.warn("served"));
+    plain("legacy")
+        .send(
+            HttpRequest.newBuilder(uri).header("Cookie", "faith=quaker").build(),
+            BodyHandlers.discarding());
+    assertThat(heard).hasSize(2).endsWith("log served");
+    assertThat(heard.get(0)).startsWith("log (message withheld)");
+  }
+
+  private final class HearingLog implements Log {
+    @Override
+    public boolean isTraceEnabled() {
+      return true;
+    }
+
+    @Override
+    public void trace(Object message) {
+      hear("log", message);
+    }
+
+    @Override
+    public void trace(Object message, Throwable failure) {
+      hear("log", message);
+    }
+
+    @Override
+    public boolean isDebugEnabled() {
+      return true;
+    }
+
+    @Override
+    public void debug(Object message) {
+      hear("log", message);
+    }
+
+    @Override
+    public void debug(Object message, Throwable failure) {
+      hear("log", message);
+    }
+
+    @Override
+    public boolean isInfoEnabled() {
+      return true;
+    }
+
+    @Override
+    public void info(Object message) {
+      hear("log", message);
+    }
+
+    @Override
+    public void info(Object message, Throwable failure) {
+      hear("log", message);
+    }
+
+    @Override
+    public boolean isWarnEnabled() {
+      return true;
+    }
+
+    @Override
+    public void warn(Object message) {
+      hear("log", message);
+    }
+
+    @Override
+    public void warn(Object message, Throwable failure) {
+      hear("log", message);
+    }
+
+    @Override
+    public boolean isErrorEnabled() {
+      return true;
+    }
+
+    @Override
+    public void error(Object message) {
+      hear("log", message);
+    }
+
+    @Override
+    public void error(Object message, Throwable failure) {
+      hear("log", message);
+    }
+
+    @Override
+    public boolean isFatalEnabled() {
+      return true;
+    }
+
+    @Override
+    public void fatal(Object message) {
+      hear("log", message);
+    }
+
+    @Override
+    public void fatal(Object message, Throwable failure) {
+      hear("log", message);
+    }
   }
 
   @Test

@@ -17,6 +17,7 @@ import dev.pmesh.testkit.contract.TransferContract.Step;
 import jakarta.servlet.AsyncContext;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -198,6 +199,28 @@ class StreamedBodiesTest extends WebFixture {
       assertThat(Web.get(plain("banner"), uri).statusCode()).isEqualTo(403);
     }
     await().atMost(PATIENCE).until(() -> ended.size() == 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"HTTP/1.0", "HTTP/1.1"})
+  void aCutBodyWithoutChunksFailsAtItsReader(String version) throws Exception {
+    URI uri =
+        web.guarded(
+            profiles,
+            (in, out) -> {
+              out.setHeader("Connection", "close");
+              feed(in, out);
+            });
+    assertThat(readToTheEnd("legacy", uri, version)).endsWith("line 100\n");
+    assertThatThrownBy(() -> readToTheEnd("banner", uri, version)).isInstanceOf(IOException.class);
+  }
+
+  private String readToTheEnd(String caller, URI uri, String version) throws IOException {
+    var sockets = plain(caller).sslContext().getSocketFactory();
+    try (Socket socket = sockets.createSocket(uri.getHost(), uri.getPort())) {
+      socket.getOutputStream().write(("GET / " + version + "\r\nHost: a\r\n\r\n").getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
   }
 
   @Test

@@ -72,6 +72,10 @@ public final class Exits implements AutoCloseable {
     return open;
   }
 
+  static boolean guards(Gate gate) {
+    return GUARDED.contains(gate);
+  }
+
   static boolean everGuarded() {
     return everOpened;
   }
@@ -79,7 +83,7 @@ public final class Exits implements AutoCloseable {
   /** This thread's zone, if its exits are guarded. */
   static @Nullable Zone zone() {
     Zone zone = everOpened ? Zone.find().orElse(null) : null;
-    return zone != null && GUARDED.contains(zone.gate()) ? zone : null;
+    return zone != null && guards(zone.gate()) ? zone : null;
   }
 
   /**

@@ -56,6 +56,7 @@ final class Internals {
       };
 
   private static final Field DESCRIPTOR;
+  private static final Field PATH;
   private static final Field PRINTERS_ENCODER;
   private static final Field PEER_ADDRESS;
   private static final Field PEER_PORT;
@@ -82,6 +83,7 @@ final class Internals {
             Map.of());
     try {
       DESCRIPTOR = FileDescriptor.class.getDeclaredField("fd");
+      PATH = FileOutputStream.class.getDeclaredField("path");
       PRINTERS_ENCODER = PrintStream.class.getDeclaredField("charOut");
       PEER_ADDRESS = SocketImpl.class.getDeclaredField("address");
       PEER_PORT = SocketImpl.class.getDeclaredField("port");
@@ -95,7 +97,7 @@ final class Internals {
                   FileOutputStream.class);
       AccessibleObject.setAccessible(
           new AccessibleObject[] {
-            DESCRIPTOR, PRINTERS_ENCODER, PEER_ADDRESS, PEER_PORT, CLOSE_SOCKET
+            DESCRIPTOR, PATH, PRINTERS_ENCODER, PEER_ADDRESS, PEER_PORT, CLOSE_SOCKET
           },
           true);
     } catch (ReflectiveOperationException e) {
@@ -112,6 +114,10 @@ final class Internals {
   /** The operating system's number for an open file. */
   static int number(FileDescriptor descriptor) {
     return (Integer) requireNonNull(read(DESCRIPTOR, descriptor));
+  }
+
+  static @Nullable String path(FileOutputStream file) {
+    return (String) read(PATH, file);
   }
 
   /** Goes past a subclass's own {@code write}, which has seen these bytes already. */

@@ -1,0 +1,132 @@
+package dev.pmesh.http;
+
+import static net.bytebuddy.matcher.ElementMatchers.named;
+
+import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.Streams;
+import dev.pmesh.enforcer.internal.weave.Weaver;
+import dev.pmesh.enforcer.internal.weave.Weaving;
+import dev.pmesh.http.TomcatSessions.Event;
+import dev.pmesh.http.TomcatSessions.Sessions;
+import dev.pmesh.policy.Label;
+import java.io.ObjectOutputStream;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import net.bytebuddy.asm.Advice;
+import org.apache.catalina.session.StandardSession;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has Tomcat save a session under the labels of its attributes. Those that the file may not have
+ * are left out, and the others are saved. Public only so that the agent can create it.
+ */
+@AutoService(Weaving.class)
+public final class SavedSessions implements Weaving {
+  @Override
+  public void declare(Weaver weaver) {
+    if (!Filters.canGuardTomcat()) {
+      return;
+    }
+    String session = "org.apache.catalina.session.StandardSession";
+    weaver.advise(session, named("writeObjectData"), Write.class);
+    weaver.advise(session, named("keys"), Names.class);
+    weaver.advise(session, named("isAttributeDistributable"), Value.class);
+    weaver.advise("org.apache.catalina.session.DataSourceStore", named("save"), Row.class);
+  }
+
+  static final class Write extends Event {
+    @Advice.OnMethodEnter(inline = false)
+    static @Nullable Object enter(
+        @Advice.This Object session, @Advice.Argument(0) ObjectOutputStream stream) {
+      return Saving.begin(session, stream);
+    }
+  }
+
+  static final class Names {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.AsScalar
+    @Advice.AssignReturned.ToReturned
+    static String[] exit(@Advice.This Object session, @Advice.Return String[] names) {
+      Saving saving = Saving.of(session);
+      return saving == null
+          ? names
+          : Arrays.stream(names).filter(saving::admits).toArray(String[]::new);
+    }
+  }
+
+  /** Tomcat has the value by now, so its label cannot be older. */
+  static final class Value {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object session, @Advice.Argument(0) String name) {
+      Saving saving = Saving.of(session);
+      if (saving != null) {
+        Custody.gain(saving.label(name), SessionLabels.ORIGIN);
+      }
+    }
+  }
+
+  /** This store writes a session to an array, and then sends that. */
+  static final class Row extends Event {
+    @Advice.OnMethodEnter(inline = false)
+    static @Nullable Object enter(@Advice.Argument(0) Object session) {
+      return Saving.whole(session);
+    }
+  }
+
+  /** Apart from the advice, whose methods the agent reads also where there is no Tomcat. */
+  private record Saving(
+      Object session, ObjectOutputStream stream, Gate gate, Map<Label, Boolean> verdicts) {
+    private static final ThreadLocal<@Nullable Saving> CURRENT = new ThreadLocal<>();
+
+    static @Nullable Runnable begin(Object session, ObjectOutputStream stream) {
+      Gate gate = gateOf(session);
+      if (gate == null) {
+        return null;
+      }
+      Runnable leave = Sessions.apart(gate, Label.PUBLIC);
+      CURRENT.set(new Saving(session, stream, gate, new HashMap<>()));
+      return () -> {
+        CURRENT.remove();
+        leave.run();
+      };
+    }
+
+    static @Nullable Runnable whole(Object session) {
+      Gate gate = gateOf(session);
+      return gate == null ? null : Sessions.apart(gate, Sessions.ofAll(session));
+    }
+
+    private static @Nullable Gate gateOf(Object anySession) {
+      return anySession instanceof StandardSession session && session.getManager() != null
+          ? Filters.lastGateOf(session.getManager().getContext())
+          : null;
+    }
+
+    static @Nullable Saving of(Object session) {
+      Saving saving = CURRENT.get();
+      return saving != null && saving.session == session ? saving : null;
+    }
+
+    /** A label's own entry names its attribute, so it goes or stays with that. */
+    Label label(String name) {
+      return Sessions.labels(session).ofValue(SessionLabels.subjectOf(name));
+    }
+
+    boolean admits(String name) {
+      return verdicts.computeIfAbsent(
+          label(name),
+          label -> {
+            Zone probe = gate.open(label, SessionLabels.ORIGIN, null);
+            try {
+              return Streams.admits(stream, probe);
+            } finally {
+              probe.end();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package dev.pmesh.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.policy.Label;
+import dev.pmesh.testkit.TestMesh;
+import jakarta.servlet.http.HttpSession;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.catalina.Context;
+import org.apache.catalina.Session;
+import org.apache.catalina.session.DataSourceStore;
+import org.apache.catalina.session.StandardManager;
+import org.apache.catalina.startup.Tomcat;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SavedSessionsTest {
+  private static final String POLICY =
+      """
+      purposes: [matchmaking, ads]
+      categories:
+        religion: {owner: privacy, allow: [matchmaking]}
+      destinations:
+        web: {kind: service, carrier: true}
+        "file:%s/matchmaking": {kind: sink, purposes: [matchmaking]}
+        "file:%<s/ads": {kind: sink, purposes: [ads]}
+      sources:
+        entry: []
+      """;
+
+  private @TempDir Path dir;
+  private final Tomcat tomcat = new Tomcat();
+  private final StandardManager manager = new StandardManager();
+  private TestMesh mesh;
+  private Enforcer web;
+  private Exits exits;
+  private Context context;
+  private Session session;
+
+  @BeforeEach
+  void fillASession() throws Exception {
+    mesh = TestMesh.start(POLICY.formatted(dir));
+    web = mesh.enforcer("web");
+    exits = Exits.guard(web.gate());
+    System.setProperty("catalina.home", dir.toString());
+    tomcat.setBaseDir(dir.toString());
+    tomcat.setSilent(true);
+    context = tomcat.addContext("", null);
+    context.setManager(manager);
+    context.addServletContainerInitializer(
+        (classes, servlets) -> new MeshFilter(web).register(servlets), null);
+    tomcat.start();
+    session = manager.createSession(null);
+    try (Scope scope = web.enter("entry")) {
+      session.getSession().setAttribute("theme", "dark");
+      Zone.current().join(mesh.label("religion"), "members");
+      session.getSession().setAttribute("faith", "quaker");
+    }
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    tomcat.stop();
+    tomcat.destroy();
+    exits.close();
+    mesh.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"matchmaking", "ads", "unlisted"})
+  void aFileGetsTheAttributesThatItMayHave(String name) throws Exception {
+    String id = session.getId();
+    manager.setPathname(dir.resolve(name).toString());
+    context.stop();
+    String saved = Files.readString(dir.resolve(name), ISO_8859_1);
+    boolean allowed = name.equals("matchmaking");
+    assertThat(saved).contains("dark");
+    assertThat(List.of(saved.contains("faith"), saved.contains("quaker"))).containsOnly(allowed);
+
+    context.start();
+    try (Scope scope = web.enter("entry")) {
+      HttpSession loaded = manager.findSession(id).getSession();
+      assertThat(loaded.getAttribute("theme")).isEqualTo("dark");
+      assertThat(loaded.getAttribute("faith")).isEqualTo(allowed ? "quaker" : null);
+      assertThat(Zone.current().label().covers(mesh.label("religion"))).isEqualTo(allowed);
+    }
+  }
+
+  @Test
+  void aDatabaseIsSentASessionUnderItsLabels() throws Exception {
+    List<Label> senders = new ArrayList<>();
+    DataSourceStore store =
+        new DataSourceStore() {
+          @Override
+          protected Connection getConnection() {
+            senders.add(Custody.current().label());
+            return null;
+          }
+        };
+    store.setManager(manager);
+    store.save(session);
+    store.save(manager.createSession(null));
+    assertThat(senders).containsExactly(mesh.label("religion"), Label.PUBLIC);
+  }
+}
