@@ -1,11 +1,13 @@
 # K45
 
-**Found by** the project's own list of known bugs. **Still open.**
+**Found by** the project's own list of known bugs.
 
-**How it shows.** Sessions that each keep within their limits fill a query node's heap: each may hold 16 MB of prepared statements, and a node takes 500.
+**How it showed.** Sessions that each keep within their limits fill a query node's heap: each may hold 16 MB of prepared statements, and a node takes 500.
 
-**Cause.** `Named`, `Framer` and `Link` bound statements, portals and messages for one session. Nothing bounds their sum.
+**Cause.** `Named`, `Framer` and `Link` bound statements, portals and messages for one session. Nothing bounded their sum.
 
-**Fix.** None was tried. It needs one budget for the node, which all three draw on.
+**Fix.** `Budget` holds a quarter of the heap, and all three draw on it. Each session has 64 KB of its own, so that small work goes on beside a crowd.
 
-**Test.** `CrowdTest`, an expected failure. It runs a node with a heap of 384 MB, and stops when three quarters are in use and nobody was turned down.
+**Cost.** Under such a crowd a large statement fails with 53200, and a large message ends its session.
+
+**Test.** `CrowdTest`, with a heap of 384 MB. Without the fix three quarters filled, and nobody was turned down.

@@ -13,4 +13,4 @@ so the file's own guard has the last word. `DataSourceStore` sends a session und
 
 **Cost.** A labelled attribute does not survive a restart unless the file is listed. Replication in a Tomcat cluster was not looked at.
 
-**Test.** `SavedSessionsTest`.
+**Test.** `SavedSessionsTest`, which failed without the fix.

@@ -7,6 +7,7 @@ import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.internal.store.MeshSocketFactory;
 import dev.pmesh.jdbc.internal.store.SilentPeers;
 import dev.pmesh.query.session.Sessions;
+import dev.pmesh.query.wire.Budget;
 import dev.pmesh.query.wire.Framer;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -57,6 +58,7 @@ public final class QueryEngine implements AutoCloseable {
     guard = new GuardedDataSource(enforcer, warehouse);
     pool = new HikariDataSource(Pools.settings("warehouse", guard, connections));
     sessions = new Sessions(enforcer.gate(), pool);
+    Budget budget = new Budget(Runtime.getRuntime().maxMemory() / 4);
     SSLContext tls = enforcer.credentials().sslContext(anyone -> true);
     bound =
         new ServerBootstrap()
@@ -77,7 +79,7 @@ public final class QueryEngine implements AutoCloseable {
                     MeshSocketFactory.KEEP_ALIVE.forEach(
                         (option, value) ->
                             channel.config().setOption(NioChannelOption.of(option), value));
-                    channel.pipeline().addLast(new Framer(tls, sessions));
+                    channel.pipeline().addLast(new Framer(tls, sessions, budget));
                   }
                 })
             .bind(address)

@@ -2,6 +2,7 @@ package dev.pmesh.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.pmesh.expected.ExpectedFailure;
@@ -14,6 +15,7 @@ import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /** The engine does what PostgreSQL does around errors, migrations and waits. */
 class AsPostgresTest extends OnEngine {
@@ -76,32 +78,60 @@ class AsPostgresTest extends OnEngine {
   void copyLeavesOutGeneratedColumns() throws Exception {
     create("t_twice (n int, twice int GENERATED ALWAYS AS (2 * n) STORED)");
     ask("marketer", "INSERT INTO t_twice VALUES (1)");
-    String copied = psql("marketer", "COPY t_twice TO STDOUT");
-    assertThat(copied).startsWith("1");
-    ExpectedFailure.of("copy-generated", () -> assertThat(copied).isEqualTo("1\n"));
+    assertThat(psql("marketer", "COPY t_twice TO STDOUT")).isEqualTo("1\n");
+    assertThat(psql("marketer", "COPY t_twice (twice) TO STDOUT")).isEqualTo("2\n");
   }
 
   @Test
   void deferredConstraintFailsBeforeTheCountIsSent() throws Exception {
     create("t_once (n int UNIQUE INITIALLY DEFERRED)");
-    String replies = answer("INSERT INTO t_once VALUES (1), (1)");
-    assertThat(replies).endsWith("EZ");
-    ExpectedFailure.of("early-tag", () -> assertThat(replies).isEqualTo("EZ"));
+    assertThat(answer("INSERT INTO t_once VALUES (1), (1)")).isEqualTo("EZ");
+    assertThat(answer("INSERT INTO t_once VALUES (1), (1) RETURNING n")).isEqualTo("TDDEZ");
+    assertThat(answer("INSERT INTO t_once VALUES (1) RETURNING n")).isEqualTo("TDCZ");
   }
 
   @Test
   void messageWithATypoDoesNothing() throws Exception {
     create("t_typo (n int)");
-    assertThat(answer("BEGIN; INSERT INTO t_typo VALUES (1); COMMIT; SELECT 1 +")).endsWith("EZ");
-    List<String> stored = direct("SELECT n FROM public.t_typo");
-    ExpectedFailure.of("script-typo", () -> assertThat(stored).isEmpty());
+    assertThat(answer("BEGIN; INSERT INTO t_typo VALUES (1); COMMIT; SELECT 1 +")).isEqualTo("EZ");
+    try (RawClient client = new RawClient("marketer")) {
+      client.query("BEGIN; INSERT INTO t_typo VALUES (2)");
+      assertThat(client.types()).isEqualTo("CCZ");
+      client.query("COMMIT; SELEC 1");
+      assertThat(client.types()).isEqualTo("EZ");
+    }
+    // Only the syntax is checked ahead.
+    assertThat(answer("BEGIN; INSERT INTO t_typo VALUES (3); COMMIT; SELECT nothing FROM t_typo"))
+        .isEqualTo("CCCEZ");
+    assertThat(direct("SELECT n FROM public.t_typo")).containsExactly("3");
   }
 
   @Test
   void rollbackUndoesASetting() throws Exception {
-    String shown = psql("marketer", "BEGIN; SET TimeZone = 'Asia/Tokyo'; ROLLBACK; SHOW TimeZone");
-    assertThat(shown).contains("ROLLBACK");
-    ExpectedFailure.of("K33", () -> assertThat(shown).endsWith("UTC\n"));
+    String tokyo = "SET TimeZone = 'Asia/Tokyo'";
+    String oslo = "SET TimeZone = 'Europe/Oslo'";
+    assertThat(zoneAfter("BEGIN; " + tokyo + "; ROLLBACK")).isEqualTo("UTC");
+    assertThat(zoneAfter("BEGIN; " + tokyo + "; COMMIT")).isEqualTo("Asia/Tokyo");
+    assertThat(zoneAfter(tokyo + "; SHOW nothing")).isEqualTo("UTC");
+    assertThat(zoneAfter(tokyo + "; SELECT 1 / 0")).isEqualTo("UTC");
+    assertThat(zoneAfter(tokyo + "; COMMIT; BEGIN; " + oslo + "; ROLLBACK"))
+        .isEqualTo("Asia/Tokyo");
+    String nested = "BEGIN; %s; SAVEPOINT a; %s; SAVEPOINT a; RELEASE a; ROLLBACK TO a; COMMIT";
+    assertThat(zoneAfter(nested.formatted(tokyo, oslo))).isEqualTo("Asia/Tokyo");
+  }
+
+  private static String zoneAfter(String message) throws SQLException {
+    var source =
+        QueryClient.dataSource(
+            "query",
+            List.of("127.0.0.1:" + engine.port()),
+            mesh.credentials(Role.PLAIN, "marketer"));
+    source.setPreferQueryMode(PreferQueryMode.SIMPLE);
+    try (Connection client = source.getConnection()) {
+      run(client, "SET TimeZone = 'UTC'");
+      Throwable unused = catchThrowable(() -> client.createStatement().execute(message));
+      return run(client, "SHOW TimeZone").get(0);
+    }
   }
 
   @Test

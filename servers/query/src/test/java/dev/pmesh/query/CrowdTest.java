@@ -1,8 +1,8 @@
 package dev.pmesh.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
-import dev.pmesh.expected.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,8 +37,7 @@ class CrowdTest {
       node.destroy();
     }
     assertThat(node.exitValue()).as(Files.readString(log)).isZero();
-    String outcome = Files.readString(verdict);
-    ExpectedFailure.of("K45", () -> assertThat(outcome).isEqualTo("turned down"));
+    assertThat(verdict).hasContent("turned down");
   }
 
   /** Adds sessions until one is turned down. It stops short of running out of memory. */
@@ -68,11 +67,32 @@ class CrowdTest {
         }
         client.send('S');
         if (client.types().contains("E")) {
-          return clients.size() > 1 ? "turned down" : "even one session was turned down";
+          return clients.size() > 1 ? afterwards(clients) : "even one session was turned down";
         }
         System.gc();
       } while (heap.totalMemory() - heap.freeMemory() < heap.maxMemory() * 3 / 4);
       return clients.size() + " sessions filled three quarters of the heap";
+    }
+
+    /** Small work goes on, a large message is turned down, and room comes back with a session. */
+    private static String afterwards(List<RawClient> crowd) throws IOException {
+      try (RawClient late = new RawClient("visitor")) {
+        late.query("SELECT 1");
+        assertThat(late.types()).isEqualTo("TDCZ");
+      }
+      assertThat(takesALargeMessage()).isFalse();
+      crowd.get(0).close();
+      await().atMost(OnEngine.PATIENCE).until(Crowd::takesALargeMessage);
+      return "turned down";
+    }
+
+    private static boolean takesALargeMessage() {
+      try (RawClient client = new RawClient("visitor")) {
+        client.query("SELECT length('" + "x".repeat(500_000) + "')");
+        return client.types().equals("TDCZ");
+      } catch (IOException cutOff) {
+        return false;
+      }
     }
   }
 }

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.Postgres;
+import dev.pmesh.jdbc.internal.guard.RelayedConnection;
+import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Role;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -14,6 +18,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -99,6 +104,24 @@ class SilentClientsTest extends OnEngine {
     }
     assertThat(direct("SELECT page FROM t_clicks WHERE id IN (4, 5) ORDER BY id"))
         .containsExactly("healthy", "resting");
+  }
+
+  @Test
+  void serverEndsATransactionThatARelayHasLeftForItsLongestRest() throws Exception {
+    ask("marketer", "INSERT INTO t_clicks VALUES (6, '')");
+    Enforcer query = mesh.enforcer("query");
+    try (GuardedDataSource guard =
+            new GuardedDataSource(
+                query, Postgres.dataSource(List.of(warehouse.address()), query.credentials()));
+        Connection relayed = guard.getConnection();
+        Scope scope = query.gate().open(Label.PUBLIC, "marketer", null).bind()) {
+      relayed.unwrap(RelayedConnection.class).setLongestRest(Duration.ofSeconds(5));
+      relayed.setAutoCommit(false);
+      run(relayed, mark(6, "frozen"));
+      ask("marketer", "SET statement_timeout = 60000; " + mark(6, "healthy"));
+      assertThatThrownBy(relayed::commit).isInstanceOf(SQLException.class);
+    }
+    assertThat(direct("SELECT page FROM t_clicks WHERE id = 6")).containsExactly("healthy");
   }
 
   @Test

@@ -79,6 +79,10 @@ record Command(
         null);
   }
 
+  boolean commits() {
+    return verb.equals("COMMIT") || verb.equals("END");
+  }
+
   /** Whether it is just the word with which {@code QueryClient} ends a transaction. */
   boolean endsTransaction() {
     return (verb.equals("COMMIT") || verb.equals("ROLLBACK")) && tokens().size() == 1;

@@ -3,6 +3,7 @@ package dev.pmesh.query.session;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.query.wire.Budget;
 import dev.pmesh.query.wire.Replies;
 import dev.pmesh.sql.syntax.Tokens;
 import java.nio.charset.StandardCharsets;
@@ -19,7 +20,7 @@ final class Conversation {
   final Replies replies;
   final Settings settings = new Settings();
   final Activity activity = new Activity();
-  final Named named = new Named();
+  final Named named;
   final Transaction transaction;
   private Zone zone;
 
@@ -27,7 +28,8 @@ final class Conversation {
     void run() throws SQLException;
   }
 
-  Conversation(Client client, Replies replies, DataSource warehouse) {
+  Conversation(Client client, Replies replies, DataSource warehouse, Budget.Share memory) {
+    this.named = new Named(memory);
     this.client = client;
     this.replies = replies;
     this.transaction =
@@ -152,6 +154,14 @@ final class Conversation {
       case SETTING -> setting(command);
       case DEALLOCATE -> deallocate(command.tokens());
     }
+  }
+
+  /** For the write that ends a simple query. As in PostgreSQL, its count follows its commit. */
+  void executeAndCommit(Portal portal) throws SQLException {
+    portal.holdTag();
+    execute(portal, 0);
+    transaction.endImplicit();
+    in(portal, portal::sendHeldTag);
   }
 
   private void setting(Command command) throws SQLException {

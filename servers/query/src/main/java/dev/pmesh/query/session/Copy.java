@@ -2,7 +2,9 @@ package dev.pmesh.query.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import dev.pmesh.query.wire.Replies;
+import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Script;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
@@ -10,10 +12,14 @@ import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Token;
 import dev.pmesh.sql.syntax.Tokens;
 import java.io.ByteArrayOutputStream;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +29,19 @@ final class Copy {
   private static final String CONTROLS = "\b\f\n\r\t\013";
   private static final String ESCAPES = "bfnrtv";
 
+  /** The table's name, if all its columns are asked for. Otherwise empty. */
+  private final List<String> table;
+
   private final boolean csv;
   private final boolean header;
   private final char delimiter;
   private final byte[] nothing;
 
-  private Copy(boolean csv, boolean header, String delimiter, String nothing) {
+  private Copy(List<String> table, boolean csv, boolean header, String delimiter, String nothing) {
     if (!delimiter.matches("[\\t\\p{Punct} &&[^\\\\.\"]]")) {
       throw UntraceableException.unsupported("this delimiter of COPY");
     }
+    this.table = table;
     this.csv = csv;
     this.header = header;
     this.delimiter = delimiter.charAt(0);
@@ -50,6 +60,35 @@ final class Copy {
             ? copy.names(end).stream().map(Sql::quote).collect(Collectors.joining(", "))
             : "*";
     return Script.splitNative("SELECT " + columns + " FROM " + copy.text(new Span(1, end))).get(0);
+  }
+
+  /** The {@link #query} without the generated columns of a table, which could not be loaded. */
+  String sql(String query, Connection warehouse) throws SQLException {
+    if (table.isEmpty()) {
+      return query;
+    }
+    String name = Iterables.getLast(table);
+    String schema = table.size() > 1 ? table.get(table.size() - 2) : Relation.DEFAULT_SCHEMA;
+    StringJoiner stored = new StringJoiner(", ");
+    boolean generated = false;
+    // The names are taken as patterns.
+    try (ResultSet columns = warehouse.getMetaData().getColumns(null, schema, name, "%")) {
+      while (columns.next()) {
+        if (!columns.getString("TABLE_SCHEM").equals(schema)
+            || !columns.getString("TABLE_NAME").equals(name)) {
+          continue;
+        }
+        if (columns.getString("IS_GENERATEDCOLUMN").equals("YES")) {
+          generated = true;
+        } else {
+          stored.add(Sql.quote(columns.getString("COLUMN_NAME")));
+        }
+      }
+    }
+    return generated
+        ? "SELECT %s FROM %s"
+            .formatted(stored, table.stream().map(Sql::quote).collect(Collectors.joining(".")))
+        : query;
   }
 
   /** Reads the options, in parentheses or in the older form without. */
@@ -82,6 +121,7 @@ final class Copy {
       }
     }
     return new Copy(
+        copy.is(1, "(") || to != copy.afterDotted(1) ? List.of() : copy.dotted(1),
         csv,
         header,
         texts.getOrDefault("delimiter", csv ? "," : "\t"),

@@ -1,6 +1,7 @@
 package dev.pmesh.query.session;
 
 import dev.pmesh.query.types.PgType;
+import dev.pmesh.query.wire.Budget;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,9 @@ final class Named {
   private static final long MAX_STATEMENT_BYTES = 16 << 20;
   private static final int MAX_PORTALS = 16;
 
+  /** A byte on the wire may take two as a character. */
+  private static final long GROWTH = 2;
+
   /**
    * A prepared statement. No plan or verdict outlives an execution.
    *
@@ -25,7 +29,12 @@ final class Named {
 
   private final Map<String, Prepared> statements = new HashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
+  private final Budget.Share memory;
   private long bytes;
+
+  Named(Budget.Share memory) {
+    this.memory = memory;
+  }
 
   void add(String name, Prepared statement) throws SQLException {
     if (!name.isEmpty() && statements.containsKey(name)) {
@@ -41,6 +50,7 @@ final class Named {
               + " bytes in all",
           "54000");
     }
+    memory.take(GROWTH * statement.bytes);
     statements.put(name, statement);
     bytes += statement.bytes;
   }
@@ -55,12 +65,14 @@ final class Named {
 
   void forget(String name) {
     Prepared statement = statements.remove(name);
-    bytes -= statement == null ? 0 : statement.bytes;
+    if (statement != null) {
+      bytes -= statement.bytes;
+      memory.giveBack(GROWTH * statement.bytes);
+    }
   }
 
   void forgetStatements() {
-    statements.clear();
-    bytes = 0;
+    List.copyOf(statements.keySet()).forEach(this::forget);
   }
 
   void add(String name, Portal portal) throws SQLException {
@@ -71,6 +83,7 @@ final class Named {
     if (portals.size() >= MAX_PORTALS) {
       throw new SQLException("the limit on a session's open portals is " + MAX_PORTALS, "54000");
     }
+    memory.take(GROWTH * portal.bytes);
     portals.put(name, portal);
   }
 
@@ -86,6 +99,7 @@ final class Named {
     Portal portal = portals.remove(name);
     try {
       if (portal != null) {
+        memory.giveBack(GROWTH * portal.bytes);
         portal.close();
       }
     } catch (SQLException e) {

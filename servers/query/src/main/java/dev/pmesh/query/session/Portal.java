@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.ResultWithheldException;
 import dev.pmesh.query.wire.Replies;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -28,6 +29,10 @@ final class Portal {
   final Zone zone;
   final Formats formats;
   final List<Argument> arguments;
+
+  /** Of the messages that it was made from. */
+  final int bytes;
+
   private final Conversation with;
   private final Shape expected;
   private @Nullable PreparedStatement statement;
@@ -36,13 +41,17 @@ final class Portal {
   private @Nullable SQLWarning warning;
   private boolean copying;
   private boolean done;
+  private boolean holdsTag;
+  private @Nullable String heldTag;
 
   Portal(
       Conversation with,
       Command command,
       List<Argument> arguments,
       Formats formats,
-      Shape expected) {
+      Shape expected,
+      int bytes) {
+    this.bytes = bytes;
     this.expected = expected;
     this.with = with;
     this.command = command;
@@ -68,9 +77,12 @@ final class Portal {
       }
       with.client.receive(command, zone);
       boolean creates = command.verb().equals("CREATE");
+      Connection connection =
+          creates ? with.transaction.standalone() : with.transaction.connection(command);
+      Copy copy = command.copy();
       statement =
-          (creates ? with.transaction.standalone() : with.transaction.connection(command))
-              .prepareStatement(command.sql());
+          connection.prepareStatement(
+              copy == null ? command.sql() : copy.sql(command.sql(), connection));
       statement.setFetchSize(FIRST_FETCH_ROWS);
       Argument.bind(arguments, statement);
       with.activity.begin(statement, zone, with.settings.timeoutMillis());
@@ -98,6 +110,10 @@ final class Portal {
     if (rows == null || shape == null) {
       String tag = command.tag(statement.getLargeUpdateCount());
       done = true;
+      if (holdsTag && !with.client.isForbidden(zone)) {
+        heldTag = tag;
+        return;
+      }
       try {
         with.client.deliver(zone, out -> out.complete(tag));
       } catch (FlowException denied) {
@@ -116,30 +132,47 @@ final class Portal {
     }
   }
 
+  /** Has {@link #send} leave out the outcome. */
+  void holdTag() {
+    holdsTag = true;
+  }
+
+  /** Call after the commit. */
+  void sendHeldTag() throws SQLException {
+    String tag = heldTag;
+    try {
+      if (tag != null) {
+        with.client.deliver(zone, out -> out.complete(tag));
+      }
+    } catch (FlowException denied) {
+      throw new ResultWithheldException(denied);
+    }
+  }
+
   /** Holds one chunk at a time, and checks each when it is sent, not when it was read. */
   private void stream(ResultSet source, Columns shape, long limit) throws SQLException {
     List<List<byte @Nullable []>> chunk = new ArrayList<>();
     long count = 0;
-    long bytes = 0;
+    long size = 0;
     while (count < limit && !done) {
       done = !source.next();
       if (!done) {
         count++;
         List<byte @Nullable []> row = shape.encode(source);
         chunk.add(row);
-        bytes += VALUE_OVERHEAD_BYTES;
+        size += VALUE_OVERHEAD_BYTES;
         for (byte[] value : row) {
-          bytes += VALUE_OVERHEAD_BYTES + (value == null ? 0 : value.length);
+          size += VALUE_OVERHEAD_BYTES + (value == null ? 0 : value.length);
         }
       }
-      if (bytes >= CHUNK_BYTES) {
+      if (size >= CHUNK_BYTES) {
         with.activity.requireNotCancelled();
         // Later portions hold about the same number of bytes, however wide the rows are.
         source.setFetchSize(
-            (int) Math.min(MAX_FETCH_ROWS, 1 + chunk.size() * (long) FETCH_BYTES / bytes));
+            (int) Math.min(MAX_FETCH_ROWS, 1 + chunk.size() * (long) FETCH_BYTES / size));
         with.client.deliver(zone, out -> write(chunk, shape, out));
         chunk.clear();
-        bytes = 0;
+        size = 0;
       }
     }
     String tag = command.tag(count);
@@ -150,7 +183,9 @@ final class Portal {
           if (command.copy() != null) {
             out.signal(Replies.Signal.COPY_DONE);
           }
-          if (done) {
+          if (holdsTag) {
+            heldTag = tag;
+          } else if (done) {
             out.complete(tag);
           } else {
             out.signal(Replies.Signal.SUSPENDED);

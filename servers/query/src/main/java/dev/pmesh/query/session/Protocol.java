@@ -30,12 +30,26 @@ final class Protocol {
     if (commands.size() > 1 && commands.stream().anyMatch(c -> c.verb().equals("CREATE"))) {
       throw UntraceableException.unsupported("CREATE beside other statements in one message");
     }
-    for (Command command : commands.isEmpty() ? List.of(Command.EMPTY) : commands) {
-      Portal portal = new Portal(with, command, List.of(), Formats.TEXT, new Shape());
-      named.add("", portal);
-      if (command.returnsRows()) {
-        with.describe(portal);
-      }
+    if (commands.isEmpty()) {
+      run(Command.EMPTY, true);
+    }
+    // PostgreSQL parses a whole message before it runs any of it.
+    boolean parsed = commands.size() == 1;
+    for (int i = 0; i < commands.size(); i++) {
+      parsed = parsed || with.transaction.tryParse(commands.subList(i, commands.size()));
+      run(commands.get(i), i == commands.size() - 1);
+    }
+  }
+
+  private void run(Command command, boolean last) throws SQLException {
+    Portal portal = new Portal(with, command, List.of(), Formats.TEXT, new Shape(), 0);
+    named.add("", portal);
+    if (command.returnsRows()) {
+      with.describe(portal);
+    }
+    if (last && command.kind() == Command.Kind.WRITE && !with.transaction.isExplicit()) {
+      with.executeAndCommit(portal);
+    } else {
       with.execute(portal, 0);
     }
   }
@@ -85,7 +99,13 @@ final class Protocol {
     }
     named.add(
         name,
-        new Portal(with, statement.command(), arguments, Formats.read(message), statement.shape()));
+        new Portal(
+            with,
+            statement.command(),
+            arguments,
+            Formats.read(message),
+            statement.shape(),
+            message.size() + statement.bytes()));
     replies.signal(Signal.BOUND);
   }
 

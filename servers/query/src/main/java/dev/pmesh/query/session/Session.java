@@ -33,7 +33,7 @@ final class Session {
     this.version = version;
     this.processId = processId;
     this.secret = secret;
-    this.with = new Conversation(new Client(link, peer), link.replies(), warehouse);
+    this.with = new Conversation(new Client(link, peer), link.replies(), warehouse, link.memory());
     this.protocol = new Protocol(with);
   }
 

@@ -10,6 +10,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.DateTimeException;
 import java.time.ZoneId;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +76,11 @@ final class Settings {
   private final Map<String, String> values = new HashMap<>();
   private final Map<String, String> ofTransaction = new HashMap<>();
   private final Map<String, String> reported = new HashMap<>();
+
+  /** The values at each savepoint of the transaction, the latest first. */
+  private final Deque<Map.Entry<String, Map<String, String>>> savepoints = new ArrayDeque<>();
+
+  private Map<String, String> committed = Map.of();
   private Map<String, String> atStartup = Map.of();
 
   /** Applies the parameters of the startup message, to which RESET returns. */
@@ -87,6 +94,7 @@ final class Settings {
     }
     values.putAll(version.settings());
     atStartup = Map.copyOf(values);
+    committed = atStartup;
   }
 
   private void options(String options) throws SQLException {
@@ -125,8 +133,12 @@ final class Settings {
   }
 
   void reset() {
+    restore(atStartup);
+  }
+
+  private void restore(Map<String, String> earlier) {
     values.clear();
-    values.putAll(atStartup);
+    values.putAll(earlier);
   }
 
   /** The name of the setting that SHOW asks for. */
@@ -153,8 +165,36 @@ final class Settings {
     }
   }
 
-  void forgetModes() {
+  /** Keeps what the transaction has set, or undoes it. */
+  void endTransaction(boolean commit) {
     ofTransaction.clear();
+    savepoints.clear();
+    if (commit) {
+      committed = Map.copyOf(values);
+    } else {
+      restore(committed);
+    }
+  }
+
+  void noteSavepoint(String name) {
+    savepoints.push(Map.entry(name, Map.copyOf(values)));
+  }
+
+  void noteRelease(String savepoint) {
+    dropAfter(savepoint);
+    savepoints.pop();
+  }
+
+  void noteRollbackTo(String savepoint) {
+    dropAfter(savepoint);
+    restore(savepoints.element().getValue());
+  }
+
+  /** The warehouse has accepted the name, so it is there. */
+  private void dropAfter(String savepoint) {
+    while (!savepoints.element().getKey().equals(savepoint)) {
+      savepoints.pop();
+    }
   }
 
   boolean permittedRowsOnly() throws SQLException {

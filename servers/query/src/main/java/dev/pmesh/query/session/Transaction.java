@@ -4,12 +4,15 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.GuardedConnection;
 import dev.pmesh.jdbc.internal.guard.RelayedConnection;
 import dev.pmesh.policy.Label;
+import dev.pmesh.query.wire.Link;
 import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Tokens;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * far outnumber those connections. Without BEGIN it lasts until the client is told to go on.
  */
 final class Transaction {
+  /** For a node that freezes. One that runs has ended a resting transaction before. */
+  private static final Duration LONGEST_REST = Link.PATIENCE.plusMinutes(1);
+
   private final DataSource warehouse;
   private final String reader;
   private final Settings settings;
@@ -60,6 +66,7 @@ final class Transaction {
     requireHealthy();
     Connection borrowed = borrow();
     RelayedConnection guarded = borrowed.unwrap(RelayedConnection.class);
+    guarded.setLongestRest(LONGEST_REST);
     guarded.setBrief(brief);
     guarded.setPermittedRowsOnly(settings.permittedRowsOnly());
     guarded.setTimeZone(settings.get("TimeZone"));
@@ -137,12 +144,18 @@ final class Transaction {
       case "SAVEPOINT", "RELEASE" -> {
         requireExplicit();
         run(connection(), command.sql());
+        if (command.verb().equals("SAVEPOINT")) {
+          settings.noteSavepoint(savepoint(tokens));
+        } else {
+          settings.noteRelease(savepoint(tokens));
+        }
         return command.verb();
       }
       default -> {
         if (tokens.is(0, "rollback") && tokens.is(rest, "to")) {
           requireExplicit();
           run(borrow(), command.sql());
+          settings.noteRollbackTo(savepoint(tokens));
           failed = false;
           return "ROLLBACK";
         }
@@ -153,17 +166,23 @@ final class Transaction {
         if (rest < tokens.size()) {
           throw tokens.errorAt(rest);
         }
-        boolean commit = !failed && (tokens.is(0, "commit") || tokens.is(0, "end"));
-
+        boolean commit = !failed && command.commits();
         end(commit);
         return commit ? "COMMIT" : "ROLLBACK";
       }
     }
   }
 
+  private static String savepoint(Tokens statement) {
+    return statement.name(statement.size() - 1);
+  }
+
   /** Notes an error. One from a commit finds the transaction over already. */
   void fail() {
     failed = explicit || connection != null;
+    if (!failed) {
+      settings.endTransaction(false);
+    }
   }
 
   /** Ends the transaction unless the client began it. */
@@ -177,9 +196,18 @@ final class Transaction {
     beforeEnd.run();
     Zone.current().join(told, reader);
     told = Label.PUBLIC;
-    settings.forgetModes();
     explicit = false;
     failed = false;
+    boolean committed = false;
+    try {
+      release(commit);
+      committed = commit;
+    } finally {
+      settings.endTransaction(committed);
+    }
+  }
+
+  private void release(boolean commit) throws SQLException {
     try (Connection borrowed = connection) {
       connection = null;
       if (borrowed == null || (!commit && borrowed.isClosed()) || borrowed.getAutoCommit()) {
@@ -203,6 +231,30 @@ final class Transaction {
         activity.end();
       }
     }
+  }
+
+  /**
+   * Has the warehouse parse statements that are yet to run, if that can be done now. A transaction
+   * that has begun would get its snapshot from it, which matters until it is about to commit.
+   */
+  boolean tryParse(List<Command> commands) throws SQLException {
+    boolean alone = connection == null;
+    if (failed || !(alone || commands.get(0).commits())) {
+      return false;
+    }
+    for (Command command : commands) {
+      if (command.kind() == Command.Kind.READ || command.kind() == Command.Kind.WRITE) {
+        connection().unwrap(RelayedConnection.class).requireSyntax(command.sql());
+      }
+    }
+    if (alone) {
+      giveBackUnused();
+    }
+    return true;
+  }
+
+  boolean isExplicit() {
+    return explicit;
   }
 
   boolean holdsConnection() {

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -40,13 +41,16 @@ public final class Framer extends ByteToMessageDecoder {
 
   private final SSLContext tls;
   private final Listener listener;
+  private final Budget budget;
   private @Nullable Link link;
   private @Nullable Future<?> timeout;
   private boolean encrypted;
+  private boolean expected;
   private boolean declinedGss;
   private volatile boolean over;
 
-  public Framer(SSLContext tls, Listener listener) {
+  public Framer(SSLContext tls, Listener listener, Budget budget) {
+    this.budget = budget;
     this.tls = tls;
     this.listener = listener;
   }
@@ -71,7 +75,8 @@ public final class Framer extends ByteToMessageDecoder {
       int limit = link == null ? MAX_STARTUP_BYTES : MAX_MESSAGE_BYTES;
       if (length < (link == null ? 8 : 4) || length > limit) {
         fail(context, "08P01", "a message's length is invalid, or over " + limit + " bytes");
-      } else if (in.readableBytes() >= header + length) {
+      } else if (hasRoom(context, length - 4) && in.readableBytes() >= header + length) {
+        expected = false;
         ByteBuf frame = in.readSlice(header + length);
         if (link == null) {
           opening(context, frame.skipBytes(4), in.isReadable());
@@ -83,6 +88,19 @@ public final class Framer extends ByteToMessageDecoder {
     }
   }
 
+  private boolean hasRoom(ChannelHandlerContext context, int size) {
+    try {
+      if (link != null && !expected) {
+        link.expect(size);
+        expected = true;
+      }
+      return true;
+    } catch (SQLException full) {
+      fail(context, full.getSQLState(), String.valueOf(full.getMessage()));
+      return false;
+    }
+  }
+
   private void opening(ChannelHandlerContext context, ByteBuf body, boolean moreFollows) {
     int code = body.getInt(body.readerIndex());
     if (code == CANCEL_REQUEST && body.readableBytes() == 12) {
@@ -91,7 +109,7 @@ public final class Framer extends ByteToMessageDecoder {
       over = true;
     } else if (encrypted) {
       stopTimeout();
-      link = new Link(context.channel());
+      link = new Link(context.channel(), budget.newShare());
       link.receive(new Message(Message.STARTUP, ByteBufUtil.getBytes(body)));
       listener.connected(link);
     } else if (code == GSS_REQUEST && !declinedGss) {

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -27,6 +28,7 @@ public final class Link {
   public static final Duration BRIEF_PATIENCE = Duration.ofSeconds(10);
 
   private static final int READ_AHEAD_BYTES = 256 << 10;
+  private static final int SMALL_MESSAGE_BYTES = 256 << 10;
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
 
   private final Channel channel;
@@ -34,14 +36,23 @@ public final class Link {
   private final Identity peer;
   private final BlockingQueue<Message> inbox = new LinkedBlockingQueue<>();
   private final Replies replies = new Replies();
+  private final Budget.Share memory;
+  private long ofLastMessage;
   private int queuedBytes;
   private Duration patience = PATIENCE;
 
-  Link(Channel channel) {
+  Link(Channel channel, Budget.Share memory) {
+    this.memory = memory;
     this.channel = channel;
     this.tls = channel.pipeline().context(SslHandler.class);
     this.peer = Identity.of(((SslHandler) tls.handler()).engine().getSession());
-    channel.closeFuture().addListener(closed -> inbox.add(new Message(TERMINATE, new byte[0])));
+    channel
+        .closeFuture()
+        .addListener(
+            closed -> {
+              memory.close();
+              inbox.add(new Message(TERMINATE, new byte[0]));
+            });
   }
 
   public Identity peer() {
@@ -50,6 +61,10 @@ public final class Link {
 
   public Replies replies() {
     return replies;
+  }
+
+  public Budget.Share memory() {
+    return memory;
   }
 
   public boolean isOpen() {
@@ -62,8 +77,11 @@ public final class Link {
 
   /** The next message, or null if none comes in time. */
   public @Nullable Message next() throws InterruptedException {
+    memory.giveBack(ofLastMessage);
+    ofLastMessage = 0;
     Message message = inbox.poll(patience.toMillis(), TimeUnit.MILLISECONDS);
     if (message != null) {
+      ofLastMessage = weight(message.size());
       account(-(message.size() + MESSAGE_OVERHEAD_BYTES));
     }
     return message;
@@ -99,6 +117,16 @@ public final class Link {
   /** Ends the connection below TLS, which would first try to send what is queued. */
   public void abort() {
     ChannelFuture unused = tls.close();
+  }
+
+  /** Call before a message is gathered. */
+  void expect(int size) throws SQLException {
+    memory.take(weight(size));
+  }
+
+  /** A large message is held in a buffer, as bytes and as text. Reading ahead bounds small ones. */
+  private static long weight(int size) {
+    return size < SMALL_MESSAGE_BYTES ? 0 : 4L * size;
   }
 
   void receive(Message message) {

@@ -2,6 +2,7 @@ package dev.pmesh.jdbc.internal.guard;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.sql.Analyzer;
 import dev.pmesh.sql.Relation;
 import java.lang.reflect.Method;
 import java.sql.Connection;
@@ -10,6 +11,7 @@ import java.sql.ResultSet;
 import java.sql.SQLClientInfoException;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -179,6 +181,8 @@ final class ConnectionFacade extends Facade {
       case "setReader" -> session.setReader((String) arguments[0]);
       case "setPermittedRowsOnly" -> session.setPermittedRowsOnly((Boolean) arguments[0]);
       case "setBrief" -> transaction.setBrief((Boolean) arguments[0]);
+      case "setLongestRest" -> transaction.setLongestRest((Duration) arguments[0]);
+      case "requireSyntax" -> Queries.run(physical, Analyzer.syntaxCheck((String) arguments[0]));
       case "setTimeZone" -> setTimeZone((String) arguments[0]);
       case "getMetaData" -> {
         return Descriptions.database(physical.getMetaData(), session.visibleSchema(), self);

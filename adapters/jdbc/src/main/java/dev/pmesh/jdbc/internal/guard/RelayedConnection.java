@@ -2,6 +2,7 @@ package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.jdbc.GuardedConnection;
 import java.sql.SQLException;
+import java.time.Duration;
 
 /** A guarded connection as the query engine sees it, which runs transactions for others. */
 public interface RelayedConnection extends GuardedConnection {
@@ -10,4 +11,10 @@ public interface RelayedConnection extends GuardedConnection {
    * the server ends it should this process freeze after a write. Lasts until the next call.
    */
   void setBrief(boolean brief) throws SQLException;
+
+  /** The same for any other transaction that has written: the server ends it after this pause. */
+  void setLongestRest(Duration rest);
+
+  /** Has the server parse a statement, and do nothing else with it. */
+  void requireSyntax(String sql) throws SQLException;
 }

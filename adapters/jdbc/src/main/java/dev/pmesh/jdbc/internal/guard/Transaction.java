@@ -13,6 +13,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -52,6 +53,7 @@ final class Transaction {
   private @Nullable List<String> opening = new ArrayList<>();
   private boolean guards;
   private boolean brief;
+  private @Nullable Duration longestRest;
   private boolean limited;
   private boolean unconfirmed;
   private volatile boolean aborted;
@@ -175,16 +177,34 @@ final class Transaction {
 
   /** Call before taking locks. Not sooner, as a transaction that has begun is not run again. */
   void limitIdling() throws SQLException {
-    if ((guards || brief) && !limited) {
+    if (!guards && !brief) {
+      limitRests();
+    } else if (!limited) {
       Queries.run(physical, LIMIT_IDLING);
       limited = true;
     }
+  }
+
+  /** Each time, as a rollback to a savepoint undoes it. A shorter limit of the server's stays. */
+  private void limitRests() throws SQLException {
+    if (longestRest != null) {
+      Queries.run(
+          physical,
+          "SELECT set_config(name, least(nullif(reset_val::int, 0), %d)::text, true)"
+                  .formatted(longestRest.toMillis())
+              + " FROM pg_settings WHERE name = 'idle_in_transaction_session_timeout'");
+    }
+  }
+
+  void setLongestRest(Duration rest) {
+    longestRest = rest;
   }
 
   void setBrief(boolean brief) throws SQLException {
     this.brief = brief;
     if (!brief && limited && driver.getTransactionState() == TransactionState.OPEN) {
       Queries.run(physical, "SET LOCAL idle_in_transaction_session_timeout TO DEFAULT");
+      limitRests();
       limited = false;
     }
   }
