@@ -13,7 +13,7 @@ Four ways in which the query engine answered otherwise than PostgreSQL.
 
 **Wrong guess.** A first test sent its message through a prepared statement, which the driver splits even in simple mode, and so showed the bug after the fix.
 
-**Left.** A typo in `SET` or in a transaction statement is still found only in its turn. The rest of K33, gaps in a sequence after a batch, is what any rolled-back statement leaves in PostgreSQL too.
+**Left.** A typo in `SET` or in a transaction statement is still found only in its turn. The rest of K33, gaps in a sequence after a batch, is still open.
 
 **Cost.** One round trip for each statement of a message that has several, and one for `COPY` of a table.
 
