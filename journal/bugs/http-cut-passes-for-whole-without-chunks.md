@@ -10,4 +10,4 @@
 
 **Cost.** The caller may lose the permitted start of the body too.
 
-**Test.** `StreamedBodiesTest.aCutBodyWithoutChunksFailsAtItsReader`.
+**Test.** `StreamedBodiesTest.aCutBodyWithoutChunksFailsAtItsReader`, which failed without the fix. The finder's script passes.

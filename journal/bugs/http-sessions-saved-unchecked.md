@@ -13,4 +13,4 @@ so the file's own guard has the last word. `DataSourceStore` sends a session und
 
 **Cost.** A labelled attribute does not survive a restart unless the file is listed. Replication in a Tomcat cluster was not looked at.
 
-**Test.** `SavedSessionsTest`, which failed without the fix.
+**Test.** `SavedSessionsTest`, which failed without the fix. The finder's script passes, and with its folder listed the faith is saved.
