@@ -125,13 +125,15 @@ class CombinationsTest extends OnDatabase {
     assertThat(site.admin(ROWS)).containsExactly("1|Oslo");
   }
 
-  @Test
-  void commitInFlightHoldsUpARuleThatForbidsItsRow() throws Exception {
-    site.mesh.apply(Site.POLICY);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitInFlightHoldsUpARuleThatForbidsItsRow(boolean writerMayHoldIt) throws Exception {
+    site.mesh.apply(writerMayHoldIt ? Site.POLICY : withBlindWriter(Site.POLICY));
     CompletableFuture<Boolean> thaw = new CompletableFuture<>();
     Future<?> write =
         site.frozenAtCommit(thaw, () -> site.write(UPSERT.replace("?", "1"), "clicks"));
-    Future<?> acknowledged = site.mesh.applyAsync(POLICY);
+    Future<?> acknowledged =
+        site.mesh.applyAsync(writerMayHoldIt ? POLICY : withBlindWriter(POLICY));
     try {
       Site.patiently()
           .until(
@@ -144,5 +146,14 @@ class CombinationsTest extends OnDatabase {
     }
     write.get();
     acknowledged.get();
+  }
+
+  /** The service may send clicks, but may not hold the location that the row has. */
+  private static String withBlindWriter(String policy) {
+    return policy
+        .replace(
+            "app:     {kind: service, carrier: true}",
+            "app: {kind: service, purposes: [matchmaking]}")
+        .replaceFirst("(?m)^  location: .*$", "  location: {owner: geo, allow: [ads]}");
   }
 }

@@ -8,7 +8,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs by which something of a secret reaches a read that lacks its label. */
@@ -27,19 +26,18 @@ class OpenLeaksTest extends OnDatabase {
   }
 
   @Test
-  void secretMoveOfARowLabelsTheKeysThatItDidNotChoose() throws SQLException {
-    site.write("INSERT INTO notes (id) VALUES (1)");
-    site.write(
-        "UPDATE notes SET id = (SELECT 10 + (faith = 'quaker')::int FROM members WHERE id = 1) WHERE id = 1");
-    assertThat(site.labelOf("notes", 11)).contains("religion");
-    assertOpen("K20", site.labelOf("notes", 10));
+  void insertOfKeysThatASecretChoosesLabelsTheOthers() throws SQLException {
+    site.write("INSERT INTO notes (id) SELECT id FROM members WHERE faith <> 'quaker'");
+    assertThat(site.labelOf("notes", 2)).contains("religion");
+    assertOpen("K19", site.labelOf("notes", 1));
   }
 
   @Test
-  void timeoutBehindASecretLockHasItsLabel() throws SQLException {
+  void timeoutHasWhatTheLocksHolderReadAfterLocking() throws SQLException {
     site.write("INSERT INTO notes (id) VALUES (1)");
     site.connection("app").setAutoCommit(false);
-    site.write("SELECT id FROM notes WHERE id = 1 FOR UPDATE", "religion");
+    site.write("SELECT id FROM notes WHERE id = 1 FOR UPDATE");
+    site.write("SELECT faith FROM members WHERE id = 1");
     try (Scope zone = site.enter("matcher");
         Statement update = site.connection("matcher").createStatement()) {
       update.setQueryTimeout(1);
@@ -49,39 +47,22 @@ class OpenLeaksTest extends OnDatabase {
   }
 
   @Test
+  void secretRollbackLabelsItsRowsThoughItsGuardEnds() throws Exception {
+    site.write("INSERT INTO notes (id) VALUES (1)");
+    try (BrokenRollback broken = new BrokenRollback(site, "08007")) {
+      site.source("matcher").close();
+      broken.await();
+    }
+    assertOpen("K23", site.labelOf("notes", 1));
+  }
+
+  @Test
   void gapInASequenceHasTheLabelOfWhoMadeIt() throws SQLException {
     site.create("CREATE TABLE t_visits (id serial PRIMARY KEY, page text)");
     site.write("INSERT INTO t_visits (page) VALUES ('/meeting')", "religion");
     Site.Answer next = site.write("INSERT INTO t_visits (page) VALUES ('/') RETURNING id");
     assertThat(next.rows()).containsExactly("2");
     assertOpen("K22", next.label());
-  }
-
-  @Test
-  void secretRollbackLabelsItsRowsThoughTheConnectionBreaks() throws Exception {
-    site.write("INSERT INTO notes (id) VALUES (1)");
-    Connection matcher = site.connection("matcher");
-    matcher.setAutoCommit(false);
-    try (Scope scope = site.enter("matcher")) {
-      Site.run(matcher, "UPDATE notes SET n = 1 WHERE id = 1");
-      Site.run(matcher, "SELECT faith FROM members WHERE id = 1");
-      // It gets the table at the rollback, and so holds up the second transaction.
-      Future<Connection> holder = site.waiting(() -> site.lock("LOCK notes IN SHARE MODE"));
-      Future<?> rollback =
-          site.inBackground(
-              () -> {
-                try (Scope same = scope.zone().bind()) {
-                  assertFails("08007", matcher::rollback);
-                  return true;
-                }
-              });
-      try (Connection held = holder.get()) {
-        String end = "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE NOT granted";
-        Site.patiently().until(() -> !site.admin(end).isEmpty());
-        rollback.get();
-      }
-    }
-    assertOpen("K23", site.labelOf("notes", 1));
   }
 
   @Test

@@ -219,6 +219,18 @@ public final class Gate {
     return new Transfer(this, target).begin(label, null, reference);
   }
 
+  /**
+   * As {@link #tryBegin(Label, Target, String)}, for a label that arises at the target, as when a
+   * write joins a stored row. This service never has such data, so only the target is checked. If
+   * the service may not hold it, the transfer holds up any new policy, and cannot be renewed.
+   */
+  @CheckReturnValue
+  public Transfer tryBeginAt(Label label, Target target, String reference) {
+    return new Transfer(this, target)
+        .begin(
+            label, policy -> judge(policy, label, target, self.name(), null, reference, denials));
+  }
+
   /** Blocks data whose label is missing or damaged. */
   @CheckReturnValue
   public Denial reject(String source, String destination, String rule, String reference) {

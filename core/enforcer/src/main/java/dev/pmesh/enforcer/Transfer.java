@@ -3,6 +3,8 @@ package dev.pmesh.enforcer;
 import dev.pmesh.enforcer.RefusedException.Reason;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,10 @@ public final class Transfer implements AutoCloseable {
   }
 
   Transfer begin(Label next, @Nullable Zone zone, String reference) {
+    return begin(next, policy -> gate.leave(policy, next, target, zone, reference));
+  }
+
+  Transfer begin(Label next, Function<Policy, @Nullable Denial> check) {
     label = next;
     // Registered before the policy is read: a drain either sees the transfer, or came before it.
     Slot claimed = gate.lease().flights().claim();
@@ -41,10 +47,7 @@ public final class Transfer implements AutoCloseable {
     try {
       held = gate.lease().held();
       leftNanos = held.leftNanos();
-      denial =
-          leftNanos > 0
-              ? gate.leave(held.policy(), next, target, zone, reference)
-              : gate.refuse(Reason.NO_LEASE);
+      denial = leftNanos > 0 ? check.apply(held.policy()) : gate.refuse(Reason.NO_LEASE);
       allowed = denial == null;
     } finally {
       if (allowed) {

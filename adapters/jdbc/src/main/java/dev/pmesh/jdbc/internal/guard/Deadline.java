@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import com.google.common.collect.Sets;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
@@ -25,18 +26,27 @@ public final class Deadline {
     T run(Double deadlineSeconds) throws SQLException;
   }
 
-  /** Checks the written labels once more, and commits. */
-  static <T> T within(Session session, Set<Map.Entry<Target, Label>> written, Commit<T> commit)
+  /**
+   * Checks the written labels once more, and commits.
+   *
+   * @param sent the labels that this service brought
+   * @param held those that the rows have with them
+   */
+  static <T> T within(
+      Session session,
+      Set<Map.Entry<Target, Label>> sent,
+      Set<Map.Entry<Target, Label>> held,
+      Commit<T> commit)
       throws SQLException {
     Gate gate = session.readers().gate();
     List<Transfer> transfers = new ArrayList<>(1);
     long lingerNanos = 0;
     try {
       double seconds = Double.POSITIVE_INFINITY;
-      for (Map.Entry<Target, Label> table : written) {
+      for (Map.Entry<Target, Label> table : Sets.union(sent, held)) {
         // A late write to a carrier breaks no rule, since each read of it is checked.
         if (!table.getKey().under(gate.policy()).carrier()) {
-          Transfer transfer = begin(gate, table.getKey(), table.getValue());
+          Transfer transfer = begin(gate, table.getKey(), table.getValue(), sent.contains(table));
           transfers.add(transfer);
           seconds = Math.min(seconds, session.serverTime(transfer.deadlineNanos()));
         }
@@ -58,8 +68,10 @@ public final class Deadline {
     }
   }
 
-  private static Transfer begin(Gate gate, Target table, Label label) {
-    Transfer transfer = gate.tryBegin(label, table, Zone.find().map(Zone::id).orElse(""));
+  private static Transfer begin(Gate gate, Target table, Label label, boolean sent) {
+    String zone = Zone.find().map(Zone::id).orElse("");
+    Transfer transfer =
+        sent ? gate.tryBegin(label, table, zone) : gate.tryBeginAt(label, table, zone);
     Denial.requireNone(transfer.denial());
     return transfer;
   }

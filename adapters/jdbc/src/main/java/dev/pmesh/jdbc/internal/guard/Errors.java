@@ -23,6 +23,9 @@ record Errors(Session session, Plans plans) {
   /** A deadlock, a failure to serialize, and a lock that is not to be had. */
   private static final List<String> CONFLICTS = List.of("40", "55P03");
 
+  /** A timeout or a cancellation. Rows may have slowed the statement, or a lock on one. */
+  private static final String CUT_SHORT = "57014";
+
   /** A broken constraint, and a row or an index's entry that is too large. */
   private static final List<String> OF_WHOLE_ROW = List.of("23", "54");
 
@@ -65,17 +68,35 @@ record Errors(Session session, Plans plans) {
     if (ABOUT_NO_ROW.stream().anyMatch(state::startsWith)) {
       // Only the detail and the context can quote anything.
       shown = new SQLException(sent.getMessage(), state);
-      if (!isConflict(state)) {
+      if (!isConflict(state) && !state.equals(CUT_SHORT)) {
         return shown;
       }
     } else if (state.startsWith("54")) {
       // The detail gives the row's place on disk, which counts writes that were undone.
       shown = new SQLException(sent.getMessage(), state);
     }
+    boolean mayHaveWaited = plan == null || plan instanceof WritePlan || plan.analysis().locking();
+    deliver(state, plan, isConflict(state) || (state.equals(CUT_SHORT) && mayHaveWaited));
+    if (DUPLICATE.contains(state)) {
+      session.access().run(Transaction.CONFIRM);
+    }
+    return shown;
+  }
+
+  /** The guard's request to run again. If another transaction raised a label, it is a conflict. */
+  SQLException labelled(Stop stop, @Nullable Plan plan) throws SQLException {
+    SQLException error = stop.giveUp();
+    if (stop == Stop.INPUT_ROSE) {
+      deliver(error.getSQLState(), plan, true);
+    }
+    return error;
+  }
+
+  private void deliver(String state, @Nullable Plan plan, boolean conflict) throws SQLException {
     try {
-      if (isConflict(state)) {
+      if (conflict) {
         session.transaction().conflicts().deliver(plans, plan);
-        return shown;
+        return;
       }
       Access access = session.access();
       Footprint footprint = footprint(access, plan, state);
@@ -83,11 +104,12 @@ record Errors(Session session, Plans plans) {
       new Clearance(session.readers(), footprint, new RowLabels(footprint).addList(labels))
           .deliver();
     } catch (SQLException unlabelled) {
-      if (Stop.of(unlabelled) == Stop.STALE) {
+      // What was cancelled must not run again.
+      if (Stop.of(unlabelled) == Stop.STALE && !state.equals(CUT_SHORT)) {
         throw unlabelled;
       }
       if (NO_SCHEMA.equals(unlabelled.getSQLState())) {
-        return new SQLException("the database is not enrolled: see 'pmesh sql enrol'", "55000");
+        throw new SQLException("the database is not enrolled: see 'pmesh sql enrol'", "55000");
       }
       // That it failed may tell of a row, so no ordinary error can stand in.
       boolean waits = Table.UNCLASSIFIED.equals(unlabelled.getSQLState());
@@ -98,10 +120,6 @@ record Errors(Session session, Plans plans) {
               "the outcome's label is not to be had: "
                   + (waits ? unlabelled.getMessage() : "SQLSTATE " + unlabelled.getSQLState()));
     }
-    if (DUPLICATE.contains(state)) {
-      session.access().run(Transaction.CONFIRM);
-    }
-    return shown;
   }
 
   private Footprint footprint(Access access, @Nullable Plan plan, String state)

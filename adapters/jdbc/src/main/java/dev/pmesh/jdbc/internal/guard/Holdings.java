@@ -30,15 +30,11 @@ final class Holdings {
     rows.forEach(row -> check(gate, row));
   }
 
-  /** What a commit keeps in flight. A label that this service may not send is only checked. */
+  /** What a commit keeps in flight. */
   Set<Map.Entry<Target, Label>> transfers(Gate gate) {
     Set<Map.Entry<Target, Label>> transfers = new HashSet<>();
     for (Row row : rows) {
-      Policy policy = gate.policy();
-      Label held = row.table.held(policy, row.label);
-      if (gate.allows(policy, held, row.table.store())) {
-        transfers.add(Map.entry(row.table.store(), held));
-      }
+      transfers.add(Map.entry(row.table.store(), row.table.held(gate.policy(), row.label)));
     }
     return transfers;
   }

@@ -12,6 +12,7 @@ import dev.pmesh.sql.Sql;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -41,16 +42,19 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
    * @param rows the labels of the statement's inputs
    */
   void label(RowLabels rows, Parameters parameters) throws SQLException {
-    if (!chooses()) {
+    boolean moves = movesByWhatItReads();
+    if (!chooses() && !moves) {
       return;
     }
     Policy policy = session.readers().gate().policy();
     Table table = plan.table();
-    Label grounds = grounds(policy, rows);
+    Label grounds =
+        moves ? grounds(policy, rows).join(ofOwnRows(policy, rows)) : grounds(policy, rows);
     if (table.source(policy).orElse(Label.PUBLIC).join(table.floor().label()).covers(grounds)) {
       return;
     }
-    KeyRange range = range();
+    // A row could have moved to any key.
+    KeyRange range = moves ? null : range();
     Transaction transaction = session.transaction();
     // There is no transaction if a write of one key met no row, and committed by itself.
     transaction.atomically(
@@ -89,6 +93,23 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
             && (plan.write().conflictFilter() || plan.footprint().inputs().size() > 1));
   }
 
+  /** Whether more than the caller's values and a row's key can decide if it moves, and where to. */
+  private boolean movesByWhatItReads() {
+    return plan.write().changesKey()
+        && (plan.footprint().inputs().size() > 1
+            || !plan.footprint().views().isEmpty()
+            || !plan.table().relation().primaryKey().containsAll(readBeforeWriting()));
+  }
+
+  /** What a move learns from the rows that it meets. */
+  private Label ofOwnRows(Policy policy, RowLabels rows) throws SQLException {
+    return plan.table().source(policy, readBeforeWriting()).join(rows.get(plan.target()).label());
+  }
+
+  private List<String> readBeforeWriting() {
+    return readOutside(Set.of(Clause.RETURNING));
+  }
+
   private boolean hasOneSubject() {
     KeyRange range = range();
     return range != null && hasOneValue(range.bounds().get(0));
@@ -110,19 +131,17 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
     return grounds;
   }
 
+  /** The columns of the written table that are read in any other clause than these. */
+  private List<String> readOutside(Set<Clause> ignored) {
+    return plan.analysis().scans().get(plan.target()).uses().entrySet().stream()
+        .filter(use -> !ignored.containsAll(use.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** A column that has one value in the whole range chooses nothing in it. */
   private List<String> choosingColumns() {
-    List<String> columns = new ArrayList<>();
-    plan.analysis()
-        .scans()
-        .get(plan.target())
-        .uses()
-        .forEach(
-            (column, clauses) -> {
-              if (!CHOOSES_NOTHING.containsAll(clauses)) {
-                columns.add(column);
-              }
-            });
+    List<String> columns = new ArrayList<>(readOutside(CHOOSES_NOTHING));
     KeyRange range = range();
     if (range != null) {
       range.bounds().stream()

@@ -65,10 +65,7 @@ record Relabelling(Session session, List<Debt> debts) {
   boolean afterRollback() throws SQLException {
     for (int tries = 1; ; tries++) {
       try {
-        Map<Rise, StringJoiner> rises = payable(session.access());
-        if (!rises.isEmpty()) {
-          session.access().call(idle -> Queries.inTransaction(idle, () -> alone(idle, rises)));
-        }
+        ontoRows();
         return true;
       } catch (FlowException noCommitEither) {
         // A commit would have been turned down as well, so the rollback tells nothing.
@@ -81,12 +78,39 @@ record Relabelling(Session session, List<Debt> debts) {
     }
   }
 
+  /** One try, once the transaction is over. */
+  void ontoRows() throws SQLException {
+    Map<Rise, StringJoiner> rises = payable(session.access());
+    if (!rises.isEmpty()) {
+      session.access().call(idle -> Queries.inTransaction(idle, () -> alone(idle, rises)));
+    }
+  }
+
+  /** For rows that can no longer be found, as after a migration. */
+  void ontoTables() throws SQLException {
+    for (Debt debt : debts) {
+      Table table = debt.table().table();
+      if (debt.table().mayHold(session.readers().gate().policy(), debt.label())
+          && !session
+              .access()
+              .run("SELECT 1 FROM pmesh.tables WHERE id = ?", table.id())
+              .isEmpty()) {
+        session.raiseHighWater(table, debt.label());
+        session.access().run(Transaction.RAISE_FLOOR, table.id(), StoredLabel.text(debt.label()));
+      }
+    }
+  }
+
   private boolean alone(Connection idle, Map<Rise, StringJoiner> rises) throws SQLException {
     Runner runner = new Runner(idle);
     runner.timeoutSeconds = session.runner().timeoutSeconds;
     Queries.run(
         idle,
         "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; " + Transaction.LIMIT_IDLING);
+    if (session.transaction().isCutOff()) {
+      // Others wait for the spare connection meanwhile.
+      Queries.run(idle, "SET LOCAL lock_timeout = '1s'");
+    }
     cover(runner, Access.on(idle), rises.keySet());
     for (Rise rise : apply(runner, rises)) {
       Queries.run(idle, Transaction.RAISE_FLOOR, rise.table.id(), StoredLabel.text(rise.label));

@@ -235,7 +235,15 @@ final class Session {
     try {
       return label(error, plans, plan);
     } catch (SQLException stopped) {
-      return recover(stopped, plans).giveUp();
+      return giveUp(recover(stopped, plans), plans, plan);
+    }
+  }
+
+  private SQLException giveUp(Stop stop, Plans plans, @Nullable Plan plan) throws SQLException {
+    try {
+      return new Errors(this, plans).labelled(stop, plan);
+    } catch (SQLException stale) {
+      return recover(stale, plans).giveUp();
     }
   }
 
@@ -248,9 +256,10 @@ final class Session {
         transaction.decision().noteStatement();
       }
       Plans plans = guard.plans();
+      Plan plan = null;
       SQLException error;
       try {
-        Plan plan = plan(plans, sql);
+        plan = plan(plans, sql);
         kind = plan.analysis().kind();
         try {
           return step.run(plans, plan);
@@ -265,11 +274,11 @@ final class Session {
         }
         if (!repeatable) {
           transaction.fail();
-          throw stop.giveUp();
+          throw giveUp(stop, plans, plan);
         }
         transaction.rollback();
         if (tries == TRIES) {
-          throw stop == Stop.STALE ? disown() : stop.giveUp();
+          throw stop == Stop.STALE ? disown() : giveUp(stop, plans, plan);
         }
         continue;
       }

@@ -1,6 +1,5 @@
 package dev.pmesh.jdbc.internal.guard;
 
-import com.google.common.collect.Sets;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
@@ -321,7 +320,8 @@ final class Transaction {
       String confirm = unconfirmed ? CONFIRM + "; " : "";
       return Deadline.within(
           session,
-          Sets.union(labels.entrySet(), holdings.transfers(gate)),
+          labels.entrySet(),
+          holdings.transfers(gate),
           deadline -> {
             holdings.checkAgain(gate);
             session
@@ -335,7 +335,12 @@ final class Transaction {
           });
     } catch (SQLException | RuntimeException e) {
       try {
-        undo(debts);
+        if (physical.isClosed() && !debts.isEmpty()) {
+          // The error says that the outcome is unknown, so there is nothing to wait for.
+          Arrears.start(session, debts);
+        } else {
+          undo(debts);
+        }
       } catch (SQLException alsoFailed) {
         e.addSuppressed(alsoFailed);
       }
@@ -371,26 +376,33 @@ final class Transaction {
     decision.forget();
     opening = new ArrayList<>();
     boolean broken = physical.isClosed();
-    if (!isUntouched() && !broken) {
-      Queries.run(physical, "ROLLBACK");
-    }
     // A connection that broke by itself left nothing to decide.
-    if (debts.isEmpty() || (broken && !aborted)) {
-      return;
-    }
-    Relabelling relabelling = new Relabelling(session, debts);
+    boolean owes = !debts.isEmpty() && (!broken || aborted);
     try {
-      if (broken) {
-        relabelling.afterRollback();
-      } else {
-        beforeItBegins(relabelling::afterRollback);
+      if (!isUntouched() && !broken) {
+        Queries.run(physical, "ROLLBACK");
+      }
+      if (owes && broken) {
+        new Relabelling(session, debts).afterRollback();
+      } else if (owes) {
+        beforeItBegins(new Relabelling(session, debts)::afterRollback);
       }
     } catch (SQLException e) {
+      if (!owes) {
+        throw e;
+      }
       // A pool skips its other resets after an error, so it must not lend this connection again.
       physical.close();
-      throw new SQLException(
-          "rolled back, but the rows did not take the zone's label: SQLSTATE " + e.getSQLState(),
-          "08007");
+      String cause = ": SQLSTATE " + e.getSQLState();
+      throw Arrears.start(session, debts).await()
+          ? new SQLException("rolled back, but the connection is lost" + cause, "08006")
+          : new SQLException(
+              "rolled back, but the rows have yet to take the zone's label" + cause, "08007");
     }
+  }
+
+  /** Whether its connection is gone, so that the guard's work for it shares the spare one. */
+  boolean isCutOff() throws SQLException {
+    return physical.isClosed();
   }
 }

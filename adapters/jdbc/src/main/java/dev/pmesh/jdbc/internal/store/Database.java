@@ -235,6 +235,10 @@ public final class Database implements AutoCloseable {
     renewToken(-1);
   }
 
+  public boolean isClosed() {
+    return timer.isShutdown();
+  }
+
   @Override
   public void close() {
     ticks.cancel(false);

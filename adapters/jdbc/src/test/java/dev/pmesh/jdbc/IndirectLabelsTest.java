@@ -1,0 +1,141 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.enforcer.Scope;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An absent key, a timeout and a write that did not stand can each tell a secret. */
+class IndirectLabelsTest extends OnDatabase {
+  @BeforeEach
+  void fill() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (1)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE notes SET id = (SELECT 10 + (faith = 'quaker')::int FROM members WHERE id = 1) WHERE id = 1",
+        "UPDATE notes SET id = 10 WHERE id = 1 AND (SELECT faith <> 'quaker' FROM members WHERE id = 1)",
+        "UPDATE notes SET id = 10 + n WHERE id = 2",
+        "UPDATE notes SET id = 10 WHERE id = 2 AND n = 0",
+        "INSERT INTO notes (id) VALUES (2) ON CONFLICT (id) DO UPDATE SET id = 10 + notes.n"
+      })
+  void secretMoveOfARowLabelsTheKeysThatItDidNotChoose(String move) throws SQLException {
+    site.write("INSERT INTO notes (id, n) VALUES (2, 1)", "religion");
+    site.write(move);
+    assertThat(site.labelOf("notes", 10)).contains("religion");
+  }
+
+  @Test
+  void moveThatReadsNoSecretLeavesOtherKeysOpen() throws SQLException {
+    site.write("INSERT INTO notes (id, n) VALUES (2, 1)", "religion");
+    site.write("UPDATE notes SET id = 5 + n WHERE id = 1");
+    site.write("UPDATE notes SET id = 2, body = 'all columns' WHERE id = 2", "religion");
+    site.write(
+        "INSERT INTO notes (id) VALUES (2) ON CONFLICT (id) DO UPDATE SET id = excluded.id, n = excluded.n");
+    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id IN (5, 10)").rows())
+        .containsExactly("5");
+  }
+
+  @Test
+  void timeoutBehindASecretLockHasItsLabel() throws SQLException {
+    String update = "UPDATE notes SET n = 1 WHERE id = 1";
+    site.connection("app").setAutoCommit(false);
+    site.write("SELECT id FROM notes WHERE id = 1 FOR UPDATE");
+    assertThat(labelOfTimeout("ads", update)).isEmpty();
+    site.write("SELECT id FROM notes WHERE id = 1 FOR UPDATE", "religion");
+    assertThat(labelOfTimeout("matcher", update)).contains("religion");
+    assertBlocked(() -> labelOfTimeout("ads", update));
+  }
+
+  @Test
+  void timeoutOfAQueryHasTheLabelOfTheRowsThatSlowedIt() throws SQLException {
+    site.write("UPDATE notes SET n = 100000 WHERE id = 1", "religion");
+    String slow =
+        "SELECT count(*) FROM notes, generate_series(1, n) a, generate_series(1, n) b WHERE id = 1";
+    assertThat(labelOfTimeout("matcher", slow)).contains("religion");
+  }
+
+  @Test
+  void requestToRunAgainHasTheLabelThatRose() throws Exception {
+    site.create("CREATE TABLE t_log (id bigint)");
+    Connection matcher = site.connection("matcher");
+    matcher.setAutoCommit(false);
+    site.ask("matcher", "SELECT count(*) FROM ads_picks");
+    Future<List<String>> copy;
+    try (Connection holder = site.lock("LOCK t_log IN SHARE MODE")) {
+      copy =
+          site.waiting(
+              () -> {
+                try (Scope zone = site.enter("matcher")) {
+                  assertFails(
+                      "40001", () -> Site.run(matcher, "INSERT INTO t_log SELECT id FROM notes"));
+                  return site.zoneLabel();
+                }
+              });
+      site.write("UPDATE notes SET n = 1 WHERE id = 1", "religion");
+    }
+    assertThat(copy.get()).contains("religion");
+  }
+
+  @Test
+  void secretRollbackLabelsItsRowsThoughTheConnectionBreaks() throws Exception {
+    site.write("INSERT INTO notes (id) VALUES (2)");
+    try (BrokenRollback broken = new BrokenRollback(site, "08006")) {
+      broken.holder.rollback();
+      broken.await();
+    }
+    assertThat(site.labelOf("notes", 1)).contains("religion");
+    assertThat(site.labelOf("notes", 2)).isEmpty();
+  }
+
+  @Test
+  void tableThatIsRenamedMeanwhileTakesTheLabelInPlaceOfItsRows() throws Exception {
+    try (BrokenRollback broken = new BrokenRollback(site, "08006")) {
+      Site.run(broken.holder, "ALTER TABLE notes RENAME TO t_notes");
+      broken.holder.commit();
+      broken.await();
+    }
+    assertThat(site.labelOf("t_notes", 1)).contains("religion");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK", "COMMIT"})
+  void endThatFindsItsConnectionBrokenLabelsTheRows(String end) throws SQLException {
+    Connection matcher = site.connection("matcher");
+    matcher.setAutoCommit(false);
+    try (Scope zone = site.enter("matcher")) {
+      Site.run(matcher, "UPDATE notes SET n = 1 WHERE id = 1");
+      Site.run(matcher, "SELECT faith FROM members WHERE id = 1");
+      site.admin(
+          "SELECT pg_terminate_backend(pid, 60000) FROM pg_locks WHERE relation = 'notes'::regclass AND mode = 'RowExclusiveLock'");
+      assertThatThrownBy(() -> Site.run(matcher, end)).isInstanceOf(SQLException.class);
+    }
+    Site.patiently().until(() -> site.labelOf("notes", 1).contains("religion"));
+    assertThat(site.admin("SELECT n FROM notes")).containsExactly("0");
+  }
+
+  private List<String> labelOfTimeout(String service, String sql) throws SQLException {
+    try (Scope zone = site.enter(service);
+        Statement statement = site.connection(service).createStatement()) {
+      statement.setQueryTimeout(1);
+      try {
+        statement.execute(sql);
+      } catch (SQLException e) {
+        assertThat(e.getSQLState()).isEqualTo("57014");
+        return site.zoneLabel();
+      }
+      throw new AssertionError("no timeout");
+    }
+  }
+}
