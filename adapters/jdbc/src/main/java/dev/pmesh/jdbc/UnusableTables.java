@@ -8,8 +8,10 @@ import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Schema;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analyzer;
 import dev.pmesh.sql.Relation;
+import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.UntraceableException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -40,11 +42,15 @@ public final class UnusableTables {
           .formatted(Enrolment.MIGRATION_HISTORIES);
 
   private final Policy policy;
+  private final Access access;
+  private final Schema schema;
   private final Map<List<String>, Table> tables = new HashMap<>();
   private final TreeSet<String> found = new TreeSet<>();
 
-  private UnusableTables(Policy policy) {
+  private UnusableTables(Policy policy, Access access) throws SQLException {
     this.policy = policy;
+    this.access = access;
+    this.schema = new Schema(access.run("SELECT pmesh.at(NULL)").get(0), "");
   }
 
   /**
@@ -66,14 +72,13 @@ public final class UnusableTables {
     String path = access.run("SHOW search_path").get(0);
     access.run("SET search_path = pg_catalog");
     try {
-      return new UnusableTables(policy).examine(operator, access);
+      return new UnusableTables(policy, access).examine(operator);
     } finally {
       access.run("SELECT set_config('search_path', ?, false)", path);
     }
   }
 
-  private List<String> examine(Connection operator, Access access) throws SQLException {
-    Schema schema = new Schema(access.run("SELECT pmesh.at(NULL)").get(0), "");
+  private List<String> examine(Connection operator) throws SQLException {
     for (Map.Entry<String, List<String>> names :
         Queries.list(
             operator,
@@ -85,7 +90,9 @@ public final class UnusableTables {
         }
       }
     }
-    tables.values().forEach(this::examine);
+    for (Table table : tables.values()) {
+      examine(table);
+    }
     List<String> all = new ArrayList<>();
     impure(schema.dependencies().ofDatabase(access))
         .ifPresent(cause -> all.add("no table can be used: " + cause));
@@ -93,13 +100,16 @@ public final class UnusableTables {
     return all;
   }
 
-  private void examine(Table table) {
+  private void examine(Table table) throws SQLException {
     Relation relation = table.relation();
     boolean view = relation.definition() != null;
     Optional<String> unreadable =
-        Optional.ofNullable(relation.unreadable())
-            .or(() -> impure(table.calls(List.of())))
-            .or(() -> view ? untraceable(relation) : Optional.empty());
+        relation.unreadable() != null
+            ? Optional.of(relation.unreadable())
+            : impure(table.calls(List.of()));
+    if (view && unreadable.isEmpty()) {
+      unreadable = untraceable(relation);
+    }
     if (unreadable.isPresent()) {
       found.add(table.name() + " cannot be used: " + unreadable.get());
       return;
@@ -108,8 +118,9 @@ public final class UnusableTables {
       found.add(table.name() + "." + column + " cannot be used: it has a type from an extension");
     }
     if (!view) {
+      Optional<String> impure = impure(table.calls());
       Optional.ofNullable(relation.unwritable())
-          .or(() -> impure(table.calls()))
+          .or(() -> impure)
           .ifPresent(cause -> found.add(table.name() + " cannot be written: " + cause));
     }
     if (table.deleteCascades()) {
@@ -120,7 +131,7 @@ public final class UnusableTables {
     }
   }
 
-  private Optional<String> untraceable(Relation view) {
+  private Optional<String> untraceable(Relation view) throws SQLException {
     Analyzer analyzer =
         new Analyzer(
             (in, name) ->
@@ -128,13 +139,14 @@ public final class UnusableTables {
                     .map(Table::relation),
             policy::isPure);
     try {
-      return impure(
-          analyzer.analyze("SELECT FROM " + view.sqlName()).scans().stream()
-              .flatMap(
-                  scan ->
-                      table(scan.table().schema(), scan.table().name()).stream()
-                          .flatMap(table -> table.calls(scan.columns()).stream()))
-              .toList());
+      Analysis analysis = analyzer.analyze("SELECT FROM " + view.sqlName());
+      List<Call> calls = new ArrayList<>();
+      for (Scan scan : analysis.scans()) {
+        table(scan.table().schema(), scan.table().name())
+            .ifPresent(table -> calls.addAll(table.calls(scan.columns())));
+      }
+      analysis.pureFunctions().forEach(name -> calls.add(new Call(name, "the view", null)));
+      return impure(calls);
     } catch (UntraceableException e) {
       return Optional.ofNullable(e.getMessage());
     }
@@ -144,7 +156,7 @@ public final class UnusableTables {
     return Optional.ofNullable(tables.get(List.of(schema, name)));
   }
 
-  private Optional<String> impure(List<Call> calls) {
-    return Call.refusal(calls, policy).map(Throwable::getMessage);
+  private Optional<String> impure(List<Call> calls) throws SQLException {
+    return schema.refusal(access, calls, policy).map(Throwable::getMessage);
   }
 }

@@ -66,7 +66,14 @@ class FilledColumnsTest extends OnDatabase {
           .contains("filled column x of t_a");
     }
     site.mesh.apply(POLICY.replace("sources:", "pure_functions: [peek]\nsources:"));
-    assertThat(site.ask("ads", "SELECT x FROM t_a").rows()).containsExactly("quaker");
+    assertThatThrownBy(() -> site.ask("ads", "SELECT x FROM t_a"))
+        .hasMessageContaining("peek reads public.members");
+    migrate("CREATE FUNCTION plain(m int) RETURNS text RETURN 'n' || m");
+    renew();
+    migrate("ALTER TABLE t_a ALTER x TYPE text USING plain(x)");
+    assertThatThrownBy(() -> site.ask("ads", "SELECT x FROM t_a")).hasMessageContaining("plain");
+    site.mesh.apply(POLICY.replace("sources:", "pure_functions: [plain]\nsources:"));
+    assertThat(site.ask("ads", "SELECT x FROM t_a").rows()).containsExactly("n1");
   }
 
   @Test

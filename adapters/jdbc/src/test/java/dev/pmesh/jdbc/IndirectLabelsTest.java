@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -13,6 +14,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.jdbc.AutoSave;
 
 /** An absent key, a timeout and a write that did not stand can each tell a secret. */
 class IndirectLabelsTest extends OnDatabase {
@@ -123,6 +126,22 @@ class IndirectLabelsTest extends OnDatabase {
     }
     Site.patiently().until(() -> site.labelOf("notes", 1).contains("religion"));
     assertThat(site.admin("SELECT n FROM notes")).containsExactly("0");
+  }
+
+  @Test
+  void failedWriteUnderTheDriversSavepointsLabelsWhatItUndoes() throws SQLException {
+    PGSimpleDataSource driver = site.plain(Role.SERVICE, "matcher");
+    driver.setAutosave(AutoSave.ALWAYS);
+    try (GuardedDataSource source = new GuardedDataSource(site.mesh.enforcer("matcher"), driver);
+        Scope zone = site.enter("matcher");
+        Connection matcher = source.getConnection()) {
+      matcher.setAutoCommit(false);
+      Site.run(matcher, "UPDATE notes SET n = 1 WHERE id = 1");
+      Site.run(matcher, "SELECT faith FROM members WHERE id = 1");
+      assertFails("23505", () -> Site.run(matcher, "INSERT INTO notes (id) VALUES (1)"));
+    }
+    assertThat(site.admin("SELECT n FROM notes")).containsExactly("0");
+    assertThat(site.labelOf("notes", 1)).contains("religion");
   }
 
   private List<String> labelOfTimeout(String service, String sql) throws SQLException {

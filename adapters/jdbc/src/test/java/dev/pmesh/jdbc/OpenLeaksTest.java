@@ -78,16 +78,6 @@ class OpenLeaksTest extends OnDatabase {
     assertOpen("K24", read.label());
   }
 
-  @Test
-  void functionThatIsWronglyCalledPureDropsNoLabel() throws SQLException {
-    site.admin(
-        "CREATE FUNCTION public.peek() RETURNS text RETURN (SELECT faith FROM public.members WHERE id = 1)");
-    site.mesh.apply("pure_functions: [peek]\n" + Site.POLICY);
-    Site.Answer read = site.write("SELECT peek()");
-    assertThat(read.rows()).containsExactly("quaker");
-    assertOpen("K52", read.label());
-  }
-
   private static void assertOpen(String bug, List<String> label) {
     ExpectedFailure.of(bug, () -> assertThat(label).contains("religion"));
   }

@@ -10,6 +10,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.Site.Answer;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -98,5 +99,33 @@ class PermittedRowsTest extends OnDatabase {
       }
     }
     assertThat(answer.get()).isEqualTo(new Answer(List.of("2"), List.of("clicks", "location")));
+  }
+
+  @Test
+  void lockingReadLocksOnlyItsResultAndComputesNothingFromOtherRows() throws SQLException {
+    site.create("CREATE TABLE t_jobs (id int PRIMARY KEY, owner varchar(9), n int)");
+    site.write("INSERT INTO t_jobs VALUES (1, 'mine', 1), (2, 'other', 1)");
+    site.write("INSERT INTO t_jobs VALUES (3, 'mine', 1), (4, 'mine', 0)", "religion");
+    Connection ads = site.connection("ads");
+    ads.unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+    ads.setAutoCommit(false);
+    for (String sql :
+        List.of(
+            "SELECT id, owner FROM t_jobs WHERE 1 / n = 1 AND owner = 'mine' FOR UPDATE",
+            "SELECT id, owner FROM t_jobs WHERE id BETWEEN 1 AND 4 ORDER BY owner LIMIT 1 FOR SHARE",
+            "SELECT id, a.owner FROM t_jobs a JOIN t_jobs b USING (id) WHERE b.owner = 'mine' FOR UPDATE")) {
+      try (Scope zone = site.enter("ads");
+          Statement statement = ads.createStatement();
+          ResultSet rows = statement.executeQuery(sql)) {
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.getString("owner")).isEqualTo("mine");
+        assertThat(rows.getMetaData().getPrecision(2)).isEqualTo(9);
+        assertThat(rows.next()).isFalse();
+      }
+      assertThat(site.admin("SELECT id FROM t_jobs FOR UPDATE SKIP LOCKED"))
+          .as(sql)
+          .containsExactly("2", "3", "4");
+      ads.rollback();
+    }
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,6 +168,34 @@ class SchemaChangeTest extends OnDatabase {
       connection.rollback();
       site.admin("ALTER TABLE members DROP place");
       assertThat(Site.run(connection, CITY, 1)).containsExactly("Oslo");
+    }
+  }
+
+  @Test
+  void firstUseOfAViewDoesNotWaitForAMigrationThatWaitsForIt() throws Exception {
+    site.admin("CREATE VIEW public.t_ids AS SELECT id FROM public.notes");
+    Connection app = site.connection("app");
+    app.setAutoCommit(false);
+    site.write("SELECT count(*) FROM notes");
+    Future<?> migration = site.waiting(() -> site.admin("ALTER TABLE notes ALTER n SET DEFAULT 1"));
+    assertThat(site.write("SELECT count(*) FROM t_ids").rows()).containsExactly("0");
+    app.rollback();
+    migration.get();
+  }
+
+  @Test
+  void oldSnapshotDoesNotBringBackAViewsFormerDefinition() throws SQLException {
+    site.admin("CREATE VIEW public.t_one AS SELECT 1 AS n");
+    Connection app = site.connection("app");
+    app.setAutoCommit(false);
+    app.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    site.write("SELECT count(*) FROM notes");
+    site.admin("CREATE OR REPLACE VIEW public.t_one AS SELECT 2 AS n");
+    try (Scope zone = site.enter("app");
+        Connection other = site.source("app").getConnection()) {
+      Site.run(other, "SELECT count(*) FROM notes");
+      Site.run(app, "SELECT count(*) FROM members");
+      assertThat(Site.run(app, "SELECT n FROM t_one")).containsExactly("2");
     }
   }
 }

@@ -59,6 +59,9 @@ class SchemaListTest extends OnDatabase {
     }
     assertAllRefused();
     site.mesh.apply(VOUCHING);
+    assertRefused("SELECT id FROM t_0", "function peek", "reads public.members");
+    assertThat(String.join("\n", unusable())).contains("t_0 cannot be used: function peek");
+    create("CREATE OR REPLACE FUNCTION peek(m int) RETURNS text IMMUTABLE RETURN 'none'");
     assertThat(unusable()).isEmpty();
     for (int i = 0; i < HIDING_PLACES.size(); i++) {
       site.write("INSERT INTO t_" + i + " (id) VALUES (1)");

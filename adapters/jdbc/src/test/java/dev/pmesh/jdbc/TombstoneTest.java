@@ -4,8 +4,10 @@ import static java.sql.Connection.TRANSACTION_READ_COMMITTED;
 import static java.sql.Connection.TRANSACTION_REPEATABLE_READ;
 import static java.sql.Connection.TRANSACTION_SERIALIZABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -83,8 +85,11 @@ class TombstoneTest extends OnDatabase {
       holder.setAutoCommit(false);
       Site.run(holder, "LOCK TABLE pmesh.tombstones");
       promptly(site.connection("app"), "INSERT INTO notes (id) VALUES (1)");
-      assertFails(
-          "57014", () -> promptly(site.connection("app"), "INSERT INTO ads_picks VALUES (1)", 1));
+      // The timeout's label is behind the same lock.
+      assertThatThrownBy(
+              () -> promptly(site.connection("app"), "INSERT INTO ads_picks VALUES (1)", 1))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("57014");
     }
   }
 

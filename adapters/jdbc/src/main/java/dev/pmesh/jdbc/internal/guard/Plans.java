@@ -116,13 +116,14 @@ final class Plans {
     return calls.isEmpty() ? Optional.empty() : Call.refusal(calls, gate.policy());
   }
 
-  /** Refuses calls that the policy does not allow. */
-  void requirePure(List<Call> calls) {
-    refusal(calls)
-        .ifPresent(
-            refused -> {
-              throw refused;
-            });
+  /** Refuses calls that the policy does not allow, or is wrong to allow. */
+  void requirePure(Access access, List<Call> calls) throws SQLException {
+    if (!calls.isEmpty()) {
+      Optional<UntraceableException> refusal = schema.refusal(access, calls, gate.policy());
+      if (refusal.isPresent()) {
+        throw refusal.get();
+      }
+    }
   }
 
   Plan analyze(String sql, Access access) throws SQLException {
@@ -166,7 +167,7 @@ final class Plans {
             ? new ReadPlan(analysis, footprint, stamp)
             : new WritePlan(analysis, footprint, stamp, whole(access, write.table()), target);
     List<Call> calls = calls(plan, access);
-    requirePure(calls);
+    requirePure(access, calls);
     Entry entry = new Entry(plan, calls);
     plans.put(sql, entry);
     return use(sql, entry);

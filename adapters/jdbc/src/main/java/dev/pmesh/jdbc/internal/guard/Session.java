@@ -336,10 +336,15 @@ final class Session {
   private Plan plan(Plans plans, String sql) throws SQLException {
     Plan cached = plans.cached(sql);
     try {
-      return cached != null ? cached : plans.analyze(sql, access());
+      return cached != null ? cached : plans.analyze(sql, forLookups());
     } catch (UntraceableException e) {
       throw refused(plans, e);
     }
+  }
+
+  private Access forLookups() throws SQLException {
+    boolean open = !guard.isStandby() && !transaction.isUntouched() && !transaction.hasFailed();
+    return open ? access().beside(own()) : access();
   }
 
   /** Call before the server reads these values, which runs the checks of their types. */
@@ -347,7 +352,8 @@ final class Session {
     List<String> types = parameters.namedTypes();
     try {
       for (int i = 0; i < types.size(); i++) {
-        plans.requirePure(plans.schema().dependencies().ofTypeNamed(access(), types.get(i)));
+        plans.requirePure(
+            access(), plans.schema().dependencies().ofTypeNamed(access(), types.get(i)));
       }
     } catch (UntraceableException e) {
       throw refused(plans, e);

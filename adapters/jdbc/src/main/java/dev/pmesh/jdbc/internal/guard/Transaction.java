@@ -276,7 +276,11 @@ final class Transaction {
       reject();
       // A driver that saves before each statement has now undone only that one.
       if (driver.getTransactionState() == TransactionState.OPEN) {
-        physical.close();
+        try {
+          rollback();
+        } finally {
+          physical.close();
+        }
       }
     }
   }

@@ -5,6 +5,7 @@ import dev.pmesh.jdbc.internal.store.Queries.RowMapper;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A way to run the mesh's own statements on the primary, outside any caller's transaction. */
@@ -40,6 +41,32 @@ public interface Access {
       @Override
       public int timeoutSeconds() {
         return seconds;
+      }
+    };
+  }
+
+  /** The caller's open transaction, if a statement here may wait for one that waits for that. */
+  default Optional<Access> caller() {
+    return Optional.empty();
+  }
+
+  /** The same way, beside a caller's open transaction. */
+  default Access beside(Access transaction) {
+    Access way = this;
+    return new Access() {
+      @Override
+      public <T> T call(Task<T> task) throws SQLException {
+        return way.call(task);
+      }
+
+      @Override
+      public int timeoutSeconds() {
+        return way.timeoutSeconds();
+      }
+
+      @Override
+      public Optional<Access> caller() {
+        return Optional.of(transaction.within(timeoutSeconds()));
       }
     };
   }

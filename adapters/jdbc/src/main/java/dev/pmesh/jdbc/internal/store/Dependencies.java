@@ -41,7 +41,7 @@ public final class Dependencies {
       """;
 
   private static final int MAX_TYPE_NAMES = 1_000;
-  private static final long FIRST_USER_ID = 16_384;
+  static final long FIRST_USER_ID = 16_384;
   private static final Node DATABASE = new Node("database", 0);
 
   private final String stamp;
@@ -115,7 +115,7 @@ public final class Dependencies {
     return calls;
   }
 
-  private List<Call> ofTypes(Access access, List<String> ids, String caller) throws SQLException {
+  List<Call> ofTypes(Access access, List<String> ids, String caller) throws SQLException {
     List<Node> types =
         ids.stream()
             .map(id -> new Node("type", Long.parseLong(id)))

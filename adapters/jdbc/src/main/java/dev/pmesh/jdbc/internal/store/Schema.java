@@ -3,6 +3,8 @@ package dev.pmesh.jdbc.internal.store;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.sql.UntraceableException;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
@@ -15,11 +17,22 @@ import java.util.function.Consumer;
  */
 public final class Schema {
   private static final String RELATION = Queries.resource(Schema.class, "relation.sql");
+
+  /** By the version of its rule, as a transaction's snapshot may show one that is replaced. */
+  private static final String DEFINITIONS =
+      """
+      SELECT coalesce(jsonb_object_agg(r.oid || '/' || r.xmin, pg_get_viewdef(c.oid)), '{}')
+      FROM pg_class c JOIN pg_rewrite r ON ev_class = c.oid AND rulename = '_RETURN'
+      WHERE pmesh.at(NULL) = ? AND relname = ANY (?::name[]) AND relkind = 'v'
+        AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = ?::name)
+      """;
+
   private static final int MAX_TABLES = 30_000;
 
   private final String stamp;
   private final String database;
   private final Dependencies dependencies;
+  private final Purity purity;
   private final Consumer<Renamings.Alias> onAlias;
   private final Cache<List<String>, Table> tables =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TABLES).build();
@@ -35,6 +48,7 @@ public final class Schema {
     this.stamp = stamp;
     this.database = database;
     this.dependencies = new Dependencies(stamp);
+    this.purity = new Purity(dependencies, stamp);
   }
 
   public String stamp() {
@@ -53,6 +67,13 @@ public final class Schema {
 
   public Dependencies dependencies() {
     return dependencies;
+  }
+
+  /** The refusal for a call that the policy does not name as pure, or that is not. */
+  public Optional<UntraceableException> refusal(Access access, List<Call> calls, Policy policy)
+      throws SQLException {
+    Optional<UntraceableException> unnamed = Call.refusal(calls, policy);
+    return unnamed.isPresent() ? unnamed : purity.refusal(access, calls);
   }
 
   public Optional<Table> find(Access access, String schema, String name) throws SQLException {
@@ -74,12 +95,18 @@ public final class Schema {
   /** Asks the server for those of these tables and views that exist. */
   @CanIgnoreReturnValue
   public List<Table> fetch(Access access, String schema, List<String> names) throws SQLException {
+    String[] wanted = names.toArray(String[]::new);
+    // Printing a view locks its tables. Only a transaction that has them can pass a migration.
+    Optional<Access> caller = access.caller();
+    String definitions =
+        caller.isEmpty() ? "{}" : caller.get().run(DEFINITIONS, stamp, wanted, schema).get(0);
     List<Table> found =
         access.list(
             RELATION,
             row -> new Table(schema, row.getString("relname"), row),
+            definitions,
             stamp,
-            names.toArray(String[]::new),
+            wanted,
             schema);
     dependencies.resolve(access, found.stream().filter(table -> !table.isPlain()).toList());
     for (Table table : found) {

@@ -3,7 +3,8 @@
 SELECT
   c.oid::int8, relname, t.id, t.key, t.names, t.high_water, t.floor, t.doubt,
   CASE WHEN relkind = 'v' AND relnamespace <> 'pg_catalog'::regnamespace
-    THEN pg_get_viewdef(c.oid) END AS definition,
+    THEN coalesce((SELECT ?::jsonb ->> (r.oid || '/' || r.xmin) FROM pg_rewrite r
+      WHERE ev_class = c.oid AND rulename = '_RETURN'), pg_get_viewdef(c.oid)) END AS definition,
   a.names AS columns, a.types, a.exact, a.enumerated,
   ARRAY(SELECT ARRAY[key, former #>> '{}'] FROM jsonb_each(t.columns),
     jsonb_array_elements(value) former WHERE jsonb_typeof(former) = 'string') AS former_names,

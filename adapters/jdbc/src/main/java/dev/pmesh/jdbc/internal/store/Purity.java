@@ -1,0 +1,158 @@
+package dev.pmesh.jdbc.internal.store;
+
+import dev.pmesh.sql.Relation;
+import dev.pmesh.sql.UntraceableException;
+import dev.pmesh.sql.syntax.Vocabulary;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tests a policy's word that functions are pure against one schema. It reads each function, and all
+ * that this may call. A name in a body stands for all that have it, as the search path is unknown.
+ */
+final class Purity {
+  private static final String FUNCTIONS = Queries.resource(Purity.class, "functions.sql");
+  private static final String TYPES =
+      "SELECT oid FROM pg_type WHERE oid >= 16384 AND (typname = ANY (?::name[]) OR oid = ANY (?::text[]::oid[]))";
+  private static final String RELATIONS = "SELECT 1 FROM pg_class WHERE relname = ?::name";
+
+  /** Built-in functions that run a query, or reach files, statistics, sequences or settings. */
+  private static final Pattern REACHES_OUT =
+      Pattern.compile(
+          ".*_to_xml.*|ts_stat.*|ts(query)?_rewrite.*|(be_)?lo(_.*|read|write)|(curr|last|set)val.*"
+              + "|set_config.*|pg_(?!typeof|column_size|size_|input_|client_encoding|sleep).*");
+
+  /** PostgreSQL's own extensions whose functions read no rows, though some are not immutable. */
+  private static final Set<String> HARMLESS_EXTENSIONS =
+      Vocabulary.words("citext fuzzystrmatch hstore ltree pg_trgm pgcrypto unaccent uuid-ossp");
+
+  private final Dependencies dependencies;
+  private final String stamp;
+  private final Map<String, Optional<String>> flaws = new ConcurrentHashMap<>();
+
+  /** From a row of {@code functions.sql}. */
+  private record Function(
+      long id,
+      String name,
+      String language,
+      boolean immutable,
+      @Nullable String extension,
+      String symbol,
+      @Nullable String text,
+      List<String> parts,
+      List<String> types) {}
+
+  Purity(Dependencies dependencies, String stamp) {
+    this.dependencies = dependencies;
+    this.stamp = stamp;
+  }
+
+  /** The refusal for a function among these that is not seen to be pure. */
+  Optional<UntraceableException> refusal(Access access, Collection<Call> calls)
+      throws SQLException {
+    for (String function : calls.stream().map(Call::function).distinct().sorted().toList()) {
+      Optional<String> flaw = flaws.get(function);
+      if (flaw == null) {
+        flaw = search(access, function);
+        flaws.put(function, flaw);
+      }
+      if (flaw.isPresent()) {
+        return Optional.of(
+            UntraceableException.unsupported(
+                "function " + function, "pure_functions names it, but " + flaw.get()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> search(Access access, String name) throws SQLException {
+    Deque<Function> pending = new ArrayDeque<>(find(access, List.of(name), Set.of(), Set.of()));
+    Set<Long> seen = new HashSet<>();
+    for (Function next = pending.poll(); next != null; next = pending.poll()) {
+      String flaw = seen.add(next.id) ? examine(access, next, pending) : null;
+      if (flaw != null) {
+        return Optional.of(next.name + " " + flaw);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Gives what is wrong with the function itself, or else adds those that it may call. */
+  private @Nullable String examine(Access access, Function function, Deque<Function> pending)
+      throws SQLException {
+    if (REACHES_OUT.matcher(function.symbol).matches()) {
+      return "reads more than its arguments";
+    } else if (function.id < Dependencies.FIRST_USER_ID
+        || HARMLESS_EXTENSIONS.contains(Objects.toString(function.extension))) {
+      return null;
+    } else if (function.language.equals("c") && !function.immutable) {
+      return "is written in C and is not immutable";
+    } else if (!Set.of("internal", "c", "sql", "plpgsql").contains(function.language)) {
+      return "is written in " + function.language + ", which the guard cannot read";
+    } else if (function.text == null) {
+      return "uses a table";
+    }
+    FunctionBody body;
+    try {
+      body = new FunctionBody(function.text);
+    } catch (UntraceableException e) {
+      return "has a body that the guard cannot read";
+    }
+    if (!body.commands.isEmpty()) {
+      return "uses the word " + body.commands.iterator().next();
+    }
+    for (String relation : body.relations) {
+      // Outside the scope of its WITH clause, the name would be the table's.
+      if (!body.queries.contains(relation) || !access.run(RELATIONS, relation).isEmpty()) {
+        return "reads " + relation;
+      }
+    }
+    Set<String> named = new HashSet<>(function.parts);
+    List<String> types = access.run(TYPES, array(body.names), array(function.types));
+    dependencies.ofTypes(access, types, "").forEach(call -> named.add(call.function()));
+    for (Function called : find(access, named, body.calls, body.operators)) {
+      // The guard's own are on no search path.
+      if (!called.name.startsWith("pmesh.") || body.names.contains("pmesh")) {
+        pending.add(called);
+      }
+    }
+    return null;
+  }
+
+  /** Functions by the names that a policy gives them, by names in any schema, and by operators. */
+  private List<Function> find(
+      Access access, Collection<String> named, Set<String> unqualified, Set<String> operators)
+      throws SQLException {
+    return access.list(
+        FUNCTIONS, Purity::function, stamp, array(named), array(unqualified), array(operators));
+  }
+
+  private static Function function(ResultSet row) throws SQLException {
+    return new Function(
+        row.getLong("oid"),
+        Relation.displayName(row.getString("nspname"), row.getString("proname")),
+        row.getString("lanname"),
+        row.getBoolean("immutable"),
+        row.getString("extname"),
+        row.getString("symbol"),
+        row.getString("text"),
+        List.of((String[]) row.getArray("parts").getArray()),
+        List.of((String[]) row.getArray("types").getArray()));
+  }
+
+  private static String[] array(Collection<String> texts) {
+    return texts.toArray(String[]::new);
+  }
+}
