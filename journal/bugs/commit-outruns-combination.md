@@ -8,8 +8,7 @@
 
 **Fix.** The rows' whole labels are kept in flight too, and checked after the last wait.
 
-**Left.** An enforcer keeps in flight only what its service may hold. A blind upsert onto a row whose label the service may not hold is checked just before the commit,
-but does not hold up the acknowledgement. Reads of that row are still checked.
+**Left.** A row whose label the service may not hold: see [blind-upsert-outruns-fence](blind-upsert-outruns-fence.md).
 
 **Cost.** A commit to a table with purposes counts one more flow for each row label that differs from the writer's.
 

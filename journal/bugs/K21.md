@@ -1,0 +1,21 @@
+# K21
+
+**Found by** the authors of the guard, and listed as a limit.
+
+**How it showed.** An update timed out behind a lock that a zone with religion held, and the error was public. So was the timeout of a query that a secret
+row had slowed, and the guard's own 40001 for an input whose label rose.
+
+**Cause.** 57014 was among the errors that are about no row, and the guard's own stops bypassed the labelling of errors.
+
+**Fix.** A timeout or cancellation of a write, a locking read or a commit is labelled as a conflict, and so is that 40001. The timeout of another query
+has the high-water labels, like any error. A cancelled statement is never run again: if its label cannot be read, it is refused.
+
+**Cost.** One to three more queries after a timeout. A service that may not see the table's labels is blocked in place of the timeout.
+`TombstoneTest` locks the guard's own table to force a timeout, and now expects the refusal that names 57014.
+
+**Still open.** How long a statement waits is timing, and no label can be on it. A holder that reads a secret after it has locked, and then keeps the lock
+or not, makes no further call that the guard could label. The only label that covers it is that of all which any client may come to read.
+A 40001 for a new stamp may come from any table's floor, so it would need one label for the whole database.
+
+**Test.** `IndirectLabelsTest`: `timeoutBehindASecretLockHasItsLabel`, `timeoutOfAQueryHasTheLabelOfTheRowsThatSlowedIt` and `requestToRunAgainHasTheLabelThatRose`.
+Each failed without the fix. `OpenLeaksTest.timeoutHasWhatTheLocksHolderReadAfterLocking` shows the rest.

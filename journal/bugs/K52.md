@@ -1,0 +1,21 @@
+# K52
+
+**Found by** the authors of the guard, and listed as a limit.
+
+**How it showed.** With `pure_functions: [peek]`, `SELECT peek()` gave a member's faith as public.
+
+**Cause.** Nothing tested the policy's word, and a name covers every function that has it, also one that is replaced later.
+
+**Fix.** `Purity` reads each named function at its first use after a change of the schema, and follows the functions, operators, types, defaults and
+aggregates that it names. A table in a `FROM` clause, a word such as `EXECUTE` or `UPDATE`, a built-in function that reaches out, and a language that it cannot
+read each refuse the statement. `pmesh doctor` lists the tables and views that this stops.
+
+**Not taken.** `pg_depend` knows only parsed bodies, and `IMMUTABLE` is a mere claim. Labelling the result with the tables that it reads would need the whole analysis for PL/pgSQL.
+Looking the body's names up among the tables would miss one that is made later, as `CREATE TABLE` leaves the stamp alone.
+
+**Still trusted.** An immutable function in C. And a function that filled a column is judged as it is now, not as it was then.
+
+**Cost.** A few queries at a function's first use. A pure function is refused if it reads a constant table, is in another language, or has a variable
+named like one of those words. Two tests that named a function which reads a faith as pure, and expected its result, now expect the refusal and use a pure one.
+
+**Test.** `PureFunctionsTest`, with 17 ways to read and 7 pure bodies. Its first case is the former expected failure; the others were not run without the fix.
