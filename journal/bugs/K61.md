@@ -16,6 +16,6 @@ An insert floors the table at what it and its namesakes have lost, tombstones in
 **Left.** A table that is dropped, made again and filled only through guards starts with no label. None of the old rows can be read from it. If the control plane and the database both went back, nothing is left that knows the later labels.
 
 **Cost.** A truncated table stays under its high-water label until corrected. Each guarded insert and delete evaluates one condition, and enrolment sends two more commands for each table. Neither was measured.
-A database in format 1 gets the triggers at `sql close`. See also [enrol-stops-old-writers](enrol-stops-old-writers.md).
+An upgraded database gets the triggers at `sql close`. See also [enrol-stops-old-writers](enrol-stops-old-writers.md).
 
 **Test.** In `RestoredTablesTest`, from `rowsThatASuperuserCopiesBackIntoAnEnrolledTableKeepTheirLabels` to `anOperatorsDeleteAndAnAnnouncedLoadLeaveOtherRowsOpen`. With no trigger, those that copy rows back after a truncation, delete or drop found no block, and nor did that of the truncated key.

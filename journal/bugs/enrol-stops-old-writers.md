@@ -6,8 +6,12 @@ Found by an independent tester (a model).
 
 **Cause.** The fix of [K61](K61.md) took those guards for format 1, which they are not.
 
-**Fix.** The trigger is marked as internal in `pg_trigger`, and all guards pass over those. Adding it only at `sql close` would have left tables unwatched until then.
+**Fix.** A database that an earlier release enrolled gets the triggers at `sql close`, which refuses while an earlier guard is connected. Guards tell their age by the key of their advisory lock.
+`doctor` fails until then, and for each table whose trigger is missing later.
 
-**Cost.** It writes PostgreSQL's catalog directly. Dumps leave the trigger out, so after a restore it is missing until `sql enrol`, and `doctor` does not say so.
+**What was wrong on the way.** The first fix marked the trigger as internal with an `UPDATE` of `pg_trigger`. PostgreSQL does not support that, dumps left the trigger out, and `doctor` did not notice.
+No supported statement makes an internal trigger with a function of one's own, and earlier guards refuse rules and row security too.
 
-**Test.** `RestoredTablesTest.noTableHasATriggerThatAnEarlierGuardWouldRefuse`. It was not run without the fix. The finder's script now passes.
+**Cost.** Between `sql enrol` and `sql close`, a truncation or reload loses labels as it does under release 0.1. Earlier guards cannot write a database that is new or closed. Dropping `pmesh_label` takes `CASCADE`.
+
+**Test.** `EnrolledSampleTest.tablesGetTheirTriggersOnlyOnceEarlierGuardsAreGone`, and in `RestoredTablesTest`, `aDumpHasTheTriggers` and `enrolmentGivesATableTheCommentAndTheTriggerThatItLacks`.

@@ -9,8 +9,9 @@ import java.sql.SQLException;
 import java.util.List;
 
 /**
- * The last step of an upgrade from format 1, whose guards the server cannot tell from clients that
- * have none. It turns both away. A database that was first enrolled later is closed from the start.
+ * The last step of an upgrade. It turns away clients with no guard, and guards of format 1, which
+ * the server cannot tell from those. It also adds the triggers beside which no earlier guard
+ * writes. A database that was first enrolled later is closed from the start.
  */
 public final class Closing {
   /** A guard takes its role as soon as it has connected. */
@@ -21,6 +22,8 @@ public final class Closing {
       WHERE NOT rolsuper AND pg_has_role(r.oid, 'pmesh_guard', 'USAGE')
         AND backend_start < now() - interval '1 s'
         AND pid NOT IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND objid = ?::oid)
+        OR datname = current_database()
+        AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND objid = ?::oid)
       ORDER BY 1
       """;
 
@@ -49,7 +52,7 @@ public final class Closing {
   public static void close(Connection operator) throws SQLException {
     Access access = Access.on(operator);
     Installation.read(access);
-    List<String> clients = Queries.run(operator, UNMARKED, GuardRole.MARK);
+    List<String> clients = Queries.run(operator, UNMARKED, GuardRole.MARK, GuardRole.EARLIER_MARK);
     if (!clients.isEmpty()) {
       throw new SQLException(
           "these clients have an earlier guard or none, so upgrade or stop them first: "
@@ -64,6 +67,8 @@ public final class Closing {
       impatiently(operator, FORGET_FORMAT_1);
     }
     Roles.stopInheritance(operator);
+    Triggers.allow(operator);
+    Triggers.complete(operator);
   }
 
   private static String closeTable(String oid) {

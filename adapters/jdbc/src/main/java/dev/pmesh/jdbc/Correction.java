@@ -78,6 +78,8 @@ public final class Correction {
         () -> {
           // Nothing may join a label between the census and the update.
           Queries.run(operator, "LOCK TABLE " + table.relation().sqlName());
+          // No label rises, so the trigger need not scan the table.
+          Queries.run(operator, "SET LOCAL pmesh.loading = on");
           long changed = 0;
           for (Place place : places(table, keys != null)) {
             changed += correct(name, place, keys, approved);

@@ -108,6 +108,10 @@ public final class DatabaseCheck {
       open = unguarded.problemThrough(clients.get(i));
     }
     open.ifPresent(problems::add);
+    // Both would ask for the database to be closed.
+    if (open.isEmpty() || Triggers.areAllowed(operator)) {
+      Triggers.problem(operator).ifPresent(problems::add);
+    }
     problems.addAll(MisspeltSources.find(operator, policy));
     return problems;
   }

@@ -182,13 +182,12 @@ public final class Enrolment {
    * Brings a database that an earlier release enrolled up to date, as {@link #enrol} also does. Its
    * guards go on working until it is {@linkplain Closing closed}.
    *
-   * @return whether it was in format 1, and so has to be closed
+   * @return whether it was out of date, and has yet to be closed
    */
   @CanIgnoreReturnValue
   public static boolean migrate(Connection operator) throws SQLException {
-    boolean wasFormatOne = Scripts.migrate(operator);
-    Scripts.addFunctions(operator);
-    return wasFormatOne;
+    boolean changed = Scripts.migrate(operator) || Scripts.addFunctions(operator);
+    return changed && !Triggers.areAllowed(operator);
   }
 
   private static void prepare(Connection operator, String name) throws SQLException {

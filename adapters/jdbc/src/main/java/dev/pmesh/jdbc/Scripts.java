@@ -53,12 +53,9 @@ final class Scripts {
       FROM pmesh.tables JOIN pg_class c ON c.oid = rel WHERE relacl IS NULL""";
 
   /** What a table lacks if an earlier release enrolled it, or a restore left a part out. */
-  private static final String MISSING_FROM_TABLES =
+  private static final String MISSING_PASSPORTS =
       """
-      SELECT format('SELECT pmesh.watch(%s)', c.oid) FROM pmesh.tables JOIN pg_class c ON c.oid = rel
-      WHERE NOT EXISTS (SELECT FROM pmesh.state WHERE version = 1) AND NOT EXISTS (
-        SELECT FROM pg_trigger WHERE tgrelid = rel AND tgname = 'pmesh_bypass' AND tgenabled = 'A')
-      UNION ALL SELECT format(
+      SELECT format(
         'SELECT pmesh.write_passport(rel, names, columns) FROM pmesh.tables WHERE id = %s', id)
       FROM pmesh.tables WHERE pmesh.passport(rel) -> 'databases' IS NULL""";
 
@@ -70,6 +67,7 @@ final class Scripts {
         operator,
         () -> {
           run(operator, FORMAT);
+          Triggers.allow(operator);
           return Queries.run(
               operator, "INSERT INTO pmesh.state VALUES (?, ?)", Installation.VERSION, name);
         });
@@ -90,9 +88,10 @@ final class Scripts {
     return true;
   }
 
-  /** Gives a schema of this format the functions that later builds added to it. */
-  static void addFunctions(Connection operator) throws SQLException {
-    if (Installation.lacksFunctions(Access.on(operator))) {
+  /** Gives a schema of this format the functions that later builds added, if it lacks any. */
+  static boolean addFunctions(Connection operator) throws SQLException {
+    boolean lacking = Installation.lacksFunctions(Access.on(operator));
+    if (lacking) {
       Queries.inTransaction(
           operator,
           () -> {
@@ -101,6 +100,7 @@ final class Scripts {
             return Queries.run(operator, "SELECT pmesh.new_epoch()");
           });
     }
+    return lacking;
   }
 
   /** Gives the schema back the triggers and grants that a restore left out. */
@@ -133,9 +133,10 @@ final class Scripts {
     }
     for (List<String> some :
         Lists.partition(
-            Queries.run(operator, MISSING_FROM_TABLES), Enrolment.TABLES_PER_TRANSACTION)) {
+            Queries.run(operator, MISSING_PASSPORTS), Enrolment.TABLES_PER_TRANSACTION)) {
       Closing.impatiently(operator, String.join(";", some));
     }
+    Triggers.complete(operator);
   }
 
   @CanIgnoreReturnValue

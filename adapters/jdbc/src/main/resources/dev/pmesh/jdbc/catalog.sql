@@ -86,7 +86,7 @@ BEGIN
   END IF;
   PERFORM pmesh.admit(target, CASE WHEN has_rows THEN '*' ELSE '-' END);
   IF label <> '*' THEN
-    UPDATE pmesh.tables SET high_water = pmesh.merge(high_water, label) WHERE rel = target;
+    PERFORM pmesh.bring(target, label);
   END IF;
   IF has_rows OR came_labelled THEN
     PERFORM pmesh.inherit(target, came_labelled, passport);

@@ -11,6 +11,18 @@ CREATE TABLE IF NOT EXISTS pmesh.absent (
 
 CREATE INDEX IF NOT EXISTS tables_names ON pmesh.tables USING gin (names) WITH (fastupdate = off);
 
+-- The keys of tables whose high-water label rose here alone. The control plane may lack some of it,
+-- so a guard announces each label that it writes there.
+CREATE TABLE IF NOT EXISTS pmesh.brought (table_key text PRIMARY KEY);
+
+-- Raises a high-water label for rows that no guard wrote.
+CREATE OR REPLACE FUNCTION pmesh.bring(target regclass, label text) RETURNS void LANGUAGE sql AS $$
+  WITH raised AS (
+    UPDATE pmesh.tables SET high_water = pmesh.merge(high_water, label)
+    WHERE rel = target AND NOT pmesh.covers(high_water, label) RETURNING key)
+  INSERT INTO pmesh.brought SELECT key FROM raised
+  WHERE NOT pmesh.covers('-,*', label) ON CONFLICT DO NOTHING $$;
+
 -- The columns that are not as they were enrolled.
 CREATE OR REPLACE FUNCTION pmesh.changed(columns jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE AS $$
   SELECT coalesce(jsonb_object_agg(key, value), '{}') FROM jsonb_each(columns) WHERE value <> '[]' $$;
@@ -107,9 +119,8 @@ BEGIN
     WHERE names && wanted AND rel <> target
     UNION ALL SELECT wanted, passport -> 'columns', '-' WHERE passport IS NOT NULL
   LOOP
-    UPDATE pmesh.tables SET
-      floor = pmesh.merge(floor, past.label), high_water = pmesh.merge(high_water, past.label)
-    WHERE rel = target;
+    UPDATE pmesh.tables SET floor = pmesh.merge(floor, past.label) WHERE rel = target;
+    PERFORM pmesh.bring(target, past.label);
     UPDATE pmesh.tables t SET
       names = names || ARRAY(SELECT unnest(past.names) EXCEPT SELECT unnest(t.names)),
       columns = pmesh.with_past(columns, past.columns)

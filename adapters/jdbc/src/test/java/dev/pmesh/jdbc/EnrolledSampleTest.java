@@ -171,6 +171,33 @@ class EnrolledSampleTest extends OnDatabase {
     }
   }
 
+  @Test
+  void tablesGetTheirTriggersOnlyOnceEarlierGuardsAreGone() throws IOException, SQLException {
+    restore(2);
+    // What keeps an earlier guard from writing a table.
+    String triggers =
+        "SELECT FROM pg_trigger JOIN pmesh.tables ON rel = tgrelid AND NOT tgisinternal";
+    try (Connection old = server.plain(database, Role.SERVICE, "app").getConnection()) {
+      Site.run(old, "SET ROLE pmesh_guard");
+      Site.run(old, "SELECT pg_advisory_lock_shared(1886217587)");
+      assertThat(Enrolment.migrate(operator)).isTrue();
+      Site.run(operator, "CREATE TABLE t_new (id int PRIMARY KEY)");
+      migrate();
+      assertThatThrownBy(() -> Closing.close(operator)).hasMessageContaining("service:app from");
+      assertThat(Site.run(operator, triggers)).isEmpty();
+      assertThat(DatabaseCheck.problems(operator, site.mesh.policy()))
+          .singleElement()
+          .asString()
+          .contains("pmesh sql close");
+    }
+    ask("app", "INSERT INTO notes (id) VALUES (9)");
+    await().untilAsserted(this::closeBesideAGuard);
+    assertThat(Site.run(operator, triggers))
+        .hasSameSizeAs(Site.run(operator, "SELECT FROM pmesh.tables"));
+    assertThat(DatabaseCheck.problems(operator, site.mesh.policy())).isEmpty();
+    assertThat(ask("app", "INSERT INTO t_likes VALUES (7, 'a')").rows()).containsExactly("1");
+  }
+
   private void closeBesideAGuard() throws SQLException {
     try (var source = source("app");
         Connection connection = source.getConnection();

@@ -160,7 +160,9 @@ class RestoredTablesTest extends OnDatabase {
   @Test
   void enrolmentGivesATableTheCommentAndTheTriggerThatItLacks() throws Exception {
     site.admin("COMMENT ON COLUMN notes.pmesh_label IS NULL; DROP TRIGGER pmesh_bypass ON notes");
+    assertThat(problems()).anyMatch(problem -> problem.matches(".*pmesh_bypass.* on notes,.*"));
     site.create("SELECT");
+    assertThat(problems()).noneMatch(problem -> problem.contains("pmesh_bypass"));
     assertThat(site.admin("SELECT pmesh.passport('notes') -> 'databases' ->> 0"))
         .containsExactly(site.database);
     site.write(RAISE, "religion");
@@ -263,14 +265,75 @@ class RestoredTablesTest extends OnDatabase {
     site.write("DELETE FROM notes WHERE id IN (SELECT id FROM members WHERE faith <> 'quaker')");
     site.create("CREATE TABLE t_notes (id int PRIMARY KEY)");
     site.admin("INSERT INTO t_notes SELECT id, pmesh_label FROM notes");
+    site.admin("INSERT INTO t_open SELECT 2, pmesh_label FROM t_open");
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM t_notes"));
+    assertThat(site.ask("ads", "SELECT id FROM t_open").rows()).hasSize(2);
+  }
+
+  @Test
+  void rowsFromElsewhereKeepTheLabelsOfTheKeysThatTheyLack() throws Exception {
+    site.write("DELETE FROM notes WHERE id = 1", "religion");
+    site.create("CREATE TABLE t_notes (id int PRIMARY KEY)");
+    site.admin("INSERT INTO t_notes SELECT id, pmesh_label FROM notes");
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM t_notes WHERE id = 1"));
+  }
+
+  @Test
+  void aTableThatIsOnlyLoadedBesideAnotherOrRefersToItStaysOpen() throws Exception {
+    site.create("CREATE TABLE t_notes (id int PRIMARY KEY REFERENCES notes)");
+    site.write("DELETE FROM notes WHERE id = 1", "religion");
+    site.admin("INSERT INTO t_notes VALUES (2, '-')");
+    assertThat(site.ask("ads", "SELECT id FROM t_notes").rows()).hasSize(1);
+    dump("-tnotes", "-tt_open", "--data-only");
+    site.admin("DELETE FROM t_open; DELETE FROM t_notes; DELETE FROM notes");
+    restore("-e", "--single-transaction");
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+  }
+
+  /** Nothing in such a dump tells of the table that it is from. */
+  @Test
+  void rowsThatComeThroughAFileKeepTheLabelOfTheirWholeTable() throws Exception {
+    site.write("DELETE FROM notes WHERE id IN (SELECT id FROM members WHERE faith <> 'quaker')");
+    site.create("CREATE TABLE t_notes (id int PRIMARY KEY)");
+    for (String row : site.admin("SELECT format('(%s, %L)', id, pmesh_label) FROM notes")) {
+      site.admin("INSERT INTO t_notes VALUES " + row);
+    }
     List<String> label = site.ask("app", "SELECT id FROM t_notes").label();
     ExpectedFailure.of("data-only-move-leaks", () -> assertThat(label).contains("religion"));
   }
 
   @Test
-  void noTableHasATriggerThatAnEarlierGuardWouldRefuse() throws Exception {
-    assertThat(site.admin("SELECT tgrelid::regclass FROM pg_trigger WHERE NOT tgisinternal"))
-        .containsExactly("pmesh.tables");
+  void aLabelThatAnOperatorGivesARowRaisesTheLabelOfScans() throws Exception {
+    String scan = "SELECT body FROM notes";
+    assertThat(site.ask("ads", scan).rows()).hasSize(2);
+    site.admin(
+        "UPDATE notes SET body = 'sikh', pmesh_label = '%s' WHERE id = 1".formatted(religion()));
+    assertBlocked(() -> site.ask("ads", scan));
+    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 2").rows()).hasSize(1);
+  }
+
+  @Test
+  void aRiseOutlastsARestoreThoughAnOperatorsRowHadTheLabelFirst() throws Exception {
+    dump();
+    site.admin("INSERT INTO notes (id, pmesh_label) VALUES (3, '%s')".formatted(religion()));
+    assertThat(site.labelOf("notes", 3)).containsExactly("religion");
+    site.write(RAISE, "religion");
+    site.admin("DROP SCHEMA pmesh CASCADE; DROP TABLE members, notes, ads_picks, t_open");
+    restore("-e");
+    assertBlocked(() -> site.ask("ads", NOTE));
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+  }
+
+  @Test
+  void aDumpHasTheTriggers() throws Exception {
+    dump();
+    site.admin("DROP SCHEMA pmesh CASCADE; DROP TABLE members, notes, ads_picks, t_open");
+    restore("-e");
+    site.write(RAISE, "religion");
+    site.admin("TRUNCATE notes");
+    site.write("INSERT INTO notes (id) VALUES (1)");
+    assertBlocked(() -> site.ask("ads", NOTE));
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
   }
 
   @Test
@@ -338,6 +401,16 @@ class RestoredTablesTest extends OnDatabase {
     restore("--clean", "--if-exists", "-e");
     assertBlocked(() -> site.ask("ads", NOTE));
     assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+  }
+
+  private String religion() {
+    return StoredLabel.text(site.mesh.label("religion"));
+  }
+
+  private List<String> problems() throws SQLException {
+    try (Connection operator = site.operator()) {
+      return DatabaseCheck.problems(operator, site.mesh.policy());
+    }
   }
 
   private void enrolWithTheControlPlane() throws SQLException {

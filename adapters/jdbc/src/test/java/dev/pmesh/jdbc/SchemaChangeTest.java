@@ -153,7 +153,7 @@ class SchemaChangeTest extends OnDatabase {
 
   @Test
   void tableThatLostItsLabelsIsRefused() throws SQLException {
-    site.admin("ALTER TABLE members DROP pmesh_label");
+    site.admin("ALTER TABLE members DROP pmesh_label CASCADE");
     assertThatThrownBy(() -> site.ask("app", CITY, 1)).hasMessageContaining("lost its label");
   }
 

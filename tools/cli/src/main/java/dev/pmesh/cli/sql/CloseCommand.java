@@ -14,7 +14,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "close",
     description = {
-      "Have a migrated database turn away clients with no guard, or with a guard of format 1.",
+      "Have an upgraded database turn away clients with no guard, or with an earlier one.",
       "It refuses while one is connected. Each table is locked for a moment."
     })
 public final class CloseCommand implements Subcommand {

@@ -12,7 +12,10 @@ import org.postgresql.jdbc.PgConnection;
  */
 public final class GuardRole {
   /** The key of a shared advisory lock, by which an operator can tell a guard's sessions. */
-  public static final int MARK = 0x706d6573;
+  public static final int MARK = 0x706d6574;
+
+  /** The same for a guard that would write no table with the trigger {@code pmesh_bypass}. */
+  public static final int EARLIER_MARK = 0x706d6573;
 
   private static final String TAKE_MARK = "SELECT pg_advisory_lock_shared(" + MARK + ")";
 

@@ -1,7 +1,10 @@
 -- All that the guard must know about some tables or views of one schema, in one round trip.
 -- The server itself goes by the flags relhas..., which here save most of the look-ups.
 SELECT
-  c.oid::int8, relname, t.id, t.key, t.names, t.high_water, t.floor, t.doubt,
+  c.oid::int8, relname, t.id, t.key, t.names, t.floor, t.doubt,
+  -- A write under this label need not be announced.
+  CASE WHEN EXISTS (SELECT FROM pmesh.brought WHERE table_key = t.key) THEN '-'
+    ELSE t.high_water END AS high_water,
   CASE WHEN relkind = 'v' AND relnamespace <> 'pg_catalog'::regnamespace
     THEN coalesce((SELECT ?::jsonb ->> (r.oid || '/' || r.xmin) FROM pg_rewrite r
       WHERE ev_class = c.oid AND rulename = '_RETURN'), pg_get_viewdef(c.oid)) END AS definition,
@@ -41,7 +44,8 @@ SELECT
     WHEN relrowsecurity AND ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = c.oid) <> '{pmesh_guard_only}' THEN 'it has row security'
   END AS unreadable,
   CASE
-    WHEN relhastriggers AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal)
+    WHEN relhastriggers AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal
+      AND tgfoid <> 'pmesh.on_bypass'::regproc)
       THEN 'it has a trigger'
     WHEN relhasrules AND EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid)
       THEN 'it has a rule'

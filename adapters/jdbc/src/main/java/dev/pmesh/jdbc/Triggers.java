@@ -1,0 +1,66 @@
+package dev.pmesh.jdbc;
+
+import com.google.common.collect.Lists;
+import dev.pmesh.jdbc.internal.store.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The trigger that keeps a table's labels when an operator changes its rows. Earlier guards write
+ * no table that has one, so an upgraded database gets them when it is {@linkplain Closing closed}.
+ */
+final class Triggers {
+  private static final int TABLES_NAMED = 3;
+
+  private static final String UNWATCHED =
+      " FROM pmesh.tables JOIN pg_attribute ON attrelid = rel AND attname = 'pmesh_label'"
+          + " WHERE NOT pmesh.is_watched(rel) ORDER BY id";
+
+  private Triggers() {}
+
+  /** Whether earlier guards are gone. */
+  static boolean areAllowed(Connection operator) throws SQLException {
+    return !Queries.run(operator, "SELECT 1 FROM pmesh.watching").isEmpty();
+  }
+
+  static void allow(Connection operator) throws SQLException {
+    Queries.run(
+        operator, "INSERT INTO pmesh.watching SELECT WHERE NOT EXISTS (TABLE pmesh.watching)");
+  }
+
+  /** Gives one to each table that lacks it, if they are allowed. */
+  static void complete(Connection operator) throws SQLException {
+    if (areAllowed(operator)) {
+      for (List<String> some :
+          Lists.partition(
+              Queries.run(
+                  operator, "SELECT format('SELECT pmesh.watch(%s)', attrelid)" + UNWATCHED),
+              Enrolment.TABLES_PER_TRANSACTION)) {
+        Closing.impatiently(operator, String.join(";", some));
+      }
+    }
+  }
+
+  static Optional<String> problem(Connection operator) throws SQLException {
+    String harm = ", so rows that an operator truncates or copies back can lose their labels: ";
+    if (!areAllowed(operator)) {
+      return Optional.of(
+          "it is open to earlier guards and has no triggers"
+              + harm
+              + "upgrade every guard, and then run 'pmesh sql close'");
+    }
+    List<String> tables = Queries.run(operator, "SELECT pmesh.name_of(rel)" + UNWATCHED);
+    if (tables.isEmpty()) {
+      return Optional.empty();
+    }
+    int named = Math.min(tables.size(), TABLES_NAMED);
+    return Optional.of(
+        "the trigger pmesh_bypass is missing or off on "
+            + String.join(", ", tables.subList(0, named))
+            + (tables.size() > named ? " and " + (tables.size() - named) + " more" : "")
+            + harm
+            + "run 'pmesh sql enrol', and 'pmesh sql vouch --rolled-back' if that was done meanwhile");
+  }
+}
