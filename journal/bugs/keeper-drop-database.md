@@ -12,4 +12,4 @@ Suspected by an independent tester (a model), and then shown by the test.
 
 **Cost.** One more connection on each copy.
 
-**Test.** `FailoverTest.databaseCanBeDroppedAndMadeAgain`, which failed before the fix.
+**Test.** `FailoverTest.databaseCanBeClosedDroppedAndMadeAgain`, which failed before the fix.

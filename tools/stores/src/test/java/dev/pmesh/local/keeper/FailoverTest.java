@@ -277,11 +277,16 @@ class FailoverTest {
   }
 
   @Test
-  void databaseCanBeDroppedAndMadeAgain() throws Exception {
+  void databaseCanBeClosedDroppedAndMadeAgain() throws Exception {
     Node first = primary(nodes);
     try (Connection admin = first.server.control();
         Statement statement = admin.createStatement()) {
       admin.setNetworkTimeout(Runnable::run, 60_000);
+      statement.execute("ALTER DATABASE pmesh ALLOW_CONNECTIONS false");
+      statement.execute(
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'pmesh'");
+      // The keeper tries to extend its lease many times meanwhile, and must not end the server.
+      statement.execute("SELECT pg_sleep(2)");
       statement.execute("DROP DATABASE pmesh WITH (FORCE)");
     }
     first.keeper.kill();
