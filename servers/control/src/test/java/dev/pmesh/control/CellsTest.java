@@ -2,8 +2,6 @@ package dev.pmesh.control;
 
 import static dev.pmesh.control.Policies.TIGHT;
 import static dev.pmesh.control.Policies.send;
-import static dev.pmesh.control.Policies.sendUnlessStalled;
-import static dev.pmesh.control.Policies.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -13,8 +11,6 @@ import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.control.Policies.Outcome;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
-import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
 import dev.pmesh.protocol.Cell;
@@ -41,7 +37,7 @@ class CellsTest {
 
   @Test
   void enforcersLeaveADeadCellAndARetiredCellLeavesItsAuditBehind() throws Exception {
-    try (Plane plane = new Plane(dir, 3, Duration.ofSeconds(3))) {
+    try (Plane plane = new Plane(dir, 3, Plane.STEADY_TERM)) {
       plane.admin.apply(TIGHT);
       List<String> extra = plane.addCell("extra");
       Cell retired = plane.admin.cells().get(1);
@@ -92,8 +88,7 @@ class CellsTest {
       extra.forEach(warden -> plane.node(warden).kill());
 
       assertThat(plane.admin.cells()).singleElement().matches(cell -> cell.name().equals("cell0"));
-      assertThat(fleet)
-          .allMatch(enforcer -> sendUnlessStalled(enforcer, "ranker") == Outcome.ALLOWED);
+      assertThat(fleet).allMatch(enforcer -> send(enforcer, "ranker") == Outcome.ALLOWED);
       try (AuditReader reader =
           new AuditReader(plane.credentials(Role.AUDITOR, "auditor"), plane.admin::cells)) {
         Set<AuditId> found = new HashSet<>();
@@ -116,14 +111,8 @@ class CellsTest {
   private static AuditId block(Enforcer enforcer) {
     try (Scope request = enforcer.enter("profile")) {
       var gate = enforcer.gate();
-      FlowException denied =
-          catchThrowableOfType(FlowException.class, () -> gate.send(gate.target("ads")));
-      if (denied instanceof RefusedException && Stalls.lately()) {
-        assertThat(verdict(enforcer, "ads")).isEqualTo(Outcome.BLOCKED);
-        return block(enforcer);
-      }
-      assertThat(denied).isInstanceOf(BlockedException.class);
-      return ((BlockedException) denied).auditId();
+      return catchThrowableOfType(BlockedException.class, () -> gate.send(gate.target("ads")))
+          .auditId();
     }
   }
 }

@@ -3,7 +3,6 @@ package dev.pmesh.control;
 import static dev.pmesh.control.Policies.LOOSE;
 import static dev.pmesh.control.Policies.TIGHT;
 import static dev.pmesh.control.Policies.send;
-import static dev.pmesh.control.Policies.sendUnlessStalled;
 import static dev.pmesh.control.Policies.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -99,8 +98,7 @@ class FenceFaultsTest {
 
   @Test
   void losingAnyOneNodeRefusesNothing() throws Exception {
-    Duration term = NodeConfig.DEFAULT_TERM;
-    try (Plane plane = new Plane(dir, 3, term)) {
+    try (Plane plane = new Plane(dir, 3, Plane.STEADY_TERM)) {
       plane.admin.apply(LOOSE);
       List<Enforcer> fleet =
           List.of(plane.enforcer("gateway"), plane.enforcer("gateway"), plane.enforcer("gateway"));
@@ -112,7 +110,7 @@ class FenceFaultsTest {
           // The fence lasts until the dead warden's own grants have run out.
           plane.admin.apply(TIGHT);
           assertThat(fleet)
-              .allMatch(enforcer -> sendUnlessStalled(enforcer, "ads") == Outcome.BLOCKED);
+              .allMatch(enforcer -> send(enforcer, "ads") == Outcome.BLOCKED);
           plane.start(node);
           plane.awaitWhole();
           await()
@@ -189,7 +187,7 @@ class FenceFaultsTest {
     while (running.get()) {
       failures +=
           fleet.stream()
-              .filter(enforcer -> sendUnlessStalled(enforcer, "ranker") != Outcome.ALLOWED)
+              .filter(enforcer -> send(enforcer, "ranker") != Outcome.ALLOWED)
               .count();
       LockSupport.parkNanos(1_000_000);
     }

@@ -33,7 +33,7 @@ class OpenBugsTest {
   Path dir;
 
   @Test
-  void rootsWhoseFoldersAreAllCopiedBackServeNoOldPolicy() throws Exception {
+  void rootsWhoseVolumesAreAllRolledBackServeNoOldPolicy() throws Exception {
     try (Plane plane = new Plane(dir, 3, TERM)) {
       plane.admin.apply(LOOSE);
       plane.roots.forEach(root -> plane.node(root).kill());

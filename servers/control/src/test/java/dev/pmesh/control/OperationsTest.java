@@ -3,7 +3,6 @@ package dev.pmesh.control;
 import static dev.pmesh.control.Policies.LOOSE;
 import static dev.pmesh.control.Policies.TIGHT;
 import static dev.pmesh.control.Policies.send;
-import static dev.pmesh.control.Policies.sendUnlessStalled;
 import static dev.pmesh.control.Policies.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -182,15 +181,33 @@ class OperationsTest {
       damageLog(plane.folder("c1"));
       plane.roots.forEach(plane::start);
       assertThat(plane.admin.policy().version()).isEqualTo(1);
-      for (int writer = 0; writer < writers; writer++) {
-        assertThat(registry.get("key" + writer).orElseThrow()).isEqualTo(value(rounds - 1, bytes));
-      }
+      assertThat(plane.admin.status().getSuspended())
+          .as("a commit may have been on those two alone")
+          .isTrue();
+      var resume = CommitRequest.newBuilder().setChange(AdminClient.change(TIGHT)).setResume(true);
+      long resumed = plane.admin.apply(resume.build(), step -> {}).getVersion();
+      Runnable hasEverything =
+          () -> {
+            assertThat(plane.admin.policy().version()).isEqualTo(resumed);
+            for (int writer = 0; writer < writers; writer++) {
+              assertThat(registry.get("key" + writer).orElseThrow())
+                  .isEqualTo(value(rounds - 1, bytes));
+            }
+          };
+      hasEverything.run();
+
+      // One damaged log beside two sound ones needs no operator.
+      plane.awaitWhole();
+      plane.roots.forEach(root -> plane.node(root).kill());
+      damageLog(plane.folder("c1"));
+      plane.roots.forEach(plane::start);
+      hasEverything.run();
     }
   }
 
   @Test
   void theAuthorityIsReplacedUnderARunningCluster() throws Exception {
-    try (Plane plane = new Plane(dir, 3, NodeConfig.DEFAULT_TERM)) {
+    try (Plane plane = new Plane(dir, 3, Plane.STEADY_TERM)) {
       plane.admin.apply(TIGHT);
       Enforcer gateway = plane.enforcer("gateway");
       Credentials outdated =
@@ -213,8 +230,8 @@ class OperationsTest {
       plane.start("c1");
       plane.awaitWhole();
       plane.client(Role.ADMIN, "admin").apply(TIGHT);
-      assertThat(sendUnlessStalled(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
-      assertThat(sendUnlessStalled(plane.enforcer("gateway"), "ads")).isEqualTo(Outcome.BLOCKED);
+      assertThat(send(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
+      assertThat(send(plane.enforcer("gateway"), "ads")).isEqualTo(Outcome.BLOCKED);
     }
   }
 
@@ -279,6 +296,8 @@ class OperationsTest {
       for (Path segment : segments) {
         byte[] bytes = Files.readAllBytes(segment);
         bytes[Math.min(bytes.length - 1, 100)] ^= 1;
+        // Damage to the last entry alone would pass for a torn write.
+        bytes[bytes.length - 1] ^= 1;
         Files.write(segment, bytes);
       }
     }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +36,9 @@ final class Plane implements AutoCloseable {
 
   /** A lease line gives up on a frozen node after a minute, which must not be the only cure. */
   static final Duration BEFORE_A_SILENT_LINE_ENDS = Duration.ofSeconds(40);
+
+  /** For tests in which nothing may be refused: no stall of a busy machine outlasts it. */
+  static final Duration STEADY_TERM = Duration.ofSeconds(10);
 
   final Path dir;
   final Authority authority;
@@ -49,7 +53,6 @@ final class Plane implements AutoCloseable {
   Plane(Path dir, int rootCount, Duration term) {
     this.dir = dir;
     this.term = term;
-    Stalls.lately();
     authority = Authority.open(dir.resolve("ca"));
     roots = IntStream.range(0, rootCount).mapToObj(i -> "c" + i).toList();
     roots.forEach(this::relocate);
@@ -197,10 +200,25 @@ final class Plane implements AutoCloseable {
     MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
+  /** As a snapshot of the volume does it, so that a root cannot tell the copy from its own. */
   static void copy(Path from, Path to) throws IOException {
+    copy(from, to, file -> file.getFileName().toString().startsWith("inode-"));
+  }
+
+  /** As cp or tar does it. */
+  static void copyFiles(Path from, Path to) throws IOException {
+    copy(from, to, file -> false);
+  }
+
+  private static void copy(Path from, Path to, Predicate<Path> keepsInode) throws IOException {
     try (Stream<Path> files = Files.walk(from)) {
       for (Path file : files.toList()) {
-        Files.copy(file, to.resolve(from.relativize(file)));
+        Path copy = to.resolve(from.relativize(file));
+        if (keepsInode.test(file)) {
+          Files.createLink(copy, file);
+        } else {
+          Files.copy(file, copy);
+        }
       }
     }
   }

@@ -40,12 +40,6 @@ final class Policies {
         .until(() -> send(enforcer, destination), outcome -> outcome != Outcome.REFUSED);
   }
 
-  /** As {@link #send}, where nothing may be refused. Only a stall of this process excuses that. */
-  static Outcome sendUnlessStalled(Enforcer enforcer, String destination) {
-    Outcome outcome = send(enforcer, destination);
-    return outcome == Outcome.REFUSED && Stalls.lately() ? verdict(enforcer, destination) : outcome;
-  }
-
   private static String allowing(String purposes) {
     return """
         purposes: [matchmaking, ads]

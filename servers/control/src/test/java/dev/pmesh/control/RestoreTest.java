@@ -69,6 +69,32 @@ class RestoreTest {
   }
 
   @Test
+  void foldersThatAreAllCopiedBackServeNoOldPolicy() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      plane.admin.apply(LOOSE);
+      plane.roots.forEach(root -> plane.node(root).kill());
+      for (String root : plane.roots) {
+        Plane.copyFiles(plane.folder(root), dir.resolve("old-" + root));
+      }
+      // One root moves to another disk, and one folder gets another name.
+      Plane.copyFiles(plane.folder("c1"), dir.resolve("copied"));
+      plane.start("c0");
+      plane.start("c1", dir.resolve("copied"), List.of());
+      plane.start("c2", Files.move(plane.folder("c2"), dir.resolve("moved")), List.of());
+      plane.admin.apply(TIGHT);
+
+      plane.roots.forEach(root -> plane.node(root).kill());
+      plane.roots.forEach(root -> plane.start(root, dir.resolve("old-" + root), List.of()));
+      plane.awaitWhole();
+      assertThat(plane.admin.status().getSuspended()).isTrue();
+      resume(plane);
+      Enforcer gateway = plane.enforcer("gateway");
+      assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
+      assertThat(verdict(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
+    }
+  }
+
+  @Test
   void cellsThatWereAddedOrRetiredSinceTheBackupAreFoundAgain() throws Exception {
     try (Plane plane = new Plane(dir, 3, TERM)) {
       plane.admin.apply(TIGHT);

@@ -8,12 +8,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +40,8 @@ record OldStore(Path folder, Remains remains, boolean whole) {
       try {
         Remains found = replay(snapshot);
         // From an older snapshot, the log may have a gap.
-        return found.position().getIndex() >= endOf(snapshots.get(0)).getIndex()
+        return found.position().getWitness()
+                && found.position().getIndex() >= endOf(snapshots.get(0)).getIndex()
             ? new OldStore(folder, found, true)
             : new OldStore(folder, Remains.ofBackup(found.state()), false);
       } catch (StateFile.UnknownFormatException e) {
@@ -69,7 +66,8 @@ record OldStore(Path folder, Remains remains, boolean whole) {
   private static Remains replay(Path snapshot) throws IOException {
     Ledger ledger = new Ledger(StateFile.read(snapshot));
     TermIndex end = endOf(snapshot);
-    for (LogEntryProto entry : entries(snapshot.resolve("../../current").normalize())) {
+    OldLog log = OldLog.read(snapshot.resolve("../../current").normalize());
+    for (LogEntryProto entry : log.entries()) {
       if (entry.getIndex() == end.getIndex() + 1) {
         if (entry.hasStateMachineLogEntry()) {
           ledger.apply(LedgerMachine.command(entry));
@@ -77,28 +75,9 @@ record OldStore(Path folder, Remains remains, boolean whole) {
         end = TermIndex.valueOf(entry);
       }
     }
-    return Remains.ofLog(ledger.save(), end.getTerm(), end.getIndex());
-  }
-
-  /** A torn or damaged entry ends its segment, which leaves a shorter but valid log. */
-  private static List<LogEntryProto> entries(Path folder) throws IOException {
-    List<LogSegmentPath> segments =
-        RootDisk.list(folder).stream()
-            .map(LogSegmentPath::matchLogSegment)
-            .filter(Objects::nonNull)
-            .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
-            .toList();
-    List<LogEntryProto> entries = new ArrayList<>();
-    for (LogSegmentPath segment : segments) {
-      LogSegment.readSegmentFile(
-          segment.getPath().toFile(),
-          segment.getStartEnd(),
-          Replica.MAX_ENTRY,
-          CorruptionPolicy.WARN_AND_RETURN,
-          null,
-          entries::add);
-    }
-    return entries;
+    return end.getIndex() >= log.reached()
+        ? Remains.ofLog(ledger.save(), end.getTerm(), end.getIndex())
+        : Remains.ofBackup(ledger.save());
   }
 
   private static TermIndex endOf(Path snapshot) {

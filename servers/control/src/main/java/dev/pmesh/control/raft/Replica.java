@@ -104,6 +104,7 @@ public final class Replica implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(groupId);
+      Birthmark.put(store);
       RootDisk.sync(store);
     } catch (IOException | RuntimeException e) {
       server.close();

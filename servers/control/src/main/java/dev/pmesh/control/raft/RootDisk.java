@@ -45,6 +45,10 @@ public final class RootDisk {
       return position.getUnreadable() ? newer.besideUnreadable() : newer;
     }
 
+    Remains copied() {
+      return new Remains(position.toBuilder().setCopied(true).build(), state);
+    }
+
     private Remains besideUnreadable() {
       return new Remains(position.toBuilder().setUnreadable(true).build(), state);
     }
@@ -89,9 +93,12 @@ public final class RootDisk {
         delete(store.folder());
       }
     }
-    return found.stream().allMatch(OldStore::whole)
-        ? newest.remains()
-        : newest.remains().besideUnreadable();
+    Remains remains = newest.remains();
+    if (Birthmark.showsACopy(newest.folder())) {
+      LOG.warn("{} is a copy. Roots that have only copies start suspended.", newest.folder());
+      remains = remains.copied();
+    }
+    return found.stream().allMatch(OldStore::whole) ? remains : remains.besideUnreadable();
   }
 
   /** The epoch of the last pledge, or zero. A damaged record of it makes this an old disk. */
@@ -137,7 +144,7 @@ public final class RootDisk {
     StateFile.force(store.resolve("../.."));
     StateFile.force(store.resolve(".."));
     StateFile.force(store);
-    for (Path group : list(store)) {
+    for (Path group : list(store).stream().filter(Files::isDirectory).toList()) {
       for (Path snapshot : list(group.resolve("sm"))) {
         StateFile.force(snapshot);
       }

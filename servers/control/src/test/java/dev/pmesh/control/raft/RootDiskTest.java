@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.wire.DiskPosition;
 import dev.pmesh.protocol.wire.RootState;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -88,7 +88,46 @@ class RootDiskTest {
 
     DiskPosition found = disk.recover().position();
     assertThat(found.getVersion()).isEqualTo(2);
-    ExpectedFailure.of("damaged-log-reads-short", () -> assertThat(found.getWitness()).isFalse());
+    assertThat(found.getWitness()).isFalse();
+  }
+
+  @Test
+  void noChangedBitBeforeTheLastEntryMakesALogReadShort() throws IOException {
+    snapshot(1, 1, state);
+    Path file = log(1, "first", "second", "third");
+    byte[] sound = Files.readAllBytes(file);
+    int end = new String(sound, ISO_8859_1).indexOf("second") + "second".length() + Integer.BYTES;
+    for (int bit = 0; bit < end * Byte.SIZE; bit++) {
+      byte[] bytes = sound.clone();
+      bytes[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      Files.write(file, bytes);
+      assertThat(disk.recover().position().getWitness()).as("bit " + bit).isFalse();
+    }
+  }
+
+  @Test
+  void aLogThatACrashCutShortAnywhereVouchesForTheRest() throws IOException {
+    snapshot(1, 1, state);
+    Path file = log(1, "first", "second", "third");
+    byte[] sound = Files.readAllBytes(file);
+    for (int length = 0; length < 100; length++) {
+      byte[] written = Arrays.copyOf(sound, length);
+      for (byte[] bytes : List.of(written, Arrays.copyOf(written, sound.length))) {
+        Files.write(file, bytes);
+        assertThat(disk.recover().position().getWitness()).as("at " + length).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aClosedSegmentThatLacksEntriesMattersUnlessASnapshotHasThem() throws IOException {
+    snapshot(1, 1, state);
+    Path file = log(1, "first", "second");
+    Files.move(file, file.resolveSibling("log_2-4"));
+    assertThat(disk.recover().position().getWitness()).isFalse();
+
+    snapshot(1, 4, state);
+    assertThat(disk.recover().position().getWitness()).isTrue();
   }
 
   @Test

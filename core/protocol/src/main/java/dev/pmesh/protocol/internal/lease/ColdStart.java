@@ -76,10 +76,12 @@ public final class ColdStart {
     List<DiskPosition> disks = founders.stream().map(RootReport::getDisk).toList();
     RootReport source = newest(founders, RootReport::getDisk);
     DiskPosition from = source.getDisk();
-    long witnesses =
+    List<DiskPosition> logs =
         disks.stream()
             .filter(d -> from.getWitness() && d.getWitness() && sameBranch(d, from))
-            .count();
+            .toList();
+    // Copies may be of any age, so by themselves they are a backup.
+    long witnesses = logs.stream().allMatch(DiskPosition::getCopied) ? 0 : logs.size();
     int majority = Rosters.majority(roots);
     // Rule 7: a mere majority is not enough, since its one copy of a commit may be an old disk.
     // Either all roots are heard, or so many that each commit is on two of the disks heard from.
