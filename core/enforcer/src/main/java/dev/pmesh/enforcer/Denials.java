@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param gathers whether blocks wait for the audit's next flush
  */
-record Denials(ControlLink link, AuditSink audit, Tallies tallies, boolean gathers) {
+record Denials(ControlLink link, AuditSink audit, Lease lease, Tallies tallies, boolean gathers) {
 
   RefusedException refusal(Reason reason) {
     tallies.refused(reason);
@@ -25,9 +25,13 @@ record Denials(ControlLink link, AuditSink audit, Tallies tallies, boolean gathe
     return new Denial(CompletableFuture.completedFuture(refusal(reason)));
   }
 
+  AuditEvent named(AuditEvent event) {
+    return event.namedBy(lease.held().policy());
+  }
+
   Denial block(AuditEvent event) {
     return new Denial(
-        (gathers ? audit.gather(event) : audit.append(event))
+        (gathers ? audit.gather(named(event)) : audit.append(named(event)))
             .handle(
                 (id, failure) ->
                     failure == null ? new BlockedException(id) : refusal(Reason.NO_AUDIT)));

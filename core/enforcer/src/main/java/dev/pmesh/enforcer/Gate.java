@@ -48,8 +48,8 @@ public final class Gate {
     this.lease = new Lease(self, () -> tallies().report(false));
     this.tallies = new Tallies(self, lease, audit);
     this.flows = tallies.flows();
-    this.denials = new Denials(link, audit, tallies, false);
-    this.gathered = new Denials(link, audit, tallies, true);
+    this.denials = new Denials(link, audit, lease, tallies, false);
+    this.gathered = new Denials(link, audit, lease, tallies, true);
   }
 
   /** A destination by name. Keep it, rather than ask for each transfer. */
@@ -293,7 +293,7 @@ public final class Gate {
   CompletableFuture<AuditId> recordAsync(AuditEvent event) {
     return denials
         .audit()
-        .append(event)
+        .append(denials.named(event))
         .exceptionally(
             failure -> {
               throw denials.refusal(Reason.NO_AUDIT);

@@ -248,11 +248,24 @@ class AuditCellTest {
   @Test
   void anEnforcerWhoseCountsForASpanArriveAfterItsEnd() {
     gateway.report(tally(1_000, 500_000, 5));
+    cells.writer(Role.SERVICE, "geo").report(tally(200_000, 205_000, 1));
     await()
         .atMost(PATIENCE)
-        .until(() -> !auditor.flows(Instant.EPOCH, Instant.now()).reporters().isEmpty());
+        .until(() -> auditor.flows(Instant.EPOCH, Instant.now()).reporters().size() == 2);
     FlowReport report = flows();
     assertThat(report.total().flows()).isEmpty();
+    assertThat(report.gaps())
+        .as("the enforcer that started after the span is none")
+        .singleElement()
+        .extracting(FlowReport.Gap::service, FlowReport.Gap::from, FlowReport.Gap::to)
+        .containsExactly("gateway", Instant.ofEpochSecond(1), Instant.ofEpochSecond(100));
+  }
+
+  @Test
+  void anEnforcerThatHasBeenSilentSinceBeforeASpan() {
+    gateway.report(tally(1_000, 6_000, 5));
+    await().atMost(PATIENCE).until(() -> !flows().reporters().isEmpty());
+    FlowReport report = auditor.flows(Instant.ofEpochSecond(10), Instant.ofEpochSecond(100));
     ExpectedFailure.of("K35", () -> assertThat(report.gaps()).isNotEmpty());
   }
 

@@ -170,6 +170,19 @@ class ReportTest {
     assertThatThrownBy(() -> Moments.parse("yesterday")).hasMessageContaining("not a time");
   }
 
+  @Test
+  void idsThatNowHaveOtherNamesShowAsNumbers() {
+    AuditRecord bare = found(Kind.BLOCK, ALL, "ads", "categories/religion", "");
+    var block = new AuditRecord(bare.id(), bare.time(), "geo", bare.event().namedBy(POLICY));
+    assertThat(RecordView.of(block, POLICY.next(TEXT))).isEqualTo(RecordView.of(bare, POLICY));
+    assertThat(Why.of(block, version -> POLICY, () -> POLICY)).isEqualTo(Why.of(bare, POLICY));
+
+    Policy other = Policy.EMPTY.next(TEXT.replace("religion", "health"));
+    Why why = Why.of(block, version -> other, () -> other);
+    assertThat(why.reason()).contains("was lost").doesNotContain("health");
+    assertThat(why.record().categories()).isNotEmpty().allMatch(name -> name.startsWith("#"));
+  }
+
   private static AuditRecord found(Kind kind, Label label, String to, String rule, String ref) {
     List<Entry> trail =
         List.of(new Entry("gps", PRECISE), new Entry("profiles", ALL), new Entry("cache", ALL));

@@ -109,8 +109,7 @@ class FenceFaultsTest {
           plane.node(node).kill();
           // The fence lasts until the dead warden's own grants have run out.
           plane.admin.apply(TIGHT);
-          assertThat(fleet)
-              .allMatch(enforcer -> send(enforcer, "ads") == Outcome.BLOCKED);
+          assertThat(fleet).allMatch(enforcer -> send(enforcer, "ads") == Outcome.BLOCKED);
           plane.start(node);
           plane.awaitWhole();
           await()
@@ -186,9 +185,7 @@ class FenceFaultsTest {
     long failures = 0;
     while (running.get()) {
       failures +=
-          fleet.stream()
-              .filter(enforcer -> send(enforcer, "ranker") != Outcome.ALLOWED)
-              .count();
+          fleet.stream().filter(enforcer -> send(enforcer, "ranker") != Outcome.ALLOWED).count();
       LockSupport.parkNanos(1_000_000);
     }
     return failures;

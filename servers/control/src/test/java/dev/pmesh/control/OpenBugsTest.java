@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.audit.query.AuditRecord;
+import dev.pmesh.audit.query.FlowReport;
+import dev.pmesh.audit.report.FlowsView;
 import dev.pmesh.audit.report.RecordView;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
@@ -18,6 +20,7 @@ import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -71,8 +74,15 @@ class OpenBugsTest {
       startAll(plane);
       plane.admin.apply(TIGHT.replace("religion", "health"));
 
-      List<String> shown = categories(plane, id);
-      ExpectedFailure.of("K36", () -> assertThat(shown).doesNotContain("health"));
+      assertThat(categories(plane, id)).containsExactly("#0");
+
+      try (AuditReader reader =
+          new AuditReader(plane.credentials(Role.AUDITOR, "auditor"), plane.admin::cells)) {
+        FlowReport report = reader.flows(Instant.EPOCH, Instant.now());
+        var ofHealth = FlowsView.of(report, plane.admin.policy(), "health", null).flows();
+        assertThat(report.total().flows()).isNotEmpty();
+        ExpectedFailure.of("K36", () -> assertThat(ofHealth).isEmpty());
+      }
     }
   }
 

@@ -20,6 +20,7 @@ import dev.pmesh.protocol.wire.CellEntry;
 import dev.pmesh.protocol.wire.CommitRequest;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.LeasesGrpc;
+import dev.pmesh.protocol.wire.RootReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +66,30 @@ class RestoreTest {
       Enforcer gateway = plane.enforcer("gateway");
       assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
       assertThat(verdict(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
+    }
+  }
+
+  @Test
+  void rootsThatCameUpEmptyGoBackToTheirFoldersOneByOne() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      plane.admin.apply(TIGHT);
+      plane.roots.forEach(root -> plane.node(root).kill());
+      plane.roots.forEach(root -> plane.start(root, dir.resolve("empty-" + root), List.of()));
+      plane.awaitWhole();
+
+      for (String root : plane.roots) {
+        plane.node(root).kill();
+        plane.start(root);
+        await()
+            .atMost(Plane.LONG)
+            .until(
+                () ->
+                    plane.node(root).logTail().contains("came up empty")
+                        || plane.phase(root) == RootReport.Phase.MEMBER);
+      }
+      plane.awaitWhole();
+      assertThat(plane.admin.status().getSuspended()).isFalse();
+      assertThat(plane.admin.policy().version()).isEqualTo(1);
     }
   }
 

@@ -39,7 +39,8 @@ public final class CellRetirement {
 
   /**
    * Returns once the heir's wardens all have all records. It needs all wardens of both cells, and
-   * fails with UNAVAILABLE once one has been silent for as long as the client's patience.
+   * fails with UNAVAILABLE once one has been silent, or an heir's disk full, for as long as the
+   * client's patience.
    */
   public void run(Consumer<String> progress) {
     ClusterStatus before = admin.status();
@@ -112,6 +113,16 @@ public final class CellRetirement {
   }
 
   private void requireAnswers(ClusterStatus status) {
+    Optional<String> obstacle = obstacle(status, cell, heir);
+    if (obstacle.isEmpty()) {
+      answeredAt = System.nanoTime();
+    } else if (since(answeredAt) > admin.patience().toMillis()) {
+      throw Status.UNAVAILABLE.withDescription(obstacle.get()).asRuntimeException();
+    }
+  }
+
+  /** What no waiting will cure. */
+  static Optional<String> obstacle(ClusterStatus status, String cell, String heir) {
     List<String> silent =
         Stream.of(cell, heir)
             .flatMap(name -> entry(status, name).stream())
@@ -121,15 +132,22 @@ public final class CellRetirement {
                     status.getNodesList().stream()
                         .noneMatch(n -> n.getReachable() && n.getNode().getName().equals(warden)))
             .toList();
-    if (silent.isEmpty()) {
-      answeredAt = System.nanoTime();
-    } else if (since(answeredAt) > admin.patience().toMillis()) {
-      throw Status.UNAVAILABLE
-          .withDescription(
-              "no answer from %s; start all wardens of both cells, on empty disks if need be, and try again"
-                  .formatted(String.join(", ", silent)))
-          .asRuntimeException();
+    if (!silent.isEmpty()) {
+      return Optional.of(
+          "no answer from %s; start all wardens of both cells, on empty disks if need be, and try again"
+              .formatted(String.join(", ", silent)));
     }
+    List<String> heirs =
+        entry(status, heir).stream()
+            .flatMap(e -> e.getWardensList().stream())
+            .map(Endpoint::getName)
+            .toList();
+    return status.getNodesList().stream()
+        .filter(node -> node.hasAudit() && !node.getAudit().getWritable())
+        .map(node -> node.getNode().getName())
+        .filter(heirs::contains)
+        .findFirst()
+        .map(warden -> "the disk of " + warden + " is full or failing; make room and try again");
   }
 
   private static Optional<CellEntry> entry(ClusterStatus status, String name) {

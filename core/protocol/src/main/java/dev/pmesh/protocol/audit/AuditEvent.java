@@ -2,6 +2,7 @@ package dev.pmesh.protocol.audit;
 
 import com.google.common.base.Strings;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param reference the request id or offset
  * @param trail where the zone's label rose, oldest first; for a waiver, what is {@link #waived}
  * @param count how many rows or records the event stands for
+ * @param meaning a fingerprint of the names behind its labels' ids, or null if it has none
  */
 public record AuditEvent(
     Kind kind,
@@ -25,7 +27,22 @@ public record AuditEvent(
     long policyVersion,
     String reference,
     List<Entry> trail,
-    long count) {
+    long count,
+    @Nullable Integer meaning) {
+
+  /** An event with no fingerprint. An enforcer adds one as it records the event. */
+  public AuditEvent(
+      Kind kind,
+      @Nullable Label label,
+      String source,
+      String destination,
+      String rule,
+      long policyVersion,
+      String reference,
+      List<Entry> trail,
+      long count) {
+    this(kind, label, source, destination, rule, policyVersion, reference, trail, count, null);
+  }
 
   /** Copies the trail. A null text counts as empty, since it must not cost the record. */
   public AuditEvent {
@@ -41,9 +58,43 @@ public record AuditEvent(
     return kind == Kind.WAIVER ? trail.stream().map(Entry::origin).toList() : List.of();
   }
 
+  /** The same, with the fingerprint of what this policy calls its ids, if it knows them all. */
+  public AuditEvent namedBy(Policy policy) {
+    return new AuditEvent(
+        kind,
+        label,
+        source,
+        destination,
+        rule,
+        policyVersion,
+        reference,
+        trail,
+        count,
+        meaningIn(policy));
+  }
+
+  /** False if the policy may have other names for its ids, as after the roots lost their state. */
+  public boolean canBeNamedBy(Policy policy) {
+    return meaning == null || meaning.equals(meaningIn(policy));
+  }
+
+  private @Nullable Integer meaningIn(Policy policy) {
+    if (label == null || !policy.knows(label)) {
+      return null;
+    }
+    int all = policy.meaning(label);
+    for (Entry entry : trail) {
+      if (!policy.knows(entry.label())) {
+        return null;
+      }
+      all = 31 * all + policy.meaning(entry.label());
+    }
+    return all;
+  }
+
   AuditEvent withReference(String other) {
     return new AuditEvent(
-        kind, label, source, destination, rule, policyVersion, other, trail, count);
+        kind, label, source, destination, rule, policyVersion, other, trail, count, meaning);
   }
 
   /** What happened. */

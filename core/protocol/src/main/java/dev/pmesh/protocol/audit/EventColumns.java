@@ -79,6 +79,7 @@ public final class EventColumns {
         shape.getPolicyVersion(),
         "",
         trail,
-        shape.getCount());
+        shape.getCount(),
+        shape.hasMeaning() ? shape.getMeaning() : null);
   }
 }

@@ -47,6 +47,9 @@ public final class EventEncoder {
     if (event.label() != null) {
       shape.setLabel(vocabulary.labels.positionOf(event.label()));
     }
+    if (event.meaning() != null) {
+      shape.setMeaning(event.meaning());
+    }
     for (AuditEvent.Entry entry : event.trail()) {
       shape.addTrailOrigins(vocabulary.names.positionOf(entry.origin()));
       shape.addTrailLabels(vocabulary.labels.positionOf(entry.label()));

@@ -8,6 +8,7 @@ import dev.pmesh.audit.store.Wanted;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.audit.EventColumns;
+import dev.pmesh.protocol.audit.wire.AuditGrpc.AuditBlockingStub;
 import dev.pmesh.protocol.audit.wire.Batch;
 import dev.pmesh.protocol.audit.wire.FetchReply;
 import dev.pmesh.protocol.audit.wire.FlowsReply;
@@ -93,24 +94,30 @@ public final class AuditReader implements AutoCloseable {
   /** Adds up the enforcers' tallies that end in {@code [from, to)}. */
   public FlowReport flows(Instant from, Instant to) {
     FlowTotal total = new FlowTotal();
+    FlowTotal later = new FlowTotal();
+    boolean past = to.toEpochMilli() < System.currentTimeMillis();
     // In turn, each told what is counted already: a sum cannot have its duplicates removed later.
     Completeness completeness =
         wardens.askInTurn(
             warden -> {
-              FlowsRequest.Builder request =
-                  FlowsRequest.newBuilder()
-                      .setFromMillis(from.toEpochMilli())
-                      .setToMillis(to.toEpochMilli());
-              FlowsReply reply;
-              do {
-                request.clearSkip().addAllSkip(total.counted());
-                reply = warden.withDeadlineAfter(CALL_SECONDS, SECONDS).flows(request.build());
-                total.add(reply);
-                request.setFromSegment(reply.getNextSegment());
-              } while (reply.hasNextSegment());
+              addUp(warden, from.toEpochMilli(), to.toEpochMilli(), total);
+              if (past) {
+                addUp(warden, to.toEpochMilli(), Long.MAX_VALUE, later);
+              }
             });
     long endMillis = Math.min(to.toEpochMilli(), System.currentTimeMillis());
-    return total.toReport(from.toEpochMilli(), endMillis, completeness);
+    return total.toReport(from.toEpochMilli(), endMillis, later, completeness);
+  }
+
+  private static void addUp(AuditBlockingStub warden, long from, long to, FlowTotal total) {
+    FlowsRequest.Builder request = FlowsRequest.newBuilder().setFromMillis(from).setToMillis(to);
+    FlowsReply reply;
+    do {
+      request.clearSkip().addAllSkip(total.counted());
+      reply = warden.withDeadlineAfter(CALL_SECONDS, SECONDS).flows(request.build());
+      total.add(reply);
+      request.setFromSegment(reply.getNextSegment());
+    } while (reply.hasNextSegment());
   }
 
   private Completeness fetch(List<Run> runs, Consumer<AuditRecord> found) {

@@ -89,9 +89,20 @@ final class Coverage {
     return reporters;
   }
 
-  /** The times within a span at which an enforcer may have run without its counts being here. */
-  List<FlowReport.Gap> gaps(long fromMillis, long toMillis) {
+  /**
+   * The times within a span at which an enforcer may have run without its counts being here.
+   *
+   * @param later the reports after the span, which tell of enforcers that have none within it
+   */
+  List<FlowReport.Gap> gaps(long fromMillis, long toMillis, Coverage later) {
     List<FlowReport.Gap> gaps = new ArrayList<>();
+    later.enforcers.forEach(
+        (incarnation, seen) -> {
+          long began = seen.first ? seen.spans.span().lowerEndpoint() : 0;
+          if (!enforcers.containsKey(incarnation) && toMillis - began > SILENCE_MILLIS) {
+            gaps.add(gap(incarnation, seen, Math.max(fromMillis, began), toMillis));
+          }
+        });
     enforcers.forEach(
         (incarnation, seen) -> {
           Range<Long> known = seen.spans.span();
@@ -100,15 +111,18 @@ final class Coverage {
           long to = silent ? toMillis : known.upperEndpoint();
           Range<Long> alive = Range.closed(from, Math.max(from, to));
           for (Range<Long> hole : seen.spans.complement().subRangeSet(alive).asRanges()) {
-            gaps.add(
-                new FlowReport.Gap(
-                    seen.service,
-                    HexFormat.of().toHexDigits(incarnation),
-                    Instant.ofEpochMilli(hole.lowerEndpoint()),
-                    Instant.ofEpochMilli(hole.upperEndpoint())));
+            gaps.add(gap(incarnation, seen, hole.lowerEndpoint(), hole.upperEndpoint()));
           }
         });
     gaps.sort(Comparator.comparing(FlowReport.Gap::from).thenComparing(FlowReport.Gap::service));
     return gaps;
+  }
+
+  private static FlowReport.Gap gap(long incarnation, Seen seen, long fromMillis, long toMillis) {
+    return new FlowReport.Gap(
+        seen.service,
+        HexFormat.of().toHexDigits(incarnation),
+        Instant.ofEpochMilli(fromMillis),
+        Instant.ofEpochMilli(toMillis));
   }
 }

@@ -43,11 +43,11 @@ final class FlowTotal {
         .addAllReporters(coverage.reporters());
   }
 
-  FlowReport toReport(long fromMillis, long toMillis, Completeness completeness) {
+  FlowReport toReport(long fromMillis, long toMillis, FlowTotal later, Completeness completeness) {
     return new FlowReport(
         sum.total(),
         coverage.reporters(),
-        coverage.gaps(fromMillis, toMillis),
+        coverage.gaps(fromMillis, toMillis, later.coverage),
         keptFromMillis > fromMillis ? keptFromMillis : 0,
         completeness);
   }

@@ -32,9 +32,13 @@ public record RecordView(
   /** A read or call at which the zone's label rose. */
   public record Step(String origin, List<String> categories) {}
 
-  /** Names a record. Ids are never reused, so any policy at least as new as the record will do. */
-  public static RecordView of(AuditRecord found, Policy names) {
+  /**
+   * Names a record by any policy that is at least as new. If that has given the record's ids to
+   * other names, they show as numbers.
+   */
+  public static RecordView of(AuditRecord found, Policy policy) {
     AuditEvent event = found.event();
+    Policy names = event.canBeNamedBy(policy) ? policy : Policy.EMPTY;
     Label label = event.label();
     List<String> waived = event.waived();
     return new RecordView(

@@ -42,16 +42,19 @@ public record Why(
   public static Why of(AuditRecord found, LongFunction<Policy> versions, Supplier<Policy> current) {
     long version = found.event().policyVersion();
     try {
-      return of(found, version == 0 ? Policy.EMPTY : versions.apply(version));
+      Policy decided = version == 0 ? Policy.EMPTY : versions.apply(version);
+      if (version == 0 || found.event().canBeNamedBy(decided)) {
+        return of(found, decided);
+      }
     } catch (StatusRuntimeException e) {
       if (e.getStatus().getCode() != Status.Code.NOT_FOUND) {
         throw e;
       }
-      String reason =
-          "%s; version %d, which decided, was lost in a restore of the roots"
-              .formatted(otherReason(found.event()), version);
-      return new Why(RecordView.of(found, current.get()), reason, null, 0, "", List.of());
     }
+    String reason =
+        "%s; version %d, which decided, was lost in a restore of the roots"
+            .formatted(otherReason(found.event()), version);
+    return new Why(RecordView.of(found, current.get()), reason, null, 0, "", List.of());
   }
 
   /** Explains a record, given the policy version that it names. */

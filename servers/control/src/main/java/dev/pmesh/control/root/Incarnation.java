@@ -52,6 +52,7 @@ final class Incarnation {
     now.setLeader(replica().map(Replica::isLeader).orElse(false));
     if (now.getPhase() == Phase.MEMBER) {
       now.setRoster(granting.roster()).setClear(granting.clear());
+      now.setBlank(ledger().filter(ledger -> ledger.view().policy().version() == 0).isPresent());
     } else if (now.getPhase() == Phase.STARTED) {
       replica()
           .flatMap(Replica::ledger)

@@ -68,6 +68,7 @@ public final class RootNode implements Closeable {
   private final PolicyDesk desk;
   private Future<?> rollbackCheck = CompletableFuture.completedFuture(null);
   private long seatedAt;
+  private boolean toldOfEmptyRoots;
   private volatile Incarnation current;
   private volatile boolean running = true;
   private volatile boolean settled;
@@ -202,6 +203,12 @@ public final class RootNode implements Closeable {
     Membership.Action action = membership.next();
     if (action != Membership.Action.WAIT) {
       LOG.info("Root {} ({}): {}", config.name(), hex(current.seat()), action);
+    }
+    if (membership.hasMoreThanTheGroup() && !toldOfEmptyRoots) {
+      toldOfEmptyRoots = true;
+      LOG.warn(
+          "Root {} has a policy, and does not join roots that came up empty. Restart the others too.",
+          config.name());
     }
     switch (action) {
       case WAIT -> {}

@@ -105,9 +105,19 @@ public final class Membership {
         .findFirst();
   }
 
+  /**
+   * Whether the running roots have no policy and this one's disk has. They came up empty by
+   * mistake, and joining them would set that disk aside. Their group ends once most have left it.
+   */
+  public boolean hasMoreThanTheGroup() {
+    return self.getPhase() == Phase.WAITING
+        && self.getDisk().getVersion() > 0
+        && leader().filter(RootReport::getBlank).isPresent();
+  }
+
   private Action whileFree() {
     if (leader().isPresent()) {
-      return Action.JOIN;
+      return hasMoreThanTheGroup() ? Action.WAIT : Action.JOIN;
     }
     return founding().isPresent() ? Action.PLEDGE : Action.WAIT;
   }
