@@ -8,6 +8,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import dev.pmesh.audit.query.AuditRecord;
 import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.audit.query.FlowReport;
+import dev.pmesh.audit.report.Categories;
 import dev.pmesh.audit.report.Export;
 import dev.pmesh.audit.report.FlowRow;
 import dev.pmesh.audit.report.FlowsView;
@@ -181,6 +182,15 @@ class ReportTest {
     Why why = Why.of(block, version -> other, () -> other);
     assertThat(why.reason()).contains("was lost").doesNotContain("health");
     assertThat(why.record().categories()).isNotEmpty().allMatch(name -> name.startsWith("#"));
+  }
+
+  @Test
+  void aCategoryThatARestoreLostMayBeTheOneAskedFor() {
+    String later =
+        TEXT.replace("categories:\n", "categories:\n  health: {owner: p, allow: [ads]}\n");
+    Label lost = POLICY.next(later).label(List.of("health"));
+    List<Label> wanted = Categories.under(POLICY.skip(100, 256, 64).rollBack(later), "health");
+    assertThat(wanted).anyMatch(lost::covers).noneMatch(ALL::covers);
   }
 
   private static AuditRecord found(Kind kind, Label label, String to, String rule, String ref) {

@@ -4,6 +4,7 @@ import static dev.pmesh.control.Policies.LOOSE;
 import static dev.pmesh.control.Policies.TIGHT;
 import static dev.pmesh.control.Policies.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -107,12 +109,16 @@ class RestoreTest {
       plane.start("c1", dir.resolve("copied"), List.of());
       plane.start("c2", Files.move(plane.folder("c2"), dir.resolve("moved")), List.of());
       plane.admin.apply(TIGHT);
+      Instant lost = Instant.now();
 
       plane.roots.forEach(root -> plane.node(root).kill());
       plane.roots.forEach(root -> plane.start(root, dir.resolve("old-" + root), List.of()));
       plane.awaitWhole();
       assertThat(plane.admin.status().getSuspended()).isTrue();
-      resume(plane);
+      assertThatThrownBy(() -> plane.admin.policyAt(lost)).hasMessageContaining("lost");
+      long resumed = resume(plane);
+      assertThatThrownBy(() -> plane.admin.policyAt(lost)).hasMessageContaining("lost");
+      assertThat(plane.admin.policyAt(Instant.now()).version()).isEqualTo(resumed);
       Enforcer gateway = plane.enforcer("gateway");
       assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
       assertThat(verdict(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);

@@ -1,6 +1,8 @@
 package dev.pmesh.audit.report;
 
+import com.google.common.collect.Streams;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Names;
 import dev.pmesh.policy.Policy;
 import java.util.List;
 import java.util.stream.Stream;
@@ -11,7 +13,8 @@ public final class Categories {
   private Categories() {}
 
   /**
-   * A label for the category and for each of its descendants; none for null.
+   * A label for the category and for each of its descendants; none for null. Ids that a restore set
+   * aside are among them, since nobody knows which categories they stood for.
    *
    * @throws dev.pmesh.policy.UnknownNameException if the policy has no such category
    */
@@ -26,7 +29,8 @@ public final class Categories {
     // A branch such as "location" need not be declared itself for its leaves to be meant.
     boolean itself =
         descendants.isEmpty() || policy.rules().categories().find(category).isPresent();
-    return Stream.concat(itself ? Stream.of(category) : Stream.empty(), descendants.stream())
+    Stream<String> lost = policy.rules().categories().names().stream().filter(Names::isSetAside);
+    return Streams.concat(itself ? Stream.of(category) : Stream.empty(), descendants.stream(), lost)
         .map(name -> policy.label(List.of(name)))
         .toList();
   }

@@ -67,7 +67,16 @@ public record History(List<NewVersion> versions) {
 
   /** Whether the roots were ever restored, so that versions and flows may be missing. */
   public boolean hasHoles() {
-    return versions.stream().anyMatch(v -> v.getInfo().getVersion() != v.getReplaces() + 1);
+    return versions.stream().anyMatch(History::followsAHole);
+  }
+
+  /** Whether versions may have been lost between this one and the next that is here. */
+  public boolean hasHoleAfter(long version) {
+    return versions.stream().anyMatch(next -> next.getReplaces() == version && followsAHole(next));
+  }
+
+  private static boolean followsAHole(NewVersion version) {
+    return version.getInfo().getVersion() != version.getReplaces() + 1;
   }
 
   public static ByteString gzip(String yaml) {

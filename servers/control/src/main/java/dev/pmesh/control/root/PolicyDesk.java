@@ -206,6 +206,14 @@ final class PolicyDesk {
               .last(stored -> stored.getInfo().getCommittedMillis() <= query.getAtMillis())
               .map(stored -> stored.getInfo().getVersion())
               .orElse(0L);
+      if (history.hasHoleAfter(version)
+          || (version == current.version() && ledger.view().suspended())) {
+        throw Status.NOT_FOUND
+            .withDescription(
+                "the policy of that time may have been lost in a restore of the roots; the last that is known before it is version "
+                    + version)
+            .asRuntimeException();
+      }
     }
     Policy policy = version == current.version() ? current : history.policy(version);
     StoredPolicy.Builder found =
