@@ -1,5 +1,7 @@
 package dev.pmesh.jdbc;
 
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
 import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -12,10 +14,9 @@ import java.util.concurrent.Future;
 final class BrokenRollback implements AutoCloseable {
   final Connection holder;
   private final Site site;
-  private final Future<?> rollback;
+  private final Future<String> rollback;
 
-  /** Takes the code of the error that the rollback must end with. */
-  BrokenRollback(Site site, String state) throws Exception {
+  BrokenRollback(Site site) throws Exception {
     this.site = site;
     Connection matcher = site.connection("matcher");
     matcher.setAutoCommit(false);
@@ -28,8 +29,7 @@ final class BrokenRollback implements AutoCloseable {
           site.inBackground(
               () -> {
                 try (Scope same = scope.zone().bind()) {
-                  OnDatabase.assertFails(state, matcher::rollback);
-                  return true;
+                  return catchThrowableOfType(SQLException.class, matcher::rollback).getSQLState();
                 }
               });
       holder = lock.get();
@@ -38,10 +38,11 @@ final class BrokenRollback implements AutoCloseable {
     Site.patiently().until(() -> !site.admin(end).isEmpty());
   }
 
-  void await() throws Exception {
+  /** Gives the code of the rollback's error. */
+  String await() throws Exception {
     // Outside a zone, the thread would take the future's label into its next one.
     try (Scope zone = site.enter("matcher")) {
-      rollback.get();
+      return rollback.get();
     }
   }
 

@@ -11,6 +11,8 @@ import dev.pmesh.protocol.audit.Tally;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the privacy team is told of statements. */
 class FlowCountsTest extends OnDatabase {
@@ -29,6 +31,21 @@ class FlowCountsTest extends OnDatabase {
         .allMatch(flow -> flow.through().contains("members.faith"))
         .extracting(FlowCount::destination)
         .containsOnly("app", "t_filled", "notes", "t_made");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO notes (id) SELECT id FROM members",
+        "CREATE TABLE t_made AS SELECT id FROM members"
+      })
+  void copyCountsAsOneReadOfItsSource(String copy) throws SQLException {
+    site.write(copy);
+
+    assertThat(counted(Outcome.ALLOWED))
+        .filteredOn(flow -> flow.source().equals("members") && flow.destination().equals("app"))
+        .extracting(FlowCount::count)
+        .containsExactly(1L);
   }
 
   @Test

@@ -94,22 +94,20 @@ class IndirectLabelsTest extends OnDatabase {
   @Test
   void secretRollbackLabelsItsRowsThoughTheConnectionBreaks() throws Exception {
     site.write("INSERT INTO notes (id) VALUES (2)");
-    try (BrokenRollback broken = new BrokenRollback(site, "08006")) {
+    try (BrokenRollback broken = new BrokenRollback(site)) {
       broken.holder.rollback();
-      broken.await();
+      assertLabelled("notes", broken);
     }
-    assertThat(site.labelOf("notes", 1)).contains("religion");
     assertThat(site.labelOf("notes", 2)).isEmpty();
   }
 
   @Test
   void tableThatIsRenamedMeanwhileTakesTheLabelInPlaceOfItsRows() throws Exception {
-    try (BrokenRollback broken = new BrokenRollback(site, "08006")) {
+    try (BrokenRollback broken = new BrokenRollback(site)) {
       Site.run(broken.holder, "ALTER TABLE notes RENAME TO t_notes");
       broken.holder.commit();
-      broken.await();
+      assertLabelled("t_notes", broken);
     }
-    assertThat(site.labelOf("t_notes", 1)).contains("religion");
   }
 
   @ParameterizedTest
@@ -128,20 +126,59 @@ class IndirectLabelsTest extends OnDatabase {
     assertThat(site.admin("SELECT n FROM notes")).containsExactly("0");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedWriteUnderTheDriversSavepointsIsUndoneAlone(boolean cleanUp) throws SQLException {
+    site.mesh.apply("combinations:\n  - {all_of: [clicks, location], deny: [ads]}\n" + Site.POLICY);
+    site.write("INSERT INTO ads_picks VALUES (1, 'Oslo')", "location");
+    try (GuardedDataSource source = autosaving(cleanUp);
+        Scope zone = site.enter("app", "clicks");
+        Connection app = source.getConnection()) {
+      app.setAutoCommit(false);
+      Site.run(app, "INSERT INTO ads_picks VALUES (2, 'Rome')");
+      // This is blocked only after the server has made it.
+      assertBlocked(
+          () ->
+              Site.run(
+                  app,
+                  "INSERT INTO ads_picks VALUES (1, 'new') ON CONFLICT (id) DO UPDATE SET body = 'new'"));
+      assertFails("23505", () -> Site.run(app, "INSERT INTO notes (id) VALUES (1)"));
+      app.commit();
+    }
+    assertThat(site.admin("SELECT body FROM ads_picks ORDER BY id"))
+        .containsExactly("Oslo", "Rome");
+  }
+
   @Test
-  void failedWriteUnderTheDriversSavepointsLabelsWhatItUndoes() throws SQLException {
-    PGSimpleDataSource driver = site.plain(Role.SERVICE, "matcher");
-    driver.setAutosave(AutoSave.ALWAYS);
-    try (GuardedDataSource source = new GuardedDataSource(site.mesh.enforcer("matcher"), driver);
-        Scope zone = site.enter("matcher");
-        Connection matcher = source.getConnection()) {
-      matcher.setAutoCommit(false);
-      Site.run(matcher, "UPDATE notes SET n = 1 WHERE id = 1");
-      Site.run(matcher, "SELECT faith FROM members WHERE id = 1");
-      assertFails("23505", () -> Site.run(matcher, "INSERT INTO notes (id) VALUES (1)"));
+  void transactionThatTheGuardEndsUnderTheDriversSavepointsLabelsItsRows() throws SQLException {
+    try (GuardedDataSource source = autosaving(false);
+        Scope zone = site.enter("app");
+        Connection app = source.getConnection()) {
+      app.setAutoCommit(false);
+      Site.run(app, "UPDATE notes SET n = 1 WHERE id = 1");
+      Site.run(app, "SELECT faith FROM members WHERE id = 1");
+      site.admin("ALTER TABLE ads_picks ALTER body SET DEFAULT ''");
+      assertFails("40001", () -> Site.run(app, "SELECT id FROM ads_picks"));
     }
     assertThat(site.admin("SELECT n FROM notes")).containsExactly("0");
     assertThat(site.labelOf("notes", 1)).contains("religion");
+  }
+
+  private GuardedDataSource autosaving(boolean cleanUp) {
+    PGSimpleDataSource driver = site.plain(Role.SERVICE, "app");
+    driver.setAutosave(AutoSave.ALWAYS);
+    driver.setCleanupSavepoints(cleanUp);
+    return new GuardedDataSource(site.mesh.enforcer("app"), driver);
+  }
+
+  /** At once, unless the rollback's error says that the label is yet to come. */
+  private void assertLabelled(String table, BrokenRollback broken) throws Exception {
+    String state = broken.await();
+    assertThat(state).isIn("08006", "08007");
+    if (state.equals("08007")) {
+      Site.patiently().until(() -> site.labelOf(table, 1).contains("religion"));
+    }
+    assertThat(site.labelOf(table, 1)).contains("religion");
   }
 
   private List<String> labelOfTimeout(String service, String sql) throws SQLException {

@@ -49,9 +49,9 @@ class OpenLeaksTest extends OnDatabase {
   @Test
   void secretRollbackLabelsItsRowsThoughItsGuardEnds() throws Exception {
     site.write("INSERT INTO notes (id) VALUES (1)");
-    try (BrokenRollback broken = new BrokenRollback(site, "08007")) {
+    try (BrokenRollback broken = new BrokenRollback(site)) {
       site.source("matcher").close();
-      broken.await();
+      assertThat(broken.await()).isEqualTo("08007");
     }
     assertOpen("K23", site.labelOf("notes", 1));
   }

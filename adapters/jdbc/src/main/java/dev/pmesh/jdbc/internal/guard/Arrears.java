@@ -62,6 +62,10 @@ final class Arrears {
         pause = Comparators.min(pause.multipliedBy(2), LONGEST_PAUSE);
       }
     } finally {
+      if (database.isClosed()) {
+        // The last try may have opened the spare connection again.
+        database.close();
+      }
       if (!paid) {
         log.error(
             "Rows of {} lack the label under which their transaction ended",

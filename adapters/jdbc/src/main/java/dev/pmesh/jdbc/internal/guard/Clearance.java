@@ -26,6 +26,7 @@ final class Clearance {
   private final Label[] labels;
   private Label label = Label.PUBLIC;
   private long checkedVersion = -1;
+  private long countedVersion = -1;
   private boolean current;
   private @Nullable Zone joined;
 
@@ -41,6 +42,11 @@ final class Clearance {
     current = false;
     Zone zone = readers.gate().zone();
     check(zone);
+    if (countedVersion != checkedVersion) {
+      // What goes on to another reader is checked and counted when it is sent.
+      countInto(readers.gate().self());
+      countedVersion = checkedVersion;
+    }
     current = true;
     if (zone != joined) {
       List<Input> inputs = footprint.inputs();
@@ -120,8 +126,6 @@ final class Clearance {
     for (int i = 0; i < inputs.size(); i++) {
       requireNoDoubt(inputs.get(i).table(), sources, i);
     }
-    // What goes on to another reader is checked and counted when it is sent.
-    countInto(gate.self());
   }
 
   /**

@@ -21,6 +21,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
+import org.postgresql.jdbc.AutoSave;
 
 /** A connection's transaction, and what it has written. */
 final class Transaction {
@@ -258,6 +259,9 @@ final class Transaction {
         guards = false;
       }
     }
+    if (!guards && !hasFailed() && driver.getAutosave() == AutoSave.ALWAYS) {
+      return savedAsOne(work);
+    }
     boolean done = false;
     try {
       T result = work.run();
@@ -267,6 +271,29 @@ final class Transaction {
       if (!done) {
         fail();
       }
+    }
+  }
+
+  /** Stands in for the driver's savepoints, which would undo only the work's last statement. */
+  private <T> T savedAsOne(Work<T> work) throws SQLException {
+    driver.setAutosave(AutoSave.NEVER);
+    try {
+      Queries.run(physical, "SAVEPOINT pmesh_work");
+      T result;
+      try {
+        result = atomically(work);
+      } catch (SQLException | RuntimeException e) {
+        try {
+          Queries.run(physical, "ROLLBACK TO pmesh_work; RELEASE pmesh_work");
+        } catch (SQLException staysFailed) {
+          e.addSuppressed(staysFailed);
+        }
+        throw e;
+      }
+      Queries.run(physical, "RELEASE pmesh_work");
+      return result;
+    } finally {
+      driver.setAutosave(AutoSave.ALWAYS);
     }
   }
 
