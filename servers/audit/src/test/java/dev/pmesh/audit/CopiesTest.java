@@ -304,6 +304,26 @@ class CopiesTest {
   }
 
   @Test
+  void renamingsThatOnlyTheRegistryKnowsAreFollowed() {
+    var read =
+        new FlowCount(
+            "t_before", List.of("t_before.old name"), "t_copy", Label.PUBLIC, Outcome.ALLOWED, 1);
+    Evidence evidence = complete(List.of(read));
+    String table = "sql/main/names/t_before%2B//surveys";
+    String column = "sql/main/names/t_before%2B/creed/old+name";
+    for (String source : List.of("surveys", "surveys.creed", "surveys.old name")) {
+      String text = TEXT + "  " + source + ": [religion]\n";
+      List<String> keys = source.endsWith("creed") ? List.of(table, column) : List.of(table);
+      assertThat(open(copies(text, evidence.withNames(keys), POLICY)))
+          .as(source)
+          .contains("t_copy");
+      List<String> unrelated = List.of("sql/main/names/t_other//surveys", "sql/main/names/%/%z/");
+      assertThat(open(copies(text, evidence.withNames(unrelated), POLICY)))
+          .doesNotContain("t_copy");
+    }
+  }
+
+  @Test
   void copyOfATableThatWasRenamedAndNotUsedSince() {
     FlowCount read = flow("t_before", "t_copy", "");
     FlowCount usedSince =

@@ -108,6 +108,13 @@ class EarlierCopiesTest {
 
       apply("survey", "t_answers", "events");
       apply("new_route", "t_never_used", "t_answers.never_read");
+
+      Gate gate = gateway.gate();
+      gate.check(Label.PUBLIC, gate.target("t_old_copy"), "t_old", "");
+      assertThat(copies(with("t_renamed")).open()).isZero();
+      gate.registry().raise("sql/main/names/t_old//t_renamed", Label.PUBLIC);
+      assertThatThrownBy(() -> plane.admin.apply(with("t_renamed")))
+          .hasMessageContainingAll("FAILED_PRECONDITION", "t_old_copy");
     }
   }
 

@@ -23,8 +23,18 @@ final class Aliases {
 
   /** The sources, and then their other names. */
   List<String> of(List<String> sources) {
-    return Stream.concat(sources.stream(), sources.stream().flatMap(s -> others.get(s).stream()))
+    return Stream.concat(sources.stream(), sources.stream().flatMap(this::othersOf))
         .distinct()
         .toList();
+  }
+
+  /** A column also goes by each name of its table. */
+  private Stream<String> othersOf(String source) {
+    List<String> names = new ArrayList<>(others.get(source));
+    for (int dot = source.indexOf('.'); dot >= 0; dot = source.indexOf('.', dot + 1)) {
+      String column = source.substring(dot);
+      others.get(source.substring(0, dot)).forEach(table -> names.add(table + column));
+    }
+    return names.stream();
   }
 }

@@ -8,6 +8,7 @@ import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.audit.wire.Reporter;
 import dev.pmesh.protocol.internal.link.Adoption;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -83,6 +84,13 @@ public record Evidence(
     }
     return new Evidence(
         more, blindServices, blindToAll, new Sightings(stores, sightings.services()), lowered);
+  }
+
+  /** The same, with the renamings among these keys of the registry. Only reads count those. */
+  public Evidence withNames(Collection<String> registryKeys) {
+    List<FlowCount> more = new ArrayList<>(flows);
+    more.addAll(RegisteredNames.asCounts(registryKeys));
+    return new Evidence(more, blindServices, blindToAll, sightings, corrected);
   }
 
   /** The same, with a doubt if an answer may lack something. Each record is on two wardens. */

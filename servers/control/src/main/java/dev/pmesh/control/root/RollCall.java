@@ -14,6 +14,7 @@ import dev.pmesh.protocol.internal.link.Adoption;
 import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.RegistryRequest;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
@@ -46,7 +47,8 @@ record RollCall(Consensus consensus, Credentials credentials) {
       awaitAnswers(audit, directory.getRollCall());
       long founded = history.versions().get(0).getInfo().getCommittedMillis();
       Evidence evidence =
-          Evidence.of(audit.flows(Instant.EPOCH, END), directory.getRollCall(), founded);
+          Evidence.of(audit.flows(Instant.EPOCH, END), directory.getRollCall(), founded)
+              .withNames(keysOfDatabases(ledger));
       for (Search search : uncounted(ledger)) {
         List<AuditEvent> records = new ArrayList<>();
         Completeness answer = audit.search(search, found -> records.add(found.event()));
@@ -58,6 +60,11 @@ record RollCall(Consensus consensus, Credentials credentials) {
     } catch (StatusRuntimeException e) {
       return Evidence.none(String.valueOf(e.getStatus().getDescription()));
     }
+  }
+
+  private static Set<String> keysOfDatabases(Ledger ledger) {
+    var all = RegistryRequest.newBuilder().setKey("sql/").setLabels(Empty.getDefaultInstance());
+    return ledger.read(all.build()).getLabelsMap().keySet();
   }
 
   /** Finds the corrections, by the index of their declassifiers, and the adoptions of topics. */
