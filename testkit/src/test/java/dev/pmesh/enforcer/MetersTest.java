@@ -11,6 +11,8 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.prometheus.client.Counter;
+import io.prometheus.client.Gauge;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -33,7 +35,7 @@ class MetersTest extends MeshFixture {
     request(
         () -> {
           readReligion();
-          both.counter("views", "page", "home");
+          both.counter("views", "page", "home").increment();
           Timer.builder("wait").publishPercentiles(0.5).register(both);
           new JvmMemoryMetrics().bindTo(both);
         });
@@ -49,6 +51,54 @@ class MetersTest extends MeshFixture {
     assertRaises(() -> assertThat(prometheus.scrape()).contains("A FAITH"));
     assertRaises(prometheus.getPrometheusRegistry()::scrape);
     assertRefused(RefusedException.Reason.NO_ZONE, prometheus::scrape);
+  }
+
+  @Test
+  void anAmountKeepsItsLabel() throws Exception {
+    both.counter("started").increment(7);
+    request(
+        () -> {
+          both.counter("open").increment(7);
+          both.summary("sizes").record(7);
+          readReligion();
+          both.timer("wait").record(Duration.ofMillis(7));
+        });
+    assertDoesNotRaise(() -> assertThat(prometheus.scrape()).contains("open_total 7"));
+    request(() -> both.counter("believers").increment(faith().length()));
+    request(() -> both.summary("lengths").record(faith().length()));
+    assertThat(simple.getMeters())
+        .extracting(meter -> meter.getId().getName())
+        .containsExactlyInAnyOrder("started", "wait");
+    var believers = both.counter("believers");
+    var lengths = both.summary("lengths");
+    assertRaises(() -> assertThat(believers.count()).isEqualTo(7));
+    assertRaises(() -> assertThat(lengths.totalAmount()).isEqualTo(7));
+    assertRaises(lengths::takeSnapshot);
+    assertRaises(simple::getMeters);
+    assertRaises(() -> assertThat(prometheus.scrape()).contains("believers_total 7"));
+    assertRefused(RefusedException.Reason.NO_ZONE, prometheus::scrape);
+    assertDoesNotRaise(both.counter("open")::count);
+  }
+
+  @Test
+  void anAmountKeepsItsLabelInOtherLibrariesToo() throws Exception {
+    MetricRegistry dropwizard = new MetricRegistry();
+    Gauge age = Gauge.build("age", "of a member").create();
+    request(() -> dropwizard.histogram("open").update(7));
+    request(() -> age.set(7));
+    assertDoesNotRaise(dropwizard.histogram("open")::getSnapshot);
+    assertDoesNotRaise(age::collect);
+    request(
+        () -> {
+          dropwizard.histogram("lengths").update(faith().length());
+          dropwizard.counter("sum").inc(faith().length());
+          dropwizard.timer("wait").update(Duration.ofMillis(7));
+          age.set(faith().length());
+        });
+    assertRaises(dropwizard.histogram("lengths")::getSnapshot);
+    assertRaises(dropwizard.counter("sum")::getCount);
+    assertRaises(age::collect);
+    assertDoesNotRaise(dropwizard.timer("wait")::getSnapshot);
   }
 
   @Test

@@ -4,20 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.base.Suppliers;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.testkit.contract.TransferContract.Step;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.springframework.core.env.StandardEnvironment;
@@ -56,18 +53,11 @@ class OpenBugsTest extends MeshFixture {
   }
 
   @Test
-  void aChangeFarInsideACachedValue() throws Exception {
-    Cache<String, List<String>> cache = Caffeine.newBuilder().build();
-    request(() -> cache.put("ann", new ArrayList<>(Collections.nCopies(1000, ""))));
-    request(() -> cache.getIfPresent("ann").set(999, readReligion()));
-    shouldRaise("K13", () -> assertThat(cache.getIfPresent("ann")).contains(FAITH));
-  }
-
-  @Test
-  void aChangeToAMemoizedValue() throws Exception {
-    Supplier<List<String>> seen = Suppliers.memoize(ArrayList::new);
-    request(() -> seen.get().add(readReligion()));
-    shouldRaise("K13", () -> assertThat(seen.get()).contains(FAITH));
+  void aChangeInsideAFutureInACache() throws Exception {
+    Cache<String, CompletableFuture<List<String>>> cache = Caffeine.newBuilder().build();
+    request(() -> cache.put("ann", CompletableFuture.completedFuture(new ArrayList<>())));
+    request(() -> cache.getIfPresent("ann").join().add(readReligion()));
+    shouldRaise("K13", () -> assertThat(cache.getIfPresent("ann").join()).contains(FAITH));
   }
 
   @Test
@@ -82,10 +72,15 @@ class OpenBugsTest extends MeshFixture {
   }
 
   @Test
-  void aMetersNumber() throws Exception {
+  void aCountOfEventsThatASecretChose() throws Exception {
     Counter believers = new SimpleMeterRegistry().counter("believers");
-    request(() -> believers.increment(readReligion().length()));
-    shouldRaise("K17", () -> assertThat(believers.count()).isEqualTo(FAITH.length()));
+    request(
+        () -> {
+          if (readReligion().equals(FAITH)) {
+            believers.increment();
+          }
+        });
+    shouldRaise("K17", () -> assertThat(believers.count()).isEqualTo(1));
   }
 
   @Test

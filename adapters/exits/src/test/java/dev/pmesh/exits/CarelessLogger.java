@@ -73,7 +73,7 @@ public final class CarelessLogger {
             log4j.info("public-log4j {}", "home");
             jul.info("public-jul home");
           });
-      app.withFaith(
+      app.withFaithKept(
           () -> {
             System.out.println("out " + FAITH);
             System.err.printf("err %s%n", FAITH);
@@ -111,17 +111,19 @@ public final class CarelessLogger {
       MDC.clear();
       ThreadContext.clearAll();
 
+      System.out.println("after-out " + FAITH);
+      System.err.printf("after-err %s%n", FAITH);
       logback.info("after-logback {}", FAITH);
       log4j.info("after-log4j {}", FAITH);
       jul.log(java.util.logging.Level.INFO, "after-jul {0}", FAITH);
       CompletableFuture<String> job = new CompletableFuture<>();
-      app.withFaith(() -> job.complete(FAITH));
+      app.withFaithKept(() -> job.complete(FAITH));
       Thread taker = new Thread(() -> logback.info("taken {}", job.join()));
       taker.start();
       taker.join();
 
       try {
-        app.withFaith(() -> System.out.println(Integer.parseInt("escaped " + FAITH)));
+        app.withFaithKept(() -> System.out.println(Integer.parseInt("escaped " + FAITH)));
       } catch (NumberFormatException e) {
         System.out.println("caught " + e.getMessage() + new IllegalStateException(e));
         logback.error("failed", e);

@@ -1,9 +1,14 @@
 package dev.pmesh.exits;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.testkit.TestMesh;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,6 +65,13 @@ final class GuardedProcess implements AutoCloseable {
     return new ProcessBuilder(command);
   }
 
+  /** A file's bytes as another process would see them, which leaves this thread no label. */
+  static String contentOf(Path file) throws IOException {
+    try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+      return Files.readString(file, ISO_8859_1);
+    }
+  }
+
   /** Work that may throw. */
   interface Step {
     void run() throws Exception;
@@ -71,10 +83,28 @@ final class GuardedProcess implements AutoCloseable {
     }
   }
 
+  /** As a pool's task, after which the thread is taken to hold nothing. */
   void withFaith(Step step) throws Exception {
+    if (Custody.current() != Custody.NONE) {
+      withFaithKept(step);
+      return;
+    }
+    try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+      withFaithKept(step);
+    }
+  }
+
+  /** As code whose variables outlive the scope. */
+  void withFaithKept(Step step) throws Exception {
     try (Scope request = enforcer.enter("faith")) {
       step.run();
     }
+  }
+
+  /** As closing an enforcer that has connected does. */
+  void closeEnforcer() {
+    enforcer.close();
+    exits.close();
   }
 
   @Override

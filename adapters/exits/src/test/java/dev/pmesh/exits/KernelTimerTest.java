@@ -67,9 +67,7 @@ class KernelTimerTest {
           await().until(() -> writer != null);
           writer.pause();
           Uninterruptibles.sleepUninterruptibly(PAST_THE_LEASE);
-          // One that had outlived its lease would now go on, and end with another code or never.
-          writer.resume();
-          await().atMost(Duration.ofMinutes(1)).until(() -> !writer.alive());
+          assertThat(writer.alive()).isFalse();
         });
     assertThat(writer.exitCode()).isEqualTo(KILLED);
     await().during(Duration.ofMillis(500)).until(records::isEmpty);

@@ -14,11 +14,11 @@ import com.google.common.net.InetAddresses;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
+import java.io.OutputStream;
 import java.net.ServerSocket;
 import java.nio.channels.AsynchronousSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,9 @@ class OpenBugsTest {
 
   @BeforeEach
   void start() throws Exception {
-    app = new GuardedProcess("file:" + dir + "/matches", "matchmaking", "net:127.0.0.1:*", "ads");
+    app =
+        new GuardedProcess(
+            "process:tee", "matchmaking", "log:app", "matchmaking", "net:127.0.0.1:*", "ads");
   }
 
   @AfterEach
@@ -44,33 +46,17 @@ class OpenBugsTest {
     app.close();
   }
 
-  /** On a thread with no past but this request. */
-  private void afterARequestWithFaith(GuardedProcess.Step step) throws Exception {
-    FutureTask<?> outcome =
-        new FutureTask<>(
-            () -> {
-              app.withFaith(() -> {});
-              step.run();
-              return null;
-            });
-    new Thread(outcome).start();
-    outcome.get();
-  }
-
   @Test
-  void aVariableThatIsWrittenAfterItsScope() throws Exception {
-    Path unlisted = dir.resolve("unlisted");
-    afterARequestWithFaith(
-        () -> {
-          Throwable unused = catchThrowable(() -> Files.writeString(unlisted, FAITH));
-        });
-    ExpectedFailure.of("K14", () -> assertThat(unlisted).doesNotExist());
-  }
-
-  @Test
-  void whatIsReadBackFromAFile() throws Exception {
+  void whatAnotherProcessWroteToAFile() throws Exception {
     Path matches = dir.resolve("matches");
-    app.withFaith(() -> Files.writeString(matches, FAITH));
+    app.withFaith(
+        () -> {
+          Process tee = new ProcessBuilder("tee", matches.toString()).start();
+          try (OutputStream input = tee.getOutputStream()) {
+            input.write(FAITH.getBytes(UTF_8));
+          }
+          assertThat(tee.waitFor()).isZero();
+        });
     app.inPublic(
         () -> {
           assertThat(Files.readString(matches, UTF_8)).isEqualTo(FAITH);
@@ -80,18 +66,25 @@ class OpenBugsTest {
   }
 
   @Test
-  void anEventThatIsCutDownAfterItsScope() throws Exception {
+  void aVariableThatIsWrittenAfterTheEnforcerHasClosed() throws Exception {
+    Path unlisted = dir.resolve("unlisted");
+    app.withFaithKept(() -> {});
+    app.closeEnforcer();
+    Throwable unused = catchThrowable(() -> Files.writeString(unlisted, FAITH));
+    ExpectedFailure.of("K14", () -> assertThat(unlisted).doesNotExist());
+  }
+
+  @Test
+  void anAllowedEventForAnAppenderThatQueues() throws Exception {
     LoggerContext context = new LoggerContext();
     context.setMDCAdapter(new LogbackMDCAdapter());
     ListAppender<ILoggingEvent> events = new ListAppender<>();
     events.start();
     Logger log = context.getLogger("app");
     log.addAppender(events);
-    afterARequestWithFaith(() -> log.info("faith {}", FAITH));
-    assertThat(events.list)
-        .singleElement()
-        .matches(event -> !event.getFormattedMessage().contains(FAITH));
-    ExpectedFailure.of("K60", () -> assertThat(app.mesh.audit()).isNotEmpty());
+    app.withFaith(() -> log.info("faith {}", FAITH));
+    String message = events.list.get(0).getFormattedMessage();
+    ExpectedFailure.of("K69", () -> assertThat(message).contains(FAITH));
   }
 
   @Test

@@ -128,7 +128,7 @@ class SharedBuffersTest {
       Path file = Files.createTempFile(dir, null, null);
       return new Opened(
           exit == Exit.FILE ? new FileOutputStream(file.toFile()) : Files.newOutputStream(file),
-          () -> Files.readString(file, ISO_8859_1));
+          () -> GuardedProcess.contentOf(file));
     }
     SSLContext tls = app.enforcer.credentials().sslContext(anyone -> true);
     try (ServerSocket server =

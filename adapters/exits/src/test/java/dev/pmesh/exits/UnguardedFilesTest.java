@@ -1,6 +1,7 @@
 package dev.pmesh.exits;
 
 import static dev.pmesh.exits.GuardedProcess.FAITH;
+import static dev.pmesh.exits.GuardedProcess.contentOf;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -14,9 +15,9 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.pmesh.enforcer.BlockedException;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.File;
-import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.FileWriter;
 import java.io.IOException;
@@ -172,7 +173,7 @@ class UnguardedFilesTest {
   @EnumSource
   void dataReachesOnlyAFileThatIsListedForIt(Way way) throws Exception {
     write(way, "matches");
-    assertThat(dir.resolve("matches")).hasContent(FAITH);
+    assertThat(contentOf(dir.resolve("matches"))).isEqualTo(FAITH);
 
     for (String forbidden : List.of("ads", "other")) {
       assertThatThrownBy(() -> write(way, forbidden))
@@ -194,7 +195,7 @@ class UnguardedFilesTest {
                 }
               });
       assertThat(failure == null).isEqualTo(name.equals("matches"));
-      assertThat(Files.readString(file, ISO_8859_1).contains(FAITH)).isEqualTo(failure == null);
+      assertThat(contentOf(file).contains(FAITH)).isEqualTo(failure == null);
     }
   }
 
@@ -266,7 +267,8 @@ class UnguardedFilesTest {
     try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(dir.resolve("matches")))) {
       app.withFaith(() -> out.write(FAITH.getBytes(UTF_8)));
     }
-    try (InputStream in = new GZIPInputStream(new FileInputStream(dir + "/matches"))) {
+    byte[] compressed = contentOf(dir.resolve("matches")).getBytes(ISO_8859_1);
+    try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
       assertThat(in).hasContent(FAITH);
     }
     OutputStream out = new GZIPOutputStream(Files.newOutputStream(dir.resolve("ads")));

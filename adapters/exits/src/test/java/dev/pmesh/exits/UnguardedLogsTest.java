@@ -72,6 +72,8 @@ class UnguardedLogsTest {
                     "context",
                     "uncaught",
                     "thread",
+                    "after-out",
+                    "after-err",
                     "after-logback",
                     "after-log4j",
                     "after-jul",

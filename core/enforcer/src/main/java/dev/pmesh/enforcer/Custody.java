@@ -2,6 +2,8 @@ package dev.pmesh.enforcer;
 
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.policy.Label;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,16 +14,24 @@ import org.jspecify.annotations.Nullable;
 public final class Custody {
   public static final Custody NONE = new Custody(null, Label.PUBLIC);
 
+  /** One task object that always waits somewhere would gather them without end. */
+  private static final int MAX_SPONSORS = 256;
+
   private final @Nullable Zone zone;
   private final Label unzoned;
 
   private final @Nullable Errand errand;
 
+  /** Those that the work raises while it has no zone. */
+  private final List<Sponsor> sponsors;
+
   private Custody(@Nullable Zone zone, Label unzoned) {
-    this(zone, unzoned, null);
+    this(zone, unzoned, null, List.of());
   }
 
-  private Custody(@Nullable Zone zone, Label unzoned, @Nullable Errand errand) {
+  private Custody(
+      @Nullable Zone zone, Label unzoned, @Nullable Errand errand, List<Sponsor> sponsors) {
+    this.sponsors = sponsors;
     this.errand = errand;
     this.zone = zone;
     this.unzoned = unzoned;
@@ -29,7 +39,24 @@ public final class Custody {
 
   public static Custody current() {
     Zone zone = Scope.boundZone();
-    return zone == null ? of(Scope.unzonedLabel()) : of(zone);
+    if (zone == null) {
+      return of(Scope.unzonedLabel(), Scope.sponsors());
+    }
+    Sponsor own = new Sponsor(zone, zone.isOver() || Scope.hasInheritedZone());
+    return new Custody(zone, Label.PUBLIC, null, List.of(own));
+  }
+
+  private static Custody of(Label label, List<Sponsor> sponsors) {
+    if (sponsors.isEmpty()) {
+      return of(label);
+    }
+    List<Sponsor> waiting = sponsors.stream().filter(Sponsor::mayBeWaiting).distinct().toList();
+    return waiting.isEmpty() ? of(label) : new Custody(null, label, null, waiting);
+  }
+
+  /** For work that may go on to serve other requests. It cannot send, and raises this zone. */
+  public Custody withoutZone() {
+    return of(label(), sponsors);
   }
 
   static Custody of(Zone zone) {
@@ -44,7 +71,7 @@ public final class Custody {
   /** For a task that is to run once. An adapter may wait until its scope has been closed. */
   public Custody forTask(Object task) {
     Errand begun = Errand.begin(zone, task);
-    return begun == null ? this : new Custody(zone, unzoned, begun);
+    return begun == null ? this : new Custody(zone, unzoned, begun, sponsors);
   }
 
   /** For a task that will not be resumed after all, so that no adapter waits for it. */
@@ -68,7 +95,10 @@ public final class Custody {
       return this;
     }
     Errand.end(errand);
-    return of(label().join(other.label()));
+    List<Sponsor> both = Stream.concat(sponsors.stream(), other.sponsors.stream()).toList();
+    return of(
+        label().join(other.label()),
+        both.subList(Math.max(0, both.size() - MAX_SPONSORS), both.size()));
   }
 
   /** For work on data with the given label, apart from any request. It has a zone if this has. */
@@ -78,7 +108,7 @@ public final class Custody {
 
   /** Binds it to this thread in place of the thread's own, until the scope is closed. */
   public Scope resume(Tenure tenure) {
-    return Scope.resume(zone, unzoned, tenure).running(errand);
+    return Scope.resume(zone, unzoned, tenure, sponsors).running(errand);
   }
 
   /** Whether this thread has the zone already, and for good. */
@@ -89,7 +119,7 @@ public final class Custody {
   /** As {@link #gain}, on a thread where this is in force. */
   public void raise(Label label, String origin) {
     if (zone == null) {
-      Scope.gainUnzoned(label);
+      Scope.gainUnzoned(label, origin);
     } else {
       zone.join(label, origin);
     }
@@ -97,7 +127,7 @@ public final class Custody {
 
   /** Gives it to a thread that is about to start. */
   public void bequeath(Thread thread, Tenure tenure) {
-    Scope.bequeath(thread, zone, unzoned, tenure);
+    Scope.bequeath(thread, zone, unzoned, tenure, sponsors);
   }
 
   /**
@@ -121,7 +151,7 @@ public final class Custody {
   public static boolean gain(Label label, String origin) {
     Zone zone = Scope.boundZone();
     if (zone == null) {
-      return Scope.gainUnzoned(label);
+      return Scope.gainUnzoned(label, origin);
     }
     zone.join(label, origin);
     return true;
@@ -130,7 +160,7 @@ public final class Custody {
   /** Whether {@link #gain} would change nothing. */
   public static boolean covers(Label label) {
     Zone zone = Scope.boundZone();
-    return zone == null ? Scope.unzonedLabel().covers(label) : zone.coversForAll(label);
+    return zone == null ? Scope.coversUnzoned(label) : zone.coversForAll(label);
   }
 
   /**

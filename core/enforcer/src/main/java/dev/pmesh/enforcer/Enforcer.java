@@ -16,7 +16,6 @@ import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -118,6 +117,7 @@ public final class Enforcer implements AutoCloseable {
     requireService(credentials);
     Installer.require();
     recognise.run();
+    Exits.forgetClosed();
     Enforcer enforcer = new Enforcer(credentials, link, audit);
     link.start(enforcer.gate.lease());
     return enforcer;
@@ -214,7 +214,12 @@ public final class Enforcer implements AutoCloseable {
       gate.tallies().report(true);
       audit.close();
       link.close();
-      Optional.ofNullable(exits).ifPresent(Exits::close);
+      Exits guard = exits;
+      if (guard != null) {
+        guard.close();
+        // Its labels mean nothing to the next enforcer, which may be of another mesh.
+        Scope.forgetPast();
+      }
     }
   }
 }

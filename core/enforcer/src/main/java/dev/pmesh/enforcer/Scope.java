@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.internal.carry.CacheLibrary;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.policy.Label;
 import io.grpc.Context;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,8 @@ public final class Scope implements AutoCloseable {
   /** For a thread outside any task: the label of the zones it has left and the values it took. */
   private static final ThreadLocal<Label> PAST = ThreadLocal.withInitial(() -> Label.PUBLIC);
 
-  private record Bequest(@Nullable Zone zone, Label unzoned, Tenure tenure) {}
+  private record Bequest(
+      @Nullable Zone zone, Label unzoned, Tenure tenure, List<Sponsor> sponsors) {}
 
   /** Who opened a scope, and so whether it can have been left behind by mistake. */
   enum Opener {
@@ -60,6 +62,7 @@ public final class Scope implements AutoCloseable {
   /** The label of the zones that it has been in and left, which its result may come from. */
   private Label visited = Label.PUBLIC;
 
+  private List<Sponsor> sponsors = List.of();
   private @Nullable Errand errand;
   private boolean kept;
   private boolean consulted;
@@ -76,6 +79,7 @@ public final class Scope implements AutoCloseable {
     this.previous = Context.ROOT;
     this.tenure = bequest.tenure;
     this.unzoned = bequest.unzoned;
+    this.sponsors = bequest.sponsors;
   }
 
   Scope(@Nullable Zone zone, Opener opener) {
@@ -114,10 +118,11 @@ public final class Scope implements AutoCloseable {
     return carried;
   }
 
-  static Scope resume(@Nullable Zone zone, Label unzoned, Tenure tenure) {
+  static Scope resume(@Nullable Zone zone, Label unzoned, Tenure tenure, List<Sponsor> sponsors) {
     Scope scope = new Scope(zone, Opener.WRAPPER);
     scope.unzoned = unzoned;
     scope.tenure = tenure;
+    scope.sponsors = sponsors;
     return scope;
   }
 
@@ -128,8 +133,9 @@ public final class Scope implements AutoCloseable {
     return this;
   }
 
-  static void bequeath(Thread thread, @Nullable Zone zone, Label unzoned, Tenure tenure) {
-    BEQUESTS.put(thread, new Bequest(zone, unzoned, tenure));
+  static void bequeath(
+      Thread thread, @Nullable Zone zone, Label unzoned, Tenure tenure, List<Sponsor> sponsors) {
+    BEQUESTS.put(thread, new Bequest(zone, unzoned, tenure, sponsors));
   }
 
   private static @Nullable Scope inheritance() {
@@ -177,10 +183,29 @@ public final class Scope implements AutoCloseable {
     return scope == null ? Label.PUBLIC : scope.visited;
   }
 
-  static boolean gainUnzoned(Label label) {
+  static List<Sponsor> sponsors() {
+    Scope scope = INNERMOST.get();
+    return scope == null ? List.of() : scope.sponsors;
+  }
+
+  static boolean coversUnzoned(Label label) {
+    for (Sponsor sponsor : sponsors()) {
+      if (sponsor.lacks(label)) {
+        return false;
+      }
+    }
+    return unzonedLabel().covers(label);
+  }
+
+  static boolean gainUnzoned(Label label, String origin) {
     Scope scope = INNERMOST.get();
     if (scope != null) {
       scope.unzoned = scope.unzoned.join(label);
+      for (Sponsor sponsor : scope.sponsors) {
+        if (sponsor.lacks(label)) {
+          sponsor.zone().join(label, origin);
+        }
+      }
     } else {
       PAST.set(PAST.get().join(label));
     }
@@ -189,7 +214,7 @@ public final class Scope implements AutoCloseable {
 
   /** Gives a thread that runs no task a scope for the rest of its life. */
   static void keepOnThread(Label label) {
-    resume(null, label, Tenure.CALLBACK).kept = true;
+    resume(null, label, Tenure.CALLBACK, List.of()).kept = true;
   }
 
   static void forgetKept() {
@@ -197,6 +222,11 @@ public final class Scope implements AutoCloseable {
     if (scope != null && scope.kept) {
       scope.close();
     }
+    forgetPast();
+  }
+
+  static void forgetPast() {
+    PAST.remove();
   }
 
   static Label pastLabel() {

@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.control.Policies.Outcome;
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
@@ -109,7 +110,9 @@ class CellsTest {
   }
 
   private static AuditId block(Enforcer enforcer) {
-    try (Scope request = enforcer.enter("profile")) {
+    // As a task of its own, so that this thread may go on to start nodes.
+    try (Scope task = Custody.current().resume(Custody.Tenure.CALLBACK);
+        Scope request = enforcer.enter("profile")) {
       var gate = enforcer.gate();
       return catchThrowableOfType(BlockedException.class, () -> gate.send(gate.target("ads")))
           .auditId();

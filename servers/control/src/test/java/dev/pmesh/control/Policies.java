@@ -3,6 +3,7 @@ package dev.pmesh.control;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
@@ -22,7 +23,9 @@ final class Policies {
   private Policies() {}
 
   static Outcome send(Enforcer enforcer, String destination) {
-    try (Scope request = enforcer.enter("profile")) {
+    // As a task of its own, so that the caller's thread may go on to write the nodes' files.
+    try (Scope task = Custody.current().resume(Custody.Tenure.CALLBACK);
+        Scope request = enforcer.enter("profile")) {
       enforcer.gate().send(enforcer.gate().target(destination));
       return Outcome.ALLOWED;
     } catch (BlockedException e) {

@@ -86,13 +86,13 @@ public final class BufferWeaving implements Weaving {
    */
   private static @Nullable Backlog enter(Object keeper, @Nullable Object stream, boolean stays)
       throws IOException {
-    Zone zone = stream == null ? null : Exits.unchecked();
+    Zone zone = stream == null ? null : Exits.uncheckedWriter();
     if (stream == null || zone == null) {
       return null;
     }
     List<Object> layers = Internals.layers(stream);
     Object exit = exitUnder(layers);
-    if (exit == null) {
+    if (exit == null || (exit instanceof Wire && Exits.holder() == null)) {
       return null;
     }
     // A compressor keeps its input even when flushed.

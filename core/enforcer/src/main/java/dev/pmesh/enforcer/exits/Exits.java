@@ -12,6 +12,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.internal.carry.Callers;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
@@ -43,6 +44,9 @@ public final class Exits implements AutoCloseable {
   private static volatile List<Gate> open = List.of();
   private static volatile boolean everOpened;
 
+  /** Answers for data in no zone once every guard has closed, as in a shutdown hook. */
+  private static volatile @Nullable Gate lastClosed;
+
   private final Gate gate;
 
   private Exits(Gate gate) {
@@ -64,7 +68,13 @@ public final class Exits implements AutoCloseable {
   public void close() {
     synchronized (Exits.class) {
       open = open.stream().filter(other -> other != gate).toList();
+      lastClosed = gate;
     }
+  }
+
+  /** For an enforcer that starts: data in no zone is no longer taken for a closed one's. */
+  public static void forgetClosed() {
+    lastClosed = null;
   }
 
   /** The gates of the enforcers that guard the process now, the newest last. */
@@ -100,16 +110,37 @@ public final class Exits implements AutoCloseable {
 
   /** For a thread in no zone that was given no data: a zone with what it has held before. */
   static @Nullable Zone formerHolder() {
-    if (!everOpened || Zone.find().isPresent() || holder() != null) {
+    if (open.isEmpty() || Zone.find().isPresent() || holder() != null) {
       return null;
     }
     Label label = Custody.ofPast();
     return isPublic(label) ? null : standIn(label, "an earlier request on this thread");
   }
 
-  private static @Nullable Zone standIn(Label label, String origin) {
+  static @Nullable Zone standIn(Label label, String origin) {
     List<Gate> gates = open;
-    return gates.isEmpty() ? null : gates.get(gates.size() - 1).open(label, origin, null);
+    Gate gate = gates.isEmpty() ? lastClosed : gates.get(gates.size() - 1);
+    return gate == null || (gates.isEmpty() && !Callers.includeTheApplication())
+        ? null
+        : gate.open(label, origin, null);
+  }
+
+  /**
+   * The zone whose data may be in what this thread writes to a file or prints. The application's
+   * variables outlive its scopes, so in no zone that is all that the thread has held.
+   */
+  static @Nullable Zone writer() {
+    Zone holder = holder();
+    if (holder != null) {
+      return holder;
+    }
+    Zone former = formerHolder();
+    return former != null && Callers.includeTheApplication() ? former : null;
+  }
+
+  /** As {@link #writer}, unless an adapter has checked what the thread writes. */
+  static @Nullable Zone uncheckedWriter() {
+    return everOpened && Pass.current() == null ? writer() : null;
   }
 
   /** As {@link #holder}, unless an adapter has checked what the thread writes. */

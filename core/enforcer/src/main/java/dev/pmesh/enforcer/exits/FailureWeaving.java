@@ -163,7 +163,7 @@ public final class FailureWeaving implements Weaving {
       if ((out != System.err && out != System.out) || Pass.current() != null) {
         return false;
       }
-      Zone holder = Marks.holderOf(Exits.holder(), Marks.chain(failure), "an exception");
+      Zone holder = Marks.holderOf(Exits.writer(), Marks.chain(failure), "an exception");
       if (holder == null) {
         return false;
       }

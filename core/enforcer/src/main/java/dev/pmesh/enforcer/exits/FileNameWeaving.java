@@ -8,6 +8,7 @@ import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
+import dev.pmesh.policy.Label;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -47,14 +48,32 @@ public final class FileNameWeaving implements Weaving {
   }
 
   private static void check(Object path) throws IOException {
-    Zone zone = Exits.unchecked();
+    check(path, Exits.uncheckedWriter());
+  }
+
+  private static void check(Object path, @Nullable Zone zone) throws IOException {
     if (zone != null) {
       LocalExit.file(path.toString()).check(zone);
+    }
+    if (Contents.any()) {
+      Contents.forgetIfAbsent(Contents.key(path.toString()));
+    }
+  }
+
+  /** What a file holds goes with it to its new name, whoever gives it that. */
+  private static void checkNewName(Object source, Object target) throws IOException {
+    Label held = Contents.any() ? Contents.labelUnder(source.toString()) : Label.PUBLIC;
+    Zone zone = Exits.uncheckedWriter();
+    if (Exits.isPublic(held)) {
+      check(target, zone);
+    } else {
+      check(target, Exits.standIn(zone == null ? held : held.join(zone.label()), Contents.ORIGIN));
+      Contents.alias(source.toString(), target.toString());
     }
   }
 
   private static void checkFolder(File folder) throws IOException {
-    Zone zone = Exits.unchecked();
+    Zone zone = Exits.uncheckedWriter();
     if (zone != null && !folder.exists()) {
       LocalExit.checkFolder(zone, folder.getPath());
     }
@@ -109,9 +128,9 @@ public final class FileNameWeaving implements Weaving {
 
   static final class Rename {
     @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.Argument(0) File target) {
+    static void enter(@Advice.This File source, @Advice.Argument(0) File target) {
       try {
-        check(target);
+        checkNewName(source, target);
       } catch (IOException denied) {
         throw new UncheckedIOException(denied);
       }
@@ -137,7 +156,11 @@ public final class FileNameWeaving implements Weaving {
         @Advice.Argument(0) Path first,
         @Advice.Argument(1) Path second)
         throws IOException {
-      check(method.endsWith("Link") ? first : second);
+      switch (method) {
+        case "createLink" -> checkNewName(second, first);
+        case "createSymbolicLink" -> checkNewName(first.resolveSibling(second), first);
+        default -> checkNewName(first, second);
+      }
     }
   }
 

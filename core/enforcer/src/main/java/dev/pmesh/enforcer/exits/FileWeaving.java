@@ -20,14 +20,28 @@ import java.nio.channels.AsynchronousCloseException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
+import java.nio.file.Path;
+import java.util.List;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
-/** Guards files, the standard streams and child processes against zones that hold data. */
+/**
+ * Guards files, the standard streams and child processes against zones that hold data, and gives
+ * code that reads a file the label of its {@link Contents}.
+ */
 @AutoService(Weaving.class)
 public final class FileWeaving implements Weaving {
   @Override
   public void declare(Weaver weaver) {
+    // Loading a class reads a file, so this advice must have its classes beforehand.
+    Read.exit(FileDescriptor.in, null);
+    for (String reader :
+        List.of(
+            "java.io.FileInputStream", "java.io.RandomAccessFile", "sun.nio.ch.FileChannelImpl")) {
+      weaver.advise(reader, named("read").and(isPublic()), Read.class);
+    }
+    weaver.advise(
+        "sun.nio.fs.UnixFileSystemProvider", named("newAsynchronousFileChannel"), AsyncRead.class);
     String stream = "java.io.FileOutputStream";
     weaver.advise(stream, named("write").and(isPublic()), StreamWrite.class);
     weaver.advise("sun.nio.ch.FileChannelImpl", named("write").and(isPublic()), Write.class);
@@ -42,6 +56,33 @@ public final class FileWeaving implements Weaving {
     weaver.advise("java.lang.ProcessBuilder", named("start").and(isPrivate()), Start.class);
   }
 
+  static final class Read {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(
+        @Advice.FieldValue("fd") FileDescriptor descriptor,
+        @Advice.FieldValue("path") @Nullable String path) {
+      if (Contents.any() && path != null && !holdsClasses(path)) {
+        LocalExit.behind(descriptor, path).wasRead();
+      }
+    }
+
+    /** Advice that loaded a class here would move the position of the loader's own read. */
+    private static boolean holdsClasses(String path) {
+      return path.endsWith(".jar") || path.endsWith(".class") || path.endsWith(".war");
+    }
+  }
+
+  /** An asynchronous channel does not keep its path, so it is read when it is opened. */
+  static final class AsyncRead {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Argument(0) Path path) {
+      Contents contents = Contents.any() ? Contents.find(Contents.key(path.toString())) : null;
+      if (contents != null) {
+        contents.read();
+      }
+    }
+  }
+
   static final class StreamWrite {
     /** Says whether it has made the write itself, or dropped it. */
     @Advice.OnMethodEnter(inline = false, skipOn = Advice.OnNonDefaultValue.class)
@@ -53,7 +94,7 @@ public final class FileWeaving implements Weaving {
         throws IOException {
       Pass pass = Pass.current();
       HandOver passed = pass == null ? null : pass.handOver();
-      Zone zone = pass == null ? Backlog.writer(out, Exits.holder()) : null;
+      Zone zone = pass == null ? Backlog.writer(out, Exits.writer()) : null;
       if (passed == null && zone == null) {
         if (!StandardStreams.include(descriptor)) {
           LocalExit.countPublic(descriptor, path);
@@ -78,6 +119,9 @@ public final class FileWeaving implements Weaving {
     private static boolean toFile(FileOutputStream out, ByteBuffer bytes, Zone zone, LocalExit exit)
         throws IOException {
       try (HandOver handOver = exit.start(zone, out, sink -> Exits.rest(zone, sink))) {
+        if (handOver != null) {
+          exit.willHold(handOver.label());
+        }
         if (handOver != null && !StreamWrites.write(out, bytes, handOver)) {
           throw exit.failure(out, Exits.outcome(handOver.obstacle()));
         }
@@ -106,6 +150,9 @@ public final class FileWeaving implements Weaving {
       Pass pass = Pass.current();
       if (pass != null) {
         HandOver passed = pass.handOver();
+        if (passed != null && !passed.sink().startsWith("log:") && Exits.zone() != null) {
+          LocalExit.behind(descriptor, path).willHold(passed.label());
+        }
         if (passed == null || passed.isArmedThroughout()) {
           return null;
         }
@@ -115,15 +162,18 @@ public final class FileWeaving implements Weaving {
         }
         return (Runnable) passed::rest;
       }
-      Zone zone = Backlog.writer(file, Exits.holder());
+      Zone zone = Backlog.writer(file, Exits.writer());
       if (zone == null) {
         LocalExit.countPublic(descriptor, path);
         return null;
       }
-      HandOver handOver =
-          LocalExit.behind(descriptor, path)
-              .start(zone, file, sink -> Exits.begin(zone, sink, file));
-      return handOver == null ? null : (Runnable) handOver::close;
+      LocalExit exit = LocalExit.behind(descriptor, path);
+      HandOver handOver = exit.start(zone, file, sink -> Exits.begin(zone, sink, file));
+      if (handOver == null) {
+        return null;
+      }
+      exit.willHold(handOver.label());
+      return (Runnable) handOver::close;
     }
 
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
@@ -144,9 +194,13 @@ public final class FileWeaving implements Weaving {
         @Advice.FieldValue("path") @Nullable String path,
         @Advice.Argument(0) Object source)
         throws IOException {
-      return source instanceof FileChannel from && from.size() > 0
-          ? Write.enter(file, descriptor, path)
-          : null;
+      if (!(source instanceof FileChannel from) || from.size() == 0) {
+        return null;
+      }
+      if (Contents.any()) {
+        from.read(Bulk.NOTHING, 0);
+      }
+      return Write.enter(file, descriptor, path);
     }
 
     /** Once a piece has been written, the JDK takes a failure for the end of the source. */
@@ -159,7 +213,7 @@ public final class FileWeaving implements Weaving {
         @Advice.Thrown @Nullable Throwable failure)
         throws IOException {
       Sockets.finish(after);
-      if (failure == null && !file.isOpen() && Exits.unchecked() != null) {
+      if (failure == null && !file.isOpen() && Exits.uncheckedWriter() != null) {
         // The check says why the guard closed the file, unless the reason has passed.
         Sockets.finish(Write.enter(file, descriptor, path));
         throw new AsynchronousCloseException();
@@ -174,10 +228,13 @@ public final class FileWeaving implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static void enter(
         @Advice.This FileChannel file,
+        @Advice.FieldValue("fd") FileDescriptor descriptor,
+        @Advice.FieldValue("path") @Nullable String path,
         @Advice.Argument(0) Object mode,
         @Advice.Argument(2) Object target)
         throws IOException {
-      if (Exits.unchecked() == null) {
+      Read.exit(descriptor, path);
+      if (Exits.uncheckedWriter() == null) {
         return;
       }
       if (mode == FileChannel.MapMode.READ_WRITE) {
@@ -191,7 +248,7 @@ public final class FileWeaving implements Weaving {
   static final class Async {
     @Advice.OnMethodEnter(inline = false)
     static void enter() {
-      Zone zone = Exits.unchecked();
+      Zone zone = Exits.uncheckedWriter();
       if (zone != null) {
         throw zone.gate()
             .refusal(
@@ -204,7 +261,7 @@ public final class FileWeaving implements Weaving {
   static final class Start {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This ProcessBuilder builder) throws IOException {
-      Zone zone = Exits.unchecked();
+      Zone zone = Exits.uncheckedWriter();
       if (builder.command().isEmpty()) {
         return;
       }

@@ -158,6 +158,14 @@ public final class HandOver implements AutoCloseable {
     }
   }
 
+  synchronized Label label() {
+    return transfer.label();
+  }
+
+  String sink() {
+    return target.name();
+  }
+
   /** Checks the label of further bytes, and has the hand-over cover them too if that gives null. */
   public synchronized @Nullable Denial widen(Zone from, Label label) {
     if (denial != null || closed) {

@@ -31,7 +31,7 @@ final class JulEvents {
     }
     // The event finds its caller on the stack when first asked, and later would find this class.
     String unused = event.getSourceClassName();
-    Logs.deliverEvent(holder, direct, () -> logger.log(event), why -> logger.log(bare(event, why)));
+    Logs.deliver(holder, direct, () -> logger.log(event), why -> logger.log(bare(event, why)));
     return true;
   }
 

@@ -6,8 +6,10 @@ import dev.pmesh.enforcer.PerVersion;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Kind;
+import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import java.io.Closeable;
+import java.io.File;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +29,11 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
   private static final String NAMELESS = "file:(descriptor)";
 
   private final String name;
+
+  /** Found at first need. */
+  private volatile @Nullable String key;
+
+  private volatile @Nullable Contents contents;
 
   private LocalExit(String name) {
     this.name = name;
@@ -75,6 +82,48 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
     }
   }
 
+  /** Data with this label is about to go through this open file. */
+  void willHold(Label label) {
+    if (name.startsWith("file:") && !name.equals(NAMELESS) && !Exits.isPublic(label)) {
+      Contents known = contents();
+      if (known == null && new File(key()).isFile()) {
+        known = Contents.of(key());
+        contents = known;
+      }
+      if (known != null) {
+        known.add(label);
+      }
+    }
+  }
+
+  /** This thread has read from this open file. */
+  void wasRead() {
+    Contents known = contents();
+    if (known != null) {
+      known.read();
+    }
+  }
+
+  private @Nullable Contents contents() {
+    Contents known = contents;
+    if (known == null) {
+      known = Contents.find(key());
+      if (known != null) {
+        contents = known;
+      }
+    }
+    return known;
+  }
+
+  private String key() {
+    String known = key;
+    if (known == null) {
+      known = Contents.key(name.substring(name.indexOf(':') + 1));
+      key = known;
+    }
+    return known;
+  }
+
   void isBehind(FileDescriptor descriptor) {
     OPEN.put(descriptor, this);
   }
@@ -121,7 +170,10 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
     Exits.shut(stream);
     return new IOException(
         denied.getMessage()
-            + ". This zone holds data that is not public. To let it go to "
+            + (Exits.formerHolder() == null
+                ? ". This zone holds data that is not public. To let it go to "
+                : ". This thread has held a request's data, so write public data inside a zone."
+                    + " To let that data go to ")
             + name
             + ", "
             + Exits.listing(name)

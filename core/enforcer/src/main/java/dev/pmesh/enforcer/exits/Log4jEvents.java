@@ -59,7 +59,7 @@ final class Log4jEvents {
       }
       return shown != failure;
     }
-    Logs.deliverEvent(
+    Logs.deliver(
         holder,
         isDirect(logger),
         whole,

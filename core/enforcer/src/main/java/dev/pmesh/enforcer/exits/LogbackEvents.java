@@ -48,7 +48,7 @@ public final class LogbackEvents {
       return true;
     }
     Map<String, String> context = event.getMDCPropertyMap();
-    Logs.deliverEvent(
+    Logs.deliver(
         holder,
         isDirect(appender),
         () ->

@@ -2,7 +2,6 @@ package dev.pmesh.enforcer.exits;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import java.util.function.BooleanSupplier;
@@ -59,24 +58,6 @@ public final class Logs {
   }
 
   /**
-   * As {@link #deliver}, for a logger's event. Nobody knows that a thread still holds what it once
-   * did, so that is a refusal and not a block.
-   */
-  static void deliverEvent(Zone holder, boolean direct, Runnable whole, Consumer<String> cutDown) {
-    if (Exits.formerHolder() == null || mayLog(holder)) {
-      deliver(holder, direct, whole, cutDown);
-    } else {
-      withoutData(
-          () ->
-              cutDown.accept(
-                  " [no zone, on a thread that has held a request's data: log inside a zone, or"
-                      + " let that data go to "
-                      + sink(holder)
-                      + "]"));
-    }
-  }
-
-  /**
    * For an adapter of a library that writes a log of its own: checks the line that this thread is
    * about to write, unless it is public or has been checked.
    *
@@ -87,18 +68,9 @@ public final class Logs {
   public static boolean divertLine(Runnable whole, Consumer<String> notice) {
     Zone author = Pass.current() == null ? author() : null;
     if (author != null) {
-      deliverEvent(author, true, whole, why -> notice.accept(Withheld.MESSAGE + why));
+      deliver(author, true, whole, why -> notice.accept(Withheld.MESSAGE + why));
     }
     return author != null;
-  }
-
-  private static boolean mayLog(Zone holder) {
-    Gate gate = holder.gate();
-    try {
-      return gate.allows(gate.policy(), holder.label(), gate.target(sink(holder)));
-    } catch (RefusedException noLease) {
-      return false;
-    }
   }
 
   /**
@@ -136,6 +108,10 @@ public final class Logs {
 
   static String why(Zone zone, FlowException denied) {
     String cure = denied instanceof BlockedException ? "; the sink is " + sink(zone) : "";
-    return " [request " + zone.id() + ", " + denied.getMessage() + cure + "]";
+    String where =
+        Exits.formerHolder() == null
+            ? "request " + zone.id()
+            : "no zone, on a thread that has held a request's data: log inside a zone";
+    return " [" + where + ", " + denied.getMessage() + cure + "]";
   }
 }

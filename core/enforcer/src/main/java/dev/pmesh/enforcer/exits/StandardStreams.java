@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Standard output and error, which are the service's log. A write to them throws no denial. */
 final class StandardStreams {
-  /** The zone whose unfinished line has its notice already. {@code printf} writes in pieces. */
-  private static final ThreadLocal<@Nullable Zone> TOLD = new ThreadLocal<>();
+  /**
+   * The zone, or in none the label, whose unfinished line has its notice already. {@code printf}
+   * writes in pieces.
+   */
+  private static final ThreadLocal<@Nullable Object> TOLD = new ThreadLocal<>();
 
   private StandardStreams() {}
 
@@ -31,10 +34,11 @@ final class StandardStreams {
     } catch (FlowException e) {
       denied = e;
     }
-    if (TOLD.get() != zone) {
+    Object writer = Zone.find().isPresent() ? zone : zone.label();
+    if (!writer.equals(TOLD.get())) {
       notice(out, Withheld.MESSAGE + Logs.why(zone, denied));
     }
-    TOLD.set(bytes.hasRemaining() && bytes.get(bytes.limit() - 1) != '\n' ? zone : null);
+    TOLD.set(bytes.hasRemaining() && bytes.get(bytes.limit() - 1) != '\n' ? writer : null);
   }
 
   static void notice(FileOutputStream out, String text) throws IOException {

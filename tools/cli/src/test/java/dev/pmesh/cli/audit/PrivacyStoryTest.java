@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.pmesh.cli.Pmesh;
 import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.exits.FileSink;
@@ -127,14 +128,17 @@ class PrivacyStoryTest {
 
     assertThat(pmesh(0, "policy", "history")).hasLineCount(3).contains("approved by privacy");
     assertThat(pmesh(0, "why", id)).contains("version 2, line 4");
-    assertThat(Files.readAllLines(dir.resolve("ads-feed")).stream().distinct())
-        .containsExactly("before", "shadowed", "unapproved", "rolled back");
-    assertThat(dir.resolve("safety-review")).hasContent("applied");
+    try (Scope task = task()) {
+      assertThat(Files.readAllLines(dir.resolve("ads-feed")).stream().distinct())
+          .containsExactly("before", "shadowed", "unapproved", "rolled back");
+      assertThat(dir.resolve("safety-review")).hasContent("applied");
+    }
   }
 
   @Test
   void aSourceGainsACategoryOnceItsOwnerHasWaivedTheEarlierCopy() throws IOException {
-    try (Scope request = gateway.enter("nearby")) {
+    try (Scope task = task();
+        Scope request = gateway.enter("nearby")) {
       gateway.gate().send(gateway.gate().target("visits"));
     }
     deliver("nearby", "ads-feed", "before");
@@ -188,8 +192,14 @@ class PrivacyStoryTest {
     pmesh(0, "policy", "apply", candidate, admin);
   }
 
+  /** Keeps a request's data from the test's thread, which goes on to run commands. */
+  private static Scope task() {
+    return Custody.NONE.resume(Custody.Tenure.CALLBACK);
+  }
+
   private void deliver(String route, String sink, String line) throws IOException {
     try (FileSink file = FileSink.open(gateway, sink, dir.resolve(sink));
+        Scope task = task();
         Scope request = gateway.enter(route)) {
       file.writeLine(line);
     }

@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Who called an advised method. It takes microseconds to find out, so ask only on rare paths. */
-final class Callers {
+public final class Callers {
   /** A method reference has only a hidden frame to tell whose it is. */
   private static final StackWalker STACK =
       StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
@@ -24,6 +24,10 @@ final class Callers {
   private static final List<String> REFLECTION =
       List.of("java.lang.invoke.", "java.lang.reflect.", "jdk.internal.reflect.");
 
+  /** These report to their build on the test's thread, through standard output. */
+  private static final List<String> TEST_RUNNERS =
+      List.of("org.apache.maven.surefire.", "org.junit.");
+
   private static final long JUST_LOADED_NANOS = 200_000_000;
 
   private Callers() {}
@@ -31,6 +35,18 @@ final class Callers {
   /** Looks at the stack from the advised method down. */
   static <T> T walk(Function<Stream<StackFrame>, T> look) {
     return STACK.walk(frames -> look.apply(frames.dropWhile(Callers::isAdvice)));
+  }
+
+  /** Whether the application has a frame on this thread, and so may have variables there. */
+  public static boolean includeTheApplication() {
+    return walk(
+        frames ->
+            frames
+                .takeWhile(frame -> !Author.isIn(frame.getDeclaringClass(), TEST_RUNNERS))
+                .anyMatch(
+                    frame ->
+                        author(frame) == Author.APPLICATION
+                            && !Author.runsOneJob(frame.getDeclaringClass())));
   }
 
   /** The first caller that is not another form of the advised method. */

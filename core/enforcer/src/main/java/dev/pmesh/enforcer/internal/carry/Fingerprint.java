@@ -1,14 +1,15 @@
 package dev.pmesh.enforcer.internal.carry;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Primitives;
 import java.io.ByteArrayOutputStream;
 import java.io.CharArrayWriter;
 import java.io.StringWriter;
-import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Date;
@@ -28,8 +29,11 @@ import org.jspecify.annotations.Nullable;
  * and the JDK's containers, nearest parts first. A library's value gives its own hash code.
  */
 final class Fingerprint {
-  /** Bounds the cost of a read from a cache, and ends a walk round a cycle. */
-  private static final int MAX_PARTS = 512;
+  /** Past this many parts only shallow ones are opened, or a bean would lead to all the others. */
+  private static final int NEAREST_PARTS = 512;
+
+  /** Such as a collection in an item of a list. */
+  private static final int SHALLOW = 2;
 
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -57,6 +61,7 @@ final class Fingerprint {
     TEXT,
     HASHED,
     BYTES,
+    PRIMITIVES,
     ARRAY,
     COLLECTION,
     MAP,
@@ -89,6 +94,8 @@ final class Fingerprint {
 
   private final Queue<Object> pending = new ArrayDeque<>();
   private int parts;
+  private int depth;
+  private @Nullable Set<Object> seen;
   private long hash;
 
   private Fingerprint() {}
@@ -101,8 +108,11 @@ final class Fingerprint {
   static long of(Object value) {
     Fingerprint print = new Fingerprint();
     try {
-      for (Object next = value; next != null; next = print.pending.poll()) {
-        print.open(next);
+      for (print.pending.add(value); !print.pending.isEmpty(); ) {
+        print.depth++;
+        for (int left = print.pending.size(); left > 0; left--) {
+          print.open(print.pending.remove());
+        }
       }
       return print.hash;
     } catch (RuntimeException | StackOverflowError changedMeanwhileOrCyclic) {
@@ -116,9 +126,11 @@ final class Fingerprint {
       case TEXT -> mix(value.toString().hashCode());
       case HASHED -> mix(value.hashCode());
       case BYTES -> mix(((ByteBuffer) value).duplicate().clear().hashCode());
+      case PRIMITIVES -> mix(Arrays.deepHashCode(new Object[] {value}));
       case ARRAY -> {
-        for (int i = 0; i < Array.getLength(value) && parts < MAX_PARTS; i++) {
-          add(Array.get(value, i));
+        Object[] items = (Object[]) value;
+        for (int i = 0; i < items.length && isInReach(); i++) {
+          add(items[i]);
         }
       }
       case COLLECTION -> addAll((Collection<?>) value);
@@ -146,7 +158,7 @@ final class Fingerprint {
 
   private void addAll(Collection<?> items) {
     mix(items.size());
-    for (var each = items.iterator(); parts < MAX_PARTS && each.hasNext(); ) {
+    for (var each = items.iterator(); isInReach() && each.hasNext(); ) {
       add(each.next());
     }
   }
@@ -159,9 +171,23 @@ final class Fingerprint {
     }
     Shape shape = SHAPES.get(part.getClass());
     mix(shape.kind == Kind.SCALAR ? part.hashCode() : System.identityHashCode(part));
-    if (shape.changes && parts <= MAX_PARTS) {
+    if (shape.changes && isWorthOpening(part)) {
       pending.add(part);
     }
+  }
+
+  private boolean isInReach() {
+    return parts < NEAREST_PARTS || depth <= SHALLOW + 1;
+  }
+
+  private boolean isWorthOpening(Object part) {
+    if (parts <= NEAREST_PARTS) {
+      return true;
+    }
+    if (seen == null) {
+      seen = Sets.newIdentityHashSet();
+    }
+    return depth <= SHALLOW && seen.add(part);
   }
 
   private void mix(long more) {
@@ -209,7 +235,7 @@ final class Fingerprint {
       return Kind.SCALAR;
     }
     if (type.isArray()) {
-      return Kind.ARRAY;
+      return type.getComponentType().isPrimitive() ? Kind.PRIMITIVES : Kind.ARRAY;
     }
     if (type.getClassLoader() != null) {
       return switch (Author.of(type)) {

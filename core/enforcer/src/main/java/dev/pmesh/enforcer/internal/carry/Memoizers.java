@@ -10,9 +10,11 @@ import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
+import dev.pmesh.policy.Label;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
 import net.bytebuddy.asm.Advice;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the label of a value that one of Guava's memoizing suppliers has computed. */
 @AutoService(Weaving.class)
@@ -61,8 +63,13 @@ public final class Memoizers implements Weaving {
 
   static final class Take {
     @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.This Object memoizer) {
+    static void exit(
+        @Advice.This Object memoizer, @Advice.FieldValue("value") @Nullable Object value) {
       Mark.take(memoizer, ORIGIN);
+      Label changes = SharedValue.hold(value);
+      if (!Label.PUBLIC.covers(changes) && !Custody.covers(changes) && !Callers.isForPlumbing()) {
+        Custody.gain(changes, ORIGIN);
+      }
     }
   }
 }

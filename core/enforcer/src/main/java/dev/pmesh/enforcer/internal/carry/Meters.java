@@ -25,7 +25,7 @@ public final class Meters implements Weaving {
   private static final String MICROMETER = "io.micrometer.";
   private static final String REGISTRY = MICROMETER + "core.instrument.MeterRegistry";
   private static final String PROMETHEUS = MICROMETER + "prometheusmetrics.PrometheusMeterRegistry";
-  private static final String ORIGIN = "a meter's tag";
+  private static final String ORIGIN = "a meter";
   private static final Members ID = new Members("getId");
   private static final Members NAME = new Members("getName");
   private static final Members DESCRIPTION = new Members("getDescription");
@@ -50,6 +50,10 @@ public final class Meters implements Weaving {
   private static boolean show(Object meters, Object meter) {
     Ledger ledger = Ledger.find(meters);
     Label label = ledger == null ? Label.PUBLIC : ledger.labelOf(ID.of(meter), null);
+    Mark amounts = Mark.find(meter);
+    if (amounts != null) {
+      label = label.join(amounts.settle());
+    }
     return Label.PUBLIC.covers(label)
         || (Custody.current().hasZone() && Custody.gain(label, ORIGIN));
   }
@@ -136,7 +140,7 @@ public final class Meters implements Weaving {
       Label label = Mark.lacking(registry);
       if (label != null && !Custody.gain(label, ORIGIN)) {
         throw new RefusedException(
-            RefusedException.Reason.NO_ZONE, "it scraped a meter whose tag has a label");
+            RefusedException.Reason.NO_ZONE, "it read a meter whose tag or amount has a label");
       }
     }
   }

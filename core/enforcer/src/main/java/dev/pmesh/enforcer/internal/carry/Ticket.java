@@ -18,7 +18,7 @@ record Ticket(Custody custody, boolean periodic, int waiting) {
     return switch (Profile.authorOfTask(task)) {
       case PLUMBING -> null;
       case APPLICATION -> new Ticket(Custody.current(), periodic, 1);
-      case LIBRARY -> new Ticket(Custody.of(Custody.current().label()), periodic, 1);
+      case LIBRARY -> new Ticket(Custody.current().withoutZone(), periodic, 1);
     };
   }
 

@@ -1,0 +1,98 @@
+package dev.pmesh.exits;
+
+import static dev.pmesh.exits.GuardedProcess.FAITH;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.util.LogbackMDCAdapter;
+import ch.qos.logback.core.read.ListAppender;
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.RefusedException;
+import java.io.FileWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Code in no zone that may still hold a request's data. */
+@EnabledOnOs({OS.LINUX, OS.MAC})
+@Timeout(60)
+class AfterTheScopeTest {
+  @TempDir Path dir;
+  private GuardedProcess app;
+
+  @BeforeEach
+  void start() throws Exception {
+    app = new GuardedProcess("file:" + dir + "/matches", "matchmaking");
+  }
+
+  @AfterEach
+  void stop() {
+    app.close();
+  }
+
+  @Test
+  void aVariableReachesOnlyAFileThatIsListedForIt() throws Exception {
+    Path unlisted = dir.resolve("unlisted");
+    Path open = dir.resolve("open");
+    app.inPublic(() -> {});
+    Writer writer = new FileWriter(open.toFile(), UTF_8);
+    app.withFaithKept(() -> {});
+    assertThatThrownBy(() -> Files.writeString(unlisted, FAITH))
+        .hasCauseInstanceOf(BlockedException.class)
+        .hasMessageContaining("write public data inside a zone");
+    assertThatThrownBy(() -> writer.write(FAITH)).hasCauseInstanceOf(BlockedException.class);
+    assertThatThrownBy(() -> new ProcessBuilder("true", FAITH).start())
+        .hasCauseInstanceOf(BlockedException.class);
+    assertThat(unlisted).doesNotExist();
+    assertThat(open).isEmptyFile();
+
+    app.inPublic(() -> Files.writeString(unlisted, "home"));
+    assertThat(Files.writeString(dir.resolve("matches"), FAITH)).hasContent(FAITH);
+  }
+
+  @Test
+  void anEventThatIsCutDownIsAudited() throws Exception {
+    LoggerContext context = new LoggerContext();
+    context.setMDCAdapter(new LogbackMDCAdapter());
+    ListAppender<ILoggingEvent> events = new ListAppender<>();
+    events.start();
+    Logger log = context.getLogger("app");
+    log.addAppender(events);
+    app.inPublic(() -> {});
+    log.info("page {}", "home");
+    assertThat(app.mesh.audit()).isEmpty();
+    app.withFaithKept(() -> {});
+    log.info("faith {}", FAITH);
+    assertThat(events.list).hasSize(2);
+    assertThat(events.list.get(0).getFormattedMessage()).isEqualTo("page home");
+    assertThat(events.list.get(1).getFormattedMessage())
+        .doesNotContain(FAITH)
+        .contains("pmesh why");
+    assertThat(app.mesh.audit()).hasSize(1);
+  }
+
+  @Test
+  void aQueueThatIsDrainedAfterTheEnforcerHasClosed() throws Exception {
+    Queue<String> queue = new ConcurrentLinkedQueue<>();
+    app.withFaithKept(() -> queue.add(FAITH));
+    app.closeEnforcer();
+    Files.writeString(dir.resolve("stopped"), "public");
+    String faith = queue.remove();
+    assertThatThrownBy(() -> Files.writeString(dir.resolve("rest"), faith))
+        .hasCauseInstanceOf(RefusedException.class);
+    assertThat(dir.resolve("rest")).doesNotExist();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.pmesh.enforcer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Suppliers;
+import dev.pmesh.testkit.contract.TransferContract.Step;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Changes in place that only a look at all of a value, or at a memoized one, can find. */
+@Timeout(60)
+class LargeAndMemoizedValuesTest extends MeshFixture {
+  /**
+   * A value that a request with religion only reads gains nothing, and one that it changes does.
+   */
+  private <T> void onlyAChangeRaises(Supplier<T> shared, Consumer<T> change) throws Exception {
+    Step read = () -> assertThat(shared.get()).isNotNull();
+    request(read);
+    request(
+        () -> {
+          readReligion();
+          read.run();
+        });
+    assertDoesNotRaise(read);
+    request(() -> change.accept(shared.get()));
+    assertRaises(read);
+  }
+
+  private <T> Supplier<T> cached(T value) {
+    Cache<String, T> cache = Caffeine.newBuilder().build();
+    cache.put("ann", value);
+    return () -> cache.getIfPresent("ann");
+  }
+
+  @Test
+  void theLastItemOfALongList() throws Exception {
+    onlyAChangeRaises(
+        cached(new ArrayList<>(Collections.nCopies(100_000, ""))),
+        list -> list.set(99_999, readReligion()));
+  }
+
+  @Test
+  void theLastByteOfALongArray() throws Exception {
+    onlyAChangeRaises(
+        cached(new byte[100_000]), bytes -> bytes[99_999] = (byte) readReligion().length());
+  }
+
+  @Test
+  void aCollectionInTheLastItemOfALongList() throws Exception {
+    record Member(List<Member> all, List<String> notes) {}
+    List<Member> members = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      members.add(new Member(members, new ArrayList<>(List.of(""))));
+    }
+    Supplier<List<Member>> shared = cached(members);
+    onlyAChangeRaises(() -> shared.get().get(999).notes(), notes -> notes.set(0, readReligion()));
+  }
+
+  @Test
+  void aMemoizedValue() throws Exception {
+    Supplier<List<String>> seen = Suppliers.memoize(ArrayList::new);
+    onlyAChangeRaises(seen, list -> list.add(readReligion()));
+  }
+}
