@@ -65,11 +65,17 @@ class SavedSessionsTest {
         (classes, servlets) -> new MeshFilter(web).register(servlets), null);
     tomcat.start();
     session = manager.createSession(null);
-    try (Scope scope = web.enter("entry")) {
+    try (Scope task = task();
+        Scope scope = web.enter("entry")) {
       session.getSession().setAttribute("theme", "dark");
       Zone.current().join(mesh.label("religion"), "members");
       session.getSession().setAttribute("faith", "quaker");
     }
+  }
+
+  /** Keeps data from the test's thread, which goes on to stop and start the server. */
+  private static Scope task() {
+    return Custody.NONE.resume(Custody.Tenure.CALLBACK);
   }
 
   @AfterEach
@@ -86,7 +92,10 @@ class SavedSessionsTest {
     String id = session.getId();
     manager.setPathname(dir.resolve(name).toString());
     context.stop();
-    String saved = Files.readString(dir.resolve(name), ISO_8859_1);
+    String saved;
+    try (Scope task = task()) {
+      saved = Files.readString(dir.resolve(name), ISO_8859_1);
+    }
     boolean allowed = name.equals("matchmaking");
     assertThat(saved).contains("dark");
     assertThat(List.of(saved.contains("faith"), saved.contains("quaker"))).containsOnly(allowed);
