@@ -19,3 +19,4 @@ Looking the body's names up among the tables would miss one that is made later, 
 named like one of those words. Two tests that named a function which reads a faith as pure, and expected its result, now expect the refusal and use a pure one.
 
 **Test.** `PureFunctionsTest`, with 17 ways to read and 7 pure bodies. Its first case is the former expected failure; the others were not run without the fix.
+`OpenLeaksTest.functionIsJudgedAsItWasWhenItFilledAColumn` shows what remains.

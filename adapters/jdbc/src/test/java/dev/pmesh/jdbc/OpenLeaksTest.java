@@ -78,6 +78,21 @@ class OpenLeaksTest extends OnDatabase {
     assertOpen("K24", read.label());
   }
 
+  @Test
+  void functionIsJudgedAsItWasWhenItFilledAColumn() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (1)");
+    site.admin(
+        """
+        SET search_path = public;
+        CREATE FUNCTION peek() RETURNS text RETURN (SELECT faith FROM members WHERE id = 1);
+        ALTER TABLE notes ADD x text DEFAULT peek(); ALTER TABLE notes ALTER x DROP DEFAULT;
+        CREATE OR REPLACE FUNCTION peek() RETURNS text RETURN ''""");
+    site.mesh.apply("pure_functions: [peek]\n" + Site.POLICY + "  notes.x: []\n");
+    Site.Answer read = site.write("SELECT x FROM notes");
+    assertThat(read.rows()).containsExactly("quaker");
+    assertOpen("K52", read.label());
+  }
+
   private static void assertOpen(String bug, List<String> label) {
     ExpectedFailure.of(bug, () -> assertThat(label).contains("religion"));
   }
