@@ -14,6 +14,10 @@ of the source's categories.
 every owner would also hold up the labelling of an earlier copy, which is a tightening that any admin may make. The diff now lists where the data may
 go, and counts the reads that would open.
 
+**Tried.** `Approvals` asked, for each new source, the owners of all restricted categories that it lacks. That closes the hole, and `ApprovalsTest` passed. But
+`EarlierCopiesTest` could no longer add a new route without another owner, and the manual promises that new sources need no approval. Labelling an earlier copy
+would wait for the same owners, so it was taken out. To keep both, a source must be able to label a store without opening its unlabelled rows.
+
 **Cost.** More approvals. A waiver of purposes for a version that is still unsettled at the upgrade must be given again.
 
 **Test.** `ApprovalsTest.looseningWhatADeclassifierAddsAsksTheOwnerOfWhatItRemoves` and

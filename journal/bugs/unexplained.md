@@ -12,3 +12,6 @@ None of these has a test, since nobody can make it happen. The README lists the 
 | K78 | The promise check leaves out dead letters, SQL batches, standby reads and more | Unchanged. |
 | K79 | Three bugs of a later check | Mended by 3a39c74. The [promise check](../promise-check.md) lists them. PostgreSQL 18's 23001 still has no test, as the tests run on 15. |
 | K81, K82, K83 | Tests that judge by the wall clock, or were eased after a failure | Unchanged, and not yet checked by anybody who did not write them. |
+
+For K73 and K75, `RootFaultsTest` (old and empty disks) and `FenceFaultsTest` (each node killed under traffic, with no refusal excused) were run once more, on 32 cores at a load
+of about 55. Neither showed. That is a few enforcers and no peak load, so it rules out little. Nothing was run for K48.
