@@ -10,7 +10,7 @@ It was a limit in the manual.
 It also hid the stack traces of `printStackTrace`, which is now cut down as a logger's event is.
 
 **Cost.** Public text that such a thread prints or writes in no zone is blocked too, as nothing tells it from the variable. A zone around the write is the cure.
-Tests that opened files between two requests needed one: `GuardedProcess.withFaith` and the control plane's `Policies.send` now run their request as a task.
+Tests that wrote files or started nodes between two requests were blocked so. They now run their requests as tasks, as `GuardedProcess.withFaith` does.
 
 **Open.** After the enforcer has closed, such a thread is not checked. With no lease every write would be refused, so a program that had ever held data could
 not print "done", nor a test suite write a file. Native code, mapped memory and unknown buffers pass no method that can be advised. A write in a later zone is [K8](K8.md).

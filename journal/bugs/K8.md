@@ -6,3 +6,9 @@ Found by a model that wrote small programs from the manual.
 `OtherLibrariesTest.aResultTakenInNoZoneRaisesTheZonesEnteredAfterIt`.
 
 **Open:** a variable that outlives its scope. [Holders](../unknown-holders.md#code-in-no-zone) says why. The test is `OpenBugsTest.aVariableThatOutlivesItsScope` in the test kit, expected to fail.
+
+**Tried.** Each zone that a thread enters started with the label of those that it had left. 83 of the test kit's 174 tests then failed, as one faith closes a thread for good.
+
+**Why the agent cannot do better.** `try (a) { x = read(); } try (b) { send(x); }` and the same with `send("home")` make the same calls, but for the value. To tell them apart,
+a label would have to follow each value through copies, arithmetic and branches, in the JDK and in native code too. A zone has one label so that nothing need do that.
+What a thread prints or writes in no zone is checked: see [K14](K14.md).
