@@ -26,7 +26,8 @@ final class Scripts {
           "printing.sql",
           "migrations.sql",
           "restores.sql",
-          "grants.sql");
+          "grants.sql",
+          "always.sql");
 
   /** Stands in a script for the query that guards send as text. */
   private static final String STEP = "{dependencies.sql}";
@@ -128,6 +129,7 @@ final class Scripts {
             return Queries.run(operator, "SELECT pmesh.new_epoch()");
           });
     }
+    run(operator, List.of("always.sql", "reloaded.sql"));
     for (String grant : Queries.run(operator, LOST_GRANTS)) {
       Queries.run(operator, grant);
     }

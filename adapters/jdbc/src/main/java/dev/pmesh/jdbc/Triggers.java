@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The trigger that keeps a table's labels when an operator changes its rows. Earlier guards write
+ * The triggers that keep a table's labels when an operator changes its rows. Earlier guards write
  * no table that has one, so an upgraded database gets them when it is {@linkplain Closing closed}.
  */
 final class Triggers {
@@ -30,7 +30,7 @@ final class Triggers {
         operator, "INSERT INTO pmesh.watching SELECT WHERE NOT EXISTS (TABLE pmesh.watching)");
   }
 
-  /** Gives one to each table that lacks it, if they are allowed. */
+  /** Gives them to each table that lacks one, if they are allowed. */
   static void complete(Connection operator) throws SQLException {
     if (areAllowed(operator)) {
       for (List<String> some :
@@ -57,7 +57,7 @@ final class Triggers {
     }
     int named = Math.min(tables.size(), TABLES_NAMED);
     return Optional.of(
-        "the trigger pmesh_bypass is missing or off on "
+        "a trigger pmesh_bypass or pmesh_bypass_row is missing or off on "
             + String.join(", ", tables.subList(0, named))
             + (tables.size() > named ? " and " + (tables.size() - named) + " more" : "")
             + harm

@@ -52,28 +52,24 @@ CREATE OR REPLACE FUNCTION pmesh.on_bypass() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   own record;
-  present text;
 BEGIN
-  SELECT id, names, columns, high_water INTO own FROM pmesh.tables WHERE rel = TG_RELID;
+  SELECT id, key, names, columns, high_water INTO own FROM pmesh.tables WHERE rel = TG_RELID;
   IF NOT FOUND THEN
     RETURN NULL;
   ELSIF TG_OP = 'DELETE' THEN
     PERFORM pmesh.remember(own.names, own.columns, own.high_water);
   ELSIF TG_OP = 'TRUNCATE' THEN
     PERFORM pmesh.raise_floor(own.id, own.high_water);
-  ELSIF current_setting('pmesh.loading', true) IS DISTINCT FROM 'on' THEN
-    IF TG_OP = 'INSERT' THEN
-      PERFORM pmesh.take_back(TG_RELID);
-      PERFORM pmesh.take_along(own.id, TG_RELID) WHERE current_query() !~* '^\s*COPY\M[^;]*;?\s*$';
-    END IF;
-    -- Rows from elsewhere may have labels that scans do not expect. A table of only the new rows
-    -- would be filled for guards' inserts too.
-    EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM %s', TG_RELID::regclass)
-    INTO present;
-    IF NOT pmesh.covers(own.high_water || ',-', present) THEN
-      PERFORM pmesh.new_epoch();
-      PERFORM pmesh.bring(TG_RELID, present);
-    END IF;
+  ELSIF current_setting('pmesh.loading', true) = 'on' THEN
+    RETURN NULL;
+  ELSIF TG_LEVEL = 'STATEMENT' THEN
+    INSERT INTO pmesh.copied VALUES (own.key) ON CONFLICT DO NOTHING;
+    PERFORM pmesh.take_back(TG_RELID);
+    PERFORM pmesh.take_along(own.id, TG_RELID) WHERE current_query() !~* '^\s*COPY\M[^;]*;?\s*$';
+  -- Rows from elsewhere may have labels that scans do not expect.
+  ELSIF NOT pmesh.covers(own.high_water || ',-', NEW.pmesh_label) THEN
+    PERFORM pmesh.new_epoch();
+    PERFORM pmesh.bring(TG_RELID, NEW.pmesh_label);
   END IF;
   RETURN NULL;
 END $$;
@@ -82,29 +78,55 @@ END $$;
 CREATE TABLE IF NOT EXISTS pmesh.watching (since timestamptz NOT NULL DEFAULT now());
 
 CREATE OR REPLACE FUNCTION pmesh.is_watched(target regclass) RETURNS boolean LANGUAGE sql STABLE AS $$
-  SELECT EXISTS (SELECT FROM pg_trigger
-    WHERE tgrelid = target AND tgname = 'pmesh_bypass' AND tgenabled = 'A' AND NOT tgisinternal) $$;
+  SELECT count(*) = 2 FROM pg_trigger WHERE tgrelid = target
+    AND tgname IN ('pmesh_bypass', 'pmesh_bypass_row') AND tgenabled = 'A' AND NOT tgisinternal $$;
 
--- A restore may switch triggers off, so this one always fires, and pmesh.on_ddl switches it on again.
+-- A restore may switch triggers off, so these always fire, and pmesh.on_ddl switches them on again.
+CREATE OR REPLACE FUNCTION pmesh.switch_on(target regclass) RETURNS void
+LANGUAGE plpgsql SET pmesh.busy = on AS $$
+DECLARE
+  off name;
+BEGIN
+  FOR off IN SELECT tgname FROM pg_trigger
+    WHERE tgrelid = target AND tgfoid = 'pmesh.on_bypass'::regproc AND tgenabled <> 'A'
+  LOOP
+    EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', target, off);
+  END LOOP;
+END $$;
+
 CREATE OR REPLACE FUNCTION pmesh.watch(target regclass) RETURNS void
 LANGUAGE plpgsql SET pmesh.busy = on AS $$
 DECLARE
   own record;
 BEGIN
-  SELECT tgisinternal, tgenabled INTO own FROM pg_trigger
-  WHERE tgrelid = target AND tgname = 'pmesh_bypass';
-  IF own.tgisinternal IS NOT FALSE AND EXISTS (SELECT FROM pmesh.watching) THEN
+  FOR own IN
+    SELECT name, events, level, exempt, tgisinternal FROM (VALUES
+      ('pmesh_bypass', 'INSERT OR DELETE OR TRUNCATE', 'STATEMENT', ''),
+      ('pmesh_bypass_row', 'INSERT OR UPDATE OF pmesh_label', 'ROW',
+        $when$AND coalesce(pg_catalog.current_setting('pmesh.loading', true), '') <> 'on'$when$)
+    ) wanted (name, events, level, exempt)
+    LEFT JOIN pg_trigger ON tgrelid = target AND tgname = name::name
+    WHERE tgisinternal IS NOT FALSE AND EXISTS (SELECT FROM pmesh.watching)
+      AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label')
+  LOOP
     -- Dumps leave out one that is marked as internal.
     IF own.tgisinternal THEN
-      EXECUTE format('DROP TRIGGER pmesh_bypass ON %s', target);
+      EXECUTE format('DROP TRIGGER %I ON %s', own.name, target);
     END IF;
-    EXECUTE format('CREATE TRIGGER pmesh_bypass
-      AFTER INSERT OR UPDATE OF pmesh_label OR DELETE OR TRUNCATE ON %s
-      WHEN (pg_catalog.current_setting(''role'') <> ''pmesh_guard'') EXECUTE FUNCTION pmesh.on_bypass()',
-      target);
-    own.tgenabled := 'O';
-  END IF;
-  IF own.tgenabled <> 'A' THEN
-    EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER pmesh_bypass', target);
-  END IF;
+    EXECUTE format('CREATE TRIGGER %I AFTER %s ON %s FOR EACH %s
+      WHEN (pg_catalog.current_setting(''role'') <> ''pmesh_guard'' %s)
+      EXECUTE FUNCTION pmesh.on_bypass()', own.name, own.events, target, own.level, own.exempt);
+  END LOOP;
+  PERFORM pmesh.switch_on(target);
 END $$;
+
+-- A dump of all data has this schema's too, and doubles this row before it sets the sequences back.
+-- Guards then have to look again, and refuse the database until enrolment has mended both.
+CREATE OR REPLACE FUNCTION pmesh.on_new_state() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pmesh.new_epoch();
+  RETURN NULL;
+END $$;
+
+CREATE OR REPLACE TRIGGER reload AFTER INSERT ON pmesh.state EXECUTE FUNCTION pmesh.on_new_state();
+ALTER TABLE pmesh.state ENABLE ALWAYS TRIGGER reload;

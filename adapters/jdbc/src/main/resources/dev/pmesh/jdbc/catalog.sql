@@ -107,8 +107,15 @@ BEGIN
 END $$;
 
 -- One command renames one column at most, so a name that went and a name that came are the same.
+-- A table with rows that no guard wrote may be a rebuilt copy of the one whose name it takes.
 CREATE OR REPLACE FUNCTION pmesh.follow(target regclass, renamed boolean) RETURNS void
-LANGUAGE sql AS $$
+LANGUAGE plpgsql AS $$
+DECLARE
+  succeeds boolean := EXISTS (SELECT FROM pmesh.tables
+    WHERE rel = target AND pmesh.name_of(rel) <> ALL (names)
+      AND (pmesh.covers(floor, '*') OR key IN (TABLE pmesh.copied)));
+BEGIN
+  PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch')) WHERE succeeds;
   UPDATE pmesh.tables t SET
     names = CASE WHEN pmesh.name_of(rel) = ANY (names) THEN names
       ELSE names || pmesh.name_of(rel) END,
@@ -119,7 +126,9 @@ LANGUAGE sql AS $$
           jsonb_array_elements(gone.value || to_jsonb(gone.key)) former
         WHERE renamed AND gone.key NOT IN (SELECT pmesh.columns_of(rel))))), '{}')
       FROM pmesh.columns_of(rel) c)
-  WHERE rel = target $$;
+  WHERE rel = target;
+  PERFORM pmesh.inherit(target, true, NULL) WHERE succeeds;
+END $$;
 
 CREATE OR REPLACE FUNCTION pmesh.on_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -136,6 +145,7 @@ BEGIN
     PERFORM pmesh.remember(names, columns, pmesh.merge(high_water, floor || ',' || doubt))
     FROM pmesh.tables WHERE id = ANY (dropped);
     DELETE FROM pmesh.tombstones WHERE tbl = ANY (dropped);
+    DELETE FROM pmesh.copied USING pmesh.tables WHERE table_key = key AND id = ANY (dropped);
     DELETE FROM pmesh.tables WHERE id = ANY (dropped);
     -- The same command may add another column under a dropped one's name.
     UPDATE pmesh.tables SET columns = columns - gone.names FROM (
@@ -150,8 +160,9 @@ BEGIN
       OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = made.objid AND contype = 'f')) THEN
     RETURN;
   END IF;
-  PERFORM pmesh.watch(tgrelid) FROM pg_event_trigger_ddl_commands()
-  JOIN pg_trigger ON tgrelid = objid AND tgname = 'pmesh_bypass' WHERE TG_TAG = 'ALTER TABLE';
+  -- Only those that are there: a restore makes them one by one.
+  PERFORM pmesh.switch_on(objid) FROM pg_event_trigger_ddl_commands()
+  WHERE TG_TAG = 'ALTER TABLE' AND classid = 'pg_class'::regclass;
   PERFORM pmesh.follow(objid, objsubid > 0) FROM pg_event_trigger_ddl_commands()
   WHERE classid = 'pg_class'::regclass;
   PERFORM pmesh.follow(c.oid, false) FROM pg_event_trigger_ddl_commands()

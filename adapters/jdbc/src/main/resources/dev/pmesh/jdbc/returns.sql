@@ -11,6 +11,9 @@ CREATE TABLE IF NOT EXISTS pmesh.absent (
 
 CREATE INDEX IF NOT EXISTS tables_names ON pmesh.tables USING gin (names) WITH (fastupdate = off);
 
+-- The keys of tables into which an operator has put rows without announcing them.
+CREATE TABLE IF NOT EXISTS pmesh.copied (table_key text PRIMARY KEY);
+
 -- The keys of tables whose high-water label rose here alone. The control plane may lack some of it,
 -- so a guard announces each label that it writes there.
 CREATE TABLE IF NOT EXISTS pmesh.brought (table_key text PRIMARY KEY);
@@ -96,6 +99,7 @@ END $$;
 
 CREATE OR REPLACE TRIGGER passport AFTER INSERT OR UPDATE OF names, columns ON pmesh.tables
 FOR EACH ROW EXECUTE FUNCTION pmesh.on_new_past();
+ALTER TABLE pmesh.tables ENABLE ALWAYS TRIGGER passport;
 
 -- Whether an empty table has its comment from one that is still here, as LIKE would give it.
 CREATE OR REPLACE FUNCTION pmesh.is_made_like_another(target regclass, passport jsonb)

@@ -176,7 +176,7 @@ class EnrolledSampleTest extends OnDatabase {
     restore(2);
     // What keeps an earlier guard from writing a table.
     String triggers =
-        "SELECT FROM pg_trigger JOIN pmesh.tables ON rel = tgrelid AND NOT tgisinternal";
+        "SELECT DISTINCT rel FROM pg_trigger JOIN pmesh.tables ON rel = tgrelid AND NOT tgisinternal";
     try (Connection old = server.plain(database, Role.SERVICE, "app").getConnection()) {
       Site.run(old, "SET ROLE pmesh_guard");
       Site.run(old, "SELECT pg_advisory_lock_shared(1886217587)");

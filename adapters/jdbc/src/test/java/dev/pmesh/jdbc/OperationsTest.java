@@ -127,6 +127,8 @@ class OperationsTest extends OnDatabase {
           List.of(
               "GRANT SELECT (faith) ON members TO \"plain:bi\"",
               "GRANT SELECT ON v TO \"plain:bi\"",
+              "CREATE TABLE p (id bigint); ALTER TABLE notes INHERIT p;"
+                  + " GRANT SELECT ON p TO \"plain:bi\"",
               "GRANT pmesh_guard TO \"plain:bi\"",
               "GRANT pg_read_all_data TO \"plain:bi\"",
               "ALTER ROLE \"plain:bi\" REPLICATION",

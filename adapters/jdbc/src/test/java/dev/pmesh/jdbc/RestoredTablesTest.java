@@ -324,6 +324,59 @@ class RestoredTablesTest extends OnDatabase {
     assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTableThatIsRebuiltUnderAnotherNameKeepsItsColumnsFormerNames(boolean enrolledFirst)
+      throws Exception {
+    site.admin("ALTER TABLE members RENAME faith TO belief");
+    site.admin("CREATE TABLE t_new (LIKE members INCLUDING INDEXES)");
+    if (enrolledFirst) {
+      site.create("SELECT");
+    }
+    site.create("INSERT INTO t_new TABLE members");
+    site.admin("DROP TABLE members; ALTER TABLE t_new RENAME TO members");
+    assertBlocked(() -> site.ask("ads", "SELECT belief FROM members WHERE id = 1"));
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+  }
+
+  @Test
+  void aMigrationThatSkipsTriggersIsNoticed() throws Exception {
+    site.admin(
+        """
+        SET session_replication_role = replica; ALTER TABLE notes DISABLE TRIGGER ALL;
+        ALTER TABLE members DROP city; ALTER TABLE members RENAME faith TO city""");
+    site.mesh.apply(SOURCES + "  members.city: []\n");
+    assertBlocked(() -> site.ask("ads", "SELECT city FROM members WHERE id = 1"));
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+    assertThat(problems()).noneMatch(problem -> problem.contains("pmesh_bypass"));
+  }
+
+  @Test
+  void enrolmentMendsWhatADumpOfAllDataDoesToItsOwnSchema() throws Exception {
+    dump("--data-only", "-npmesh");
+    site.write("DELETE FROM notes WHERE id = 1", "religion");
+    site.source("app").renewRestoreToken();
+    restore();
+    String insert = "INSERT INTO notes (id) VALUES (1)";
+    assertThatThrownBy(() -> site.write(insert)).hasMessageContaining("pmesh sql enrol");
+    site.create("SELECT");
+    site.write(insert);
+    site.source("app").renewRestoreToken();
+    assertThat(site.admin("SELECT pmesh_label FROM notes WHERE id = 1").get(0))
+        .contains(religion());
+    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 2").rows()).hasSize(1);
+  }
+
+  @Test
+  void anOperatorsInsertReadsNoOtherRow() throws Exception {
+    try (Connection operator = site.operator()) {
+      operator.setAutoCommit(false);
+      Site.run(operator, "INSERT INTO notes (id, pmesh_label) VALUES (3, '-')");
+      assertThat(Site.run(operator, "SELECT pg_stat_get_xact_tuples_returned('notes'::regclass)"))
+          .containsExactly("0");
+    }
+  }
+
   @Test
   void aDumpHasTheTriggers() throws Exception {
     dump();

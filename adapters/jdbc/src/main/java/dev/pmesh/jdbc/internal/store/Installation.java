@@ -12,7 +12,7 @@ public record Installation(String name, String stamp) {
   private static final String MISSING_FUNCTIONS =
       "SELECT 1 WHERE to_regproc('pmesh.upserted') IS NULL OR to_regclass('pmesh.lease') IS NULL"
           + " OR to_regclass('pmesh.tables_names') IS NULL OR to_regproc('pmesh.cast_doubt') IS NULL"
-          + " OR to_regproc('pmesh.take_along') IS NULL";
+          + " OR to_regproc('pmesh.switch_on') IS NULL";
 
   /** Whether the database was ever enrolled. */
   public static boolean exists(Access access) throws SQLException {
@@ -69,7 +69,10 @@ public record Installation(String name, String stamp) {
             "SELECT name, pmesh.at(NULL) FROM pmesh.state WHERE version = ?",
             row -> new Installation(row.getString(1), row.getString(2)),
             VERSION);
-    if (found.size() != 1) {
+    if (found.size() > 1) {
+      throw unusable("has had a dump of the schema pmesh loaded over it: run 'pmesh sql enrol'");
+    }
+    if (found.isEmpty()) {
       throw unusable("was not enrolled in format " + VERSION);
     }
     if (found.get(0).stamp.endsWith("/standby")) {
