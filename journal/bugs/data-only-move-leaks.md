@@ -11,13 +11,13 @@ Found by an independent tester (a model).
 | How it showed | Fix |
 | --- | --- |
 | An operator's `INSERT ... SELECT` lost what deletes had left on the other table | The trigger finds the tables that the transaction has locked, and floors the target at their floors and tombstones |
-| An operator's `UPDATE` of `pmesh_label` was scanned as public | The trigger fires for that too |
+| An operator's `UPDATE` of `pmesh_label` was scanned as public. A tester found it too, as update-past-guard-leaks. | The trigger fires for that too |
 | After a load had raised the high-water label, guards wrote under it without telling the control plane. An earlier backup then served those rows as public. | Such a table is listed in `pmesh.brought`, and guards announce every label that they write there |
 
 **Left.** Rows that come through a file, with no definition, say nothing of the table that they are from. They are the same bytes as new rows that an operator labelled rightly. Flooring at the namesakes in all databases
 would close a shard for what another holds at each seed row, and still miss a table of another name. Sources of the policy do not follow an operator's copy either.
 
-**Cost.** Each such statement scans the table, except on a `Loader`'s connection. That makes a dump with `--inserts` slow. A transaction that only used another table before an `INSERT` floors the target too.
+**Cost.** See [operator-inserts-scan-table](operator-inserts-scan-table.md). A transaction that only used another table before an `INSERT` floors the target too.
 On a listed table, each guard makes one write to the control plane for each new label after each change of the schema.
 
 **Test.** In `RestoredTablesTest`, from `rowsFromElsewhereRaiseTheLabelOfScans` to `aRiseOutlastsARestoreThoughAnOperatorsRowHadTheLabelFirst`. `rowsThatComeThroughAFileKeepTheLabelOfTheirWholeTable` shows what is open.

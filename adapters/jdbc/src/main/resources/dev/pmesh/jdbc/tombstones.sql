@@ -29,7 +29,7 @@ END $$;
 
 CREATE OR REPLACE FUNCTION pmesh.delete_bits(table_id int) RETURNS regclass
 LANGUAGE sql IMMUTABLE AS $$
-  SELECT ('pmesh.deletes_' || table_id % 32)::regclass $$;
+  SELECT format('pmesh.deletes_%s', table_id % 32)::regclass $$;
 
 CREATE OR REPLACE FUNCTION pmesh.delete_bit(table_id int) RETURNS bigint
 LANGUAGE sql IMMUTABLE AS $$

@@ -9,13 +9,13 @@ import dev.pmesh.checker.History;
 import dev.pmesh.checker.Judge;
 import dev.pmesh.checker.Provenance;
 import dev.pmesh.local.postgres.Binaries;
-import dev.pmesh.tidewell.Workloads;
 import dev.pmesh.tidewell.plan.RunFolder;
 import dev.pmesh.tidewell.plan.RunOptions;
 import dev.pmesh.tidewell.plan.Site;
 import dev.pmesh.tidewell.report.Result;
 import dev.pmesh.tidewell.report.Share.Injection;
 import dev.pmesh.tidewell.workload.Event.Fault;
+import dev.pmesh.tidewell.workload.Shaping;
 import dev.pmesh.tidewell.workload.Workload;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +25,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Two shards, each with three copies, on real processes. */
 class StoreFaultsTest {
+  /** On a busy machine, cold services may not have connected by the first fault. */
+  private static final int WARM_UP = 15;
+
   @TempDir Path dir;
 
   private final List<Access> writes = new ArrayList<>();
@@ -36,7 +39,7 @@ class StoreFaultsTest {
   void everyAcknowledgedRowKeepsItsLabelThroughFailoversRebuildsAndRestores() throws Exception {
     assumeTrue(Binaries.find().has("pg_dump"), "needs an installed PostgreSQL");
     Path file = Path.of(Resources.getResource("store-faults.json").toURI());
-    RunOptions options = Workloads.options(40, false);
+    RunOptions options = new RunOptions(40, Shaping.NONE, false, WARM_UP, 30);
     Result result = Result.of(List.of(Bench.run(file, options, Site.HERE, dir, line -> {})));
     RunFolder folder = new RunFolder(dir);
     replay(folder);
@@ -68,8 +71,8 @@ class StoreFaultsTest {
 
   /** Each row that was written before a fault is read within a span, and never with less. */
   private void assertReadBack(double fault, double from, double to) {
-    assertThat(between(writes, 0, fault))
-        .isNotEmpty()
+    assertThat(between(writes, 0, fault)).isNotEmpty();
+    assertThat(between(writes, -WARM_UP, fault))
         .allSatisfy(
             write ->
                 assertThat(between(reads, from, to))
