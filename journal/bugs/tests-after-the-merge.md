@@ -8,6 +8,6 @@ The fixes of each area had been tested alone. One run of all modules, beside oth
 | `StreamedBodiesTest` | A cut response passed for a whole one | See [short-bodies](short-bodies.md) |
 | `StoreCommandsTest` | It expected a bare record at offset 1. The [cut-over's probe](cut-over-strands-records.md) now takes two offsets. | It expects the offset that the broker gave. |
 | `PrivacyAnswersTest` | It expected a gap in the audit, because a benchmark's end killed the query engine. Since processes are [stopped gently](stop-crashes-database.md), the engine's last report raced the wardens' end. | A run stops the engine before the control plane, and the test expects no gap. `EarlierCopiesTest` has the dead enforcer. My first guess was that the search for copies had lost its gaps. |
-| `StoreFaultsTest` | No write was acknowledged in the 7 s before its first fault | Not mended, and the test is unchanged. Its services start cold: at a load of 30 the first write took 2.3 s. It passed twice at lesser loads. Starved cores are the likely cause, and unproven. This belongs with K81. |
+| `StoreFaultsTest` | No write was acknowledged in the 7 s before its first fault | See [store-faults-start-cold](store-faults-start-cold.md) |
 
 The benchmarks also no longer compiled, and `ModuleGraphTest` failed on a test dependency whose scope was only inherited.
