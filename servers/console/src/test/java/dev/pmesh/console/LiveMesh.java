@@ -74,7 +74,7 @@ final class LiveMesh implements AutoCloseable {
       String name = member.name();
       NodeConfig config =
           new NodeConfig(
-              name, dir.resolve(name), members, cell, null, term, null, Duration.ofDays(1));
+              name, dir.resolve(name), members, cell, null, term, term, null, Duration.ofDays(1));
       nodes.add(keep(ControlNode.start(config, credentials(Role.CONTROL, name))));
     }
     console = keep(Console.start(nodes.get(0), Integer.parseInt(web.split(":", 2)[1])));

@@ -59,6 +59,12 @@ public class ControlMain implements Callable<Integer> {
   private long leaseMillis = NodeConfig.DEFAULT_TERM.toMillis();
 
   @Option(
+      names = "--longest-lease-ms",
+      description =
+          "The longest term that the roots have ever had. A restore waits it out (default: ${DEFAULT-VALUE}).")
+  private long longestLeaseMillis = NodeConfig.MAX_TERM.toMillis();
+
+  @Option(
       names = "--restore",
       paramLabel = "FILE",
       description = "A backup to start from, if no root's disk has anything as new.")
@@ -121,6 +127,7 @@ public class ControlMain implements Callable<Integer> {
             own,
             listen,
             Duration.ofMillis(leaseMillis),
+            Duration.ofMillis(longestLeaseMillis),
             restore,
             Duration.ofDays(auditRetentionDays));
     ControlNode node = ControlNode.start(config, Credentials.load(credentials));

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listen the host to bind, or null for that of its own address
  * @param term how long a lease lasts; the roots take it up when they all start together
+ * @param longestTerm no root has ever had a longer one, so a restore waits out no more
  * @param restore a backup, used only if no root's disk has anything as new
  */
 public record NodeConfig(
@@ -25,9 +26,11 @@ public record NodeConfig(
     @Nullable Cell cell,
     @Nullable String listen,
     Duration term,
+    Duration longestTerm,
     @Nullable Path restore,
     Duration auditRetention) {
   public static final Duration DEFAULT_TERM = Duration.ofSeconds(5);
+  public static final Duration MAX_TERM = Duration.ofSeconds(60);
 
   public NodeConfig {
     roots = List.copyOf(roots);
@@ -36,7 +39,10 @@ public record NodeConfig(
         "there must be 1, 3 or 5 roots, not %s",
         roots.size());
     Preconditions.checkArgument(
-        term.toMillis() >= 500 && term.toSeconds() <= 60, "a lease must last from 0.5 to 60 s");
+        term.toMillis() >= 500 && term.compareTo(MAX_TERM) <= 0,
+        "a lease must last from 0.5 to 60 s");
+    Preconditions.checkArgument(
+        term.compareTo(longestTerm) <= 0, "--lease-ms must not be over --longest-lease-ms");
     Preconditions.checkArgument(
         auditRetention.toDays() >= 1, "the audit must be kept for at least a day");
     requireDistinct(roots);

@@ -86,6 +86,7 @@ final class Plane implements AutoCloseable {
     args.addAll(List.of("--name", name, "--dir", folder.toString(), "--roots", members(roots)));
     args.addAll(List.of("--credentials", credentialsDir(Role.CONTROL, name).toString()));
     args.addAll(List.of("--lease-ms", "" + term.toMillis()));
+    args.addAll(List.of("--longest-lease-ms", "" + term.toMillis()));
     cells.forEach(
         (cell, wardens) -> {
           if (wardens.contains(name)) {

@@ -1,5 +1,6 @@
 package dev.pmesh.promisecheck.run;
 
+import dev.pmesh.cluster.Shape;
 import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.jdbc.Vouching;
@@ -41,7 +42,9 @@ record RootRestore(Machine machine, Admin admin) {
     String flag = "--restore=" + file(machine, root);
     return command.contains(flag)
         ? command
-        : Stream.concat(command.stream(), Stream.of(flag)).toList();
+        : Stream.concat(
+                command.stream(), Stream.of(flag, "--longest-lease-ms=" + Shape.DEFAULT_LEASE_MS))
+            .toList();
   }
 
   private static Path file(Machine machine, String root) {

@@ -19,6 +19,7 @@ import dev.pmesh.protocol.wire.Seat;
 import dev.pmesh.simulation.world.Mark;
 import dev.pmesh.simulation.world.Node;
 import dev.pmesh.simulation.world.Post;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -168,7 +169,7 @@ final class RootProcess extends Node {
   private void pledge(Founding founding) {
     disk.pledgedEpoch = founding.getGroup().getEpoch();
     if (founding.getSource().equals(name)) {
-      seed = Seeds.of(remains.state(), founding);
+      seed = Seeds.of(remains.state(), founding, Duration.ofMillis(founding.getTermMillis()));
       mesh.restore.planned(seed);
     }
     self = self.toBuilder().setPledge(founding).build();

@@ -6,13 +6,18 @@ import dev.pmesh.protocol.wire.Founding;
 import dev.pmesh.protocol.wire.RootState;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.time.Duration;
 
 /** The state that a new Raft group starts from. Only a founding's source computes it. */
 public final class Seeds {
   private Seeds() {}
 
-  /** The newest state found, with the founders as its roster. */
-  public static RootState of(RootState newest, Founding founding) {
+  /**
+   * The newest state found, with the founders as its roster.
+   *
+   * @param longestTerm of any lease that may have been given under a state that is lost
+   */
+  public static RootState of(RootState newest, Founding founding, Duration longestTerm) {
     boolean firstEver = founding.getLossy() && newest.getPolicy().isEmpty();
     RootState.Builder seed =
         firstEver
@@ -22,6 +27,7 @@ public final class Seeds {
     Directory.Builder directory = seed.getDirectoryBuilder();
     if (founding.getLossy() && !firstEver) {
       seed.setSuspended(true).setBranch(founding.getGroup().getId());
+      seed.setLongestTermMillis(Math.max(seed.getLongestTermMillis(), longestTerm.toMillis()));
       // Such a founding's epoch is the time of day at least.
       revision = Math.max(revision, founding.getGroup().getEpoch());
       directory.setRestored(revision);

@@ -29,13 +29,20 @@ final class Incarnation {
   private final Channels channels;
   private final Granting granting;
   private final RootState remains;
+  private final Duration longestTerm;
   private long pledgedAt;
   private volatile RootReport report;
   private volatile @Nullable ByteString seed;
   private volatile @Nullable Replica replica;
 
   Incarnation(
-      RootReport waiting, RootState remains, RootDisk disk, Channels channels, Granting granting) {
+      RootReport waiting,
+      RootState remains,
+      RootDisk disk,
+      Channels channels,
+      Granting granting,
+      Duration longestTerm) {
+    this.longestTerm = longestTerm;
     this.report = waiting;
     this.remains = remains;
     this.disk = disk;
@@ -83,7 +90,7 @@ final class Incarnation {
     disk.pledge(founding.getGroup().getEpoch());
     pledgedAt = System.nanoTime();
     if (founding.getSource().equals(seat().getName())) {
-      seed = StateFile.encode(Seeds.of(remains, founding));
+      seed = StateFile.encode(Seeds.of(remains, founding, longestTerm));
     }
     report = report.toBuilder().setPledge(founding).build();
   }

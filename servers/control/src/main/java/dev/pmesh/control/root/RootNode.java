@@ -320,7 +320,8 @@ public final class RootNode implements Closeable {
         .setName(config.name())
         .setAddress(config.address())
         .setIncarnation(RandomIds.draw());
-    return new Incarnation(report.build(), remains.state(), disk, channels, granting);
+    return new Incarnation(
+        report.build(), remains.state(), disk, channels, granting, config.longestTerm());
   }
 
   private static String hex(Seat seat) {

@@ -373,6 +373,6 @@ class ReplicaTest {
             .setLossy(true)
             .setTermMillis(5_000)
             .build();
-    return Seeds.of(RootState.getDefaultInstance(), founding);
+    return Seeds.of(RootState.getDefaultInstance(), founding, Duration.ZERO);
   }
 }

@@ -25,6 +25,11 @@ abstract class AdminCommand implements Subcommand {
     return new Identity(Role.ADMIN, Role.ADMIN.unit());
   }
 
+  /** How long it keeps trying, unless it is told otherwise. */
+  Duration patience() {
+    return Duration.ofSeconds(30);
+  }
+
   /** A rejection by the control plane, in the command's own terms. */
   String explain(String rejection) {
     return rejection;
@@ -32,7 +37,7 @@ abstract class AdminCommand implements Subcommand {
 
   @Override
   public final Integer call() throws IOException {
-    try (var admin = control.client(control.credentials(identity()), Duration.ofSeconds(30))) {
+    try (var admin = control.client(control.credentials(identity()), patience())) {
       return run(admin);
     } catch (StatusRuntimeException e) {
       Status status = e.getStatus();

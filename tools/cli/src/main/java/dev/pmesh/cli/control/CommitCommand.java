@@ -2,6 +2,7 @@ package dev.pmesh.cli.control;
 
 import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.cluster.StoreAccess;
+import dev.pmesh.control.NodeConfig;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.wire.Change;
@@ -12,6 +13,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.KafkaException;
@@ -44,6 +46,12 @@ abstract class CommitCommand extends AdminCommand {
   private boolean keepAccess;
 
   abstract Change change() throws IOException;
+
+  /** A resume waits out the longest lease that there can be. */
+  @Override
+  Duration patience() {
+    return resume ? super.patience().plus(NodeConfig.MAX_TERM) : super.patience();
+  }
 
   @Override
   int run(AdminClient admin) throws IOException {

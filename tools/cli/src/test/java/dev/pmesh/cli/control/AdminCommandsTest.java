@@ -56,6 +56,7 @@ class AdminCommandsTest {
             null,
             null,
             NodeConfig.DEFAULT_TERM,
+            NodeConfig.MAX_TERM,
             null,
             Duration.ofDays(1));
     assertThat(pmesh(3, "status", "--timeout=1").err()).contains(address);
