@@ -1,5 +1,7 @@
 package dev.pmesh.kafka;
 
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.carry.Errand;
@@ -85,12 +87,37 @@ final class Attempt implements AutoCloseable, Errand.Sender {
     try {
       return work.get();
     } catch (RefusedException e) {
-      Attempt attempt = of(zone);
-      if (attempt != null && !attempt.caller.equals(Thread.currentThread())) {
-        attempt.refused(e);
-      }
+      heed(zone, e);
       throw e;
     }
+  }
+
+  static void heed(Zone zone, FlowException outcome) {
+    Attempt attempt = of(zone);
+    if (outcome instanceof RefusedException e && attempt != null && attempt.mayBeInTask()) {
+      attempt.refused(e);
+    }
+  }
+
+  /** As {@link #heeding}, for a denial whose outcome comes later. The call waits for that. */
+  static void heed(Zone zone, Denial denial) {
+    Attempt attempt = of(zone);
+    if (attempt != null && attempt.mayBeInTask()) {
+      attempt.sending(false);
+      var unused = denial.settled().thenAccept(attempt::settled);
+    }
+  }
+
+  private synchronized void settled(FlowException outcome) {
+    if (outcome instanceof RefusedException e) {
+      refused(e);
+    }
+    oneAnswered();
+  }
+
+  /** A full pool or a finished future runs a task on the handler's own thread. */
+  synchronized boolean mayBeInTask() {
+    return !caller.equals(Thread.currentThread()) || errands.anyUnfinished();
   }
 
   private synchronized void refused(RefusedException e) {
@@ -177,9 +204,9 @@ final class Attempt implements AutoCloseable, Errand.Sender {
     }
   }
 
-  synchronized void sending(Output output) {
+  synchronized void sending(boolean withCallback) {
     pending++;
-    callbacks += output.hasCallback() ? 1 : 0;
+    callbacks += withCallback ? 1 : 0;
   }
 
   synchronized void answered(Output output) {
@@ -187,6 +214,10 @@ final class Attempt implements AutoCloseable, Errand.Sender {
     if (output.unheardFailure() != null) {
       failed = plus(failed, output);
     }
+    oneAnswered();
+  }
+
+  private synchronized void oneAnswered() {
     if (--pending == 0) {
       notifyAll();
     }

@@ -131,11 +131,19 @@ final class Changelog implements AutoCloseable {
     state.accept(Bytes.wrap(record.key()), new Entry(label, record.value()));
   }
 
+  long foreign() {
+    return foreign;
+  }
+
   /** Writes all or none in a transaction of its own. If this throws, they may yet stand. */
   void commit(List<Change> changes) {
     long seen = writer.hasOwner() ? foreign : foreignAccepted;
     for (int tries = 1; ; tries++) {
       try {
+        behind |= !writer.hasId();
+        if (behind && writer.hasLostItsInput()) {
+          throw superseded();
+        }
         catchUpIfBehind();
         if (foreign != seen) {
           throw superseded();

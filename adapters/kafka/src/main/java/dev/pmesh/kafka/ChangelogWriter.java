@@ -1,7 +1,9 @@
 package dev.pmesh.kafka;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -17,6 +19,10 @@ final class ChangelogWriter implements AutoCloseable {
   private final TopicPartition log;
   private final @Nullable Membership owner;
   private final String id;
+
+  /** The owner's partitions with the changelog's number, as of when the state was opened. */
+  private final Set<TopicPartition> inputs;
+
   private @Nullable GuardedProducer<byte[], byte[]> producer;
   private boolean closed;
 
@@ -30,10 +36,11 @@ final class ChangelogWriter implements AutoCloseable {
     if (owner != null) {
       owner.tasks.expectState();
     }
+    this.inputs = owner == null ? Set.of() : owner.place().numbered(log.partition());
     this.id =
         owner == null
             ? GuardedKafka.newTransactionalId()
-            : "pmesh/" + owner.place().groupId() + "/" + log;
+            : "pmesh/" + owner.place().member().groupId() + "/" + log;
   }
 
   /** Whether a group says who may write. If not, the first of two writers to commit has won. */
@@ -41,9 +48,25 @@ final class ChangelogWriter implements AutoCloseable {
     return owner != null;
   }
 
+  boolean hasId() {
+    return producer != null;
+  }
+
+  /**
+   * A member that stays in its group is not turned down by it, whichever partitions it has lost.
+   */
+  boolean hasLostItsInput() {
+    return owner != null && lacksInput(owner.place());
+  }
+
+  private boolean lacksInput(Membership.Place place) {
+    return !inputs.isEmpty() && Collections.disjoint(inputs, place.partitions());
+  }
+
   /**
    * Takes the id, which ends its last transaction, and gives the partition's end. Membership is
-   * checked after the id is taken, so a later owner takes it later still.
+   * checked after the id is taken, so a later owner takes it later still. A member that has lost
+   * its input only finds the end.
    *
    * @throws CommitFailedException if the group has moved on
    */
@@ -66,14 +89,21 @@ final class ChangelogWriter implements AutoCloseable {
 
   private long takeId() {
     release();
+    Membership.Place place = owner == null ? null : owner.place();
+    if (place != null && lacksInput(place)) {
+      try (var guest = kafka.ownProducer(GuardedKafka.newTransactionalId(), Map.of())) {
+        guest.initTransactions();
+        return guest.probe(log, () -> {});
+      }
+    }
     var fresh = kafka.ownProducer(id, Map.of());
     producer = fresh;
     fresh.initTransactions();
     return fresh.probe(
         log,
         () -> {
-          if (owner != null) {
-            fresh.sendOffsetsToTransaction(Map.of(log, new OffsetAndMetadata(0)), owner.place());
+          if (place != null) {
+            fresh.sendOffsetsToTransaction(Map.of(log, new OffsetAndMetadata(0)), place.member());
           }
         });
   }
@@ -82,7 +112,7 @@ final class ChangelogWriter implements AutoCloseable {
   void commit(Consumer<GuardedProducer<?, ?>> sends) {
     var through = producer;
     if (through == null) {
-      throw new IllegalStateException("the state of " + log + " is closed");
+      throw new CommitFailedException("the partition of " + log + " has moved");
     }
     through.beginTransaction();
     try {

@@ -72,11 +72,21 @@ record Clients(Credentials credentials, String bootstrap, BrokerTls.Proof proof)
 
   /** A reader in no group, which fails where records have gone from under it. */
   Consumer<byte[], byte[]> reader() {
-    Map<String, Object> settings = KafkaSettings.reader(credentials, bootstrap);
+    return reader(KafkaSettings.reader(credentials, bootstrap));
+  }
+
+  private Consumer<byte[], byte[]> reader(Map<String, Object> settings) {
     settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     // Closing waits for the last fetch.
     settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 50);
     return consumer(settings);
+  }
+
+  /** As {@link #reader()}, for a producer's own records that it has aborted. */
+  Consumer<byte[], byte[]> readerOfAborted() {
+    Map<String, Object> settings = KafkaSettings.reader(credentials, bootstrap);
+    settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted");
+    return reader(settings);
   }
 
   private Consumer<byte[], byte[]> consumer(Map<String, Object> settings) {

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -30,6 +31,9 @@ final class Entries implements AutoCloseable {
   /** Ends the wait of two handlers that each have a draft where the other wants one. */
   private static final long PATIENCE_SECONDS = 10;
 
+  /** In place of a count, for a zone that has been told that what it read is out of date. */
+  private static final long TOLD = -1;
+
   /** The value is kept as bytes, so that no caller shares an object with another zone. */
   @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
   record Entry(Label label, byte @Nullable [] value) {
@@ -41,6 +45,9 @@ final class Entries implements AutoCloseable {
   private final Clients clients;
   private final Changelog changelog;
   private final Map<Bytes, Entry> stored = new HashMap<>();
+
+  /** For each zone that has read, how many records of other writers the state had by then. */
+  private final Map<Zone, Long> readAt = new WeakHashMap<>();
 
   /** Fair, so that a timer has its turn between two calls of a busy handler. */
   private final ReentrantLock lock = new ReentrantLock(true);
@@ -127,11 +134,28 @@ final class Entries implements AutoCloseable {
       return keys;
     }
 
+    void wasReadBy(Zone zone) {
+      readAt.merge(zone, changelog.foreign(), (first, now) -> first == TOLD ? now : first);
+    }
+
+    /** The state may have caught up with another writer between a zone's read and its write. */
+    private void requireFreshReads(Zone zone) {
+      if (readAt.getOrDefault(zone, changelog.foreign()) != changelog.foreign()) {
+        readAt.put(zone, TOLD);
+        throw new RefusedException(
+            RefusedException.Reason.UNTRACEABLE,
+            "the state of "
+                + topic.name
+                + " has had another writer since this zone read it. Read it again");
+      }
+    }
+
     /** The zone must have the key's label already. */
     void put(Zone zone, Bytes key, byte @Nullable [] value) {
       Change write = new Change(zone, key, new Entry(zone.label(), value));
       // A write that cannot be made fails now, where a handler can catch that.
       requireTaken(zone, write.entry().label);
+      requireFreshReads(zone);
       if (attempt != null && attempt.isRunning() && attempt.transactions != null) {
         requireSameBrokers(attempt.transactions);
       }

@@ -33,6 +33,11 @@ final class Errands {
     }
   }
 
+  boolean anyUnfinished() {
+    dropOver();
+    return !running.isEmpty();
+  }
+
   /** Whether any is still waited for. The first call starts the clock. */
   boolean remain(long limitNanos) {
     dropOver();

@@ -3,12 +3,10 @@ package dev.pmesh.kafka;
 import com.google.common.base.Throwables;
 import dev.pmesh.kafka.admin.Calls;
 import java.util.List;
-import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.InvalidPidMappingException;
@@ -22,18 +20,12 @@ import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
  * timed out, or when a coordinator that was frozen answers from its old state. So the coordinator
  * in charge is asked.
  */
-record Fencing(String transactionalId, long producerId, int epoch) {
-  /** Kafka's client tells its epoch nowhere else. */
-  private static final Pattern MESSAGE =
-      Pattern.compile("transactionalId '(.*)' and \\(producerId=(\\d+), epoch=(\\d+)\\)");
-
-  static Optional<Fencing> behind(Throwable failure) {
-    return Throwables.getCausalChain(failure).stream()
-        .filter(ProducerFencedException.class::isInstance)
-        .map(cause -> MESSAGE.matcher(String.valueOf(cause.getMessage())))
-        .filter(Matcher::find)
-        .map(m -> new Fencing(m.group(1), Long.parseLong(m.group(2)), Integer.parseInt(m.group(3))))
-        .findFirst();
+record Fencing(long producerId, int epoch) {
+  /** Kafka's client has no call for its epoch. */
+  static Fencing of(Producer<?, ?> client) {
+    Object held = ClientFields.read(client, "transactionManager", "producerIdAndEpoch");
+    return new Fencing(
+        (long) ClientFields.read(held, "producerId"), (short) ClientFields.read(held, "epoch"));
   }
 
   /** Whether a new client may take the id of one that failed fatally, and unseat nobody. */
@@ -43,14 +35,14 @@ record Fencing(String transactionalId, long producerId, int epoch) {
         || causedBy(failure, TransactionAbortableException.class)) {
       return true;
     }
-    Optional<Fencing> fencing = behind(failure).or(() -> askedAgain(producer));
-    if (fencing.isEmpty() && !causedBy(failure, InvalidPidMappingException.class)) {
+    boolean fenced = causedBy(failure, ProducerFencedException.class) || isFenced(producer);
+    if (!fenced && !causedBy(failure, InvalidPidMappingException.class)) {
       return isBrokersMishap(failure);
     }
     String id = producer.transactionalId();
     try (Admin admin = clients.admin()) {
       var holder = Calls.await(admin.describeTransactions(List.of(id)).description(id));
-      return fencing.isPresent() && fencing.get().isMistaken(holder, failure.overdue);
+      return fenced && producer.identity().isMistaken(holder, failure.overdue);
     } catch (TransactionalIdNotFoundException expiredWhileIdle) {
       return true;
     }
@@ -69,13 +61,13 @@ record Fencing(String transactionalId, long producerId, int epoch) {
     return Throwables.getCausalChain(failure).stream().anyMatch(kind::isInstance);
   }
 
-  /** The call that breaks a client does not name its epoch. Each later one does. */
-  private static Optional<Fencing> askedAgain(GuardedProducer<?, ?> producer) {
+  /** The call that breaks a client may have another error. Each later one names the fencing. */
+  private static boolean isFenced(GuardedProducer<?, ?> producer) {
     try {
       producer.abortTransaction();
-      return Optional.empty();
+      return false;
     } catch (KafkaException | IllegalStateException e) {
-      return behind(e);
+      return causedBy(e, ProducerFencedException.class);
     }
   }
 

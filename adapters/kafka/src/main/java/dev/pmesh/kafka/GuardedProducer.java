@@ -113,7 +113,11 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
       Zone sender = scope == null ? zone : scope.zone();
       ProducerRecord<byte[], byte[]> bytes = serialize(record);
       Output output = new Output(sender, interceptors.before(callback, bytes.headers()));
-      return trySend(sender, sender.label(), bytes, output);
+      Denial denial = trySend(sender, sender.label(), bytes, output);
+      if (denial != null) {
+        Attempt.heed(sender, denial);
+      }
+      return denial;
     }
   }
 
@@ -207,6 +211,11 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
     return kafka.clients().sharesBrokersWith(other);
   }
 
+  /** Who the client takes itself for, which is what a fencing was aimed at. */
+  Fencing identity() {
+    return Fencing.of(wire);
+  }
+
   String transactionalId() {
     return String.valueOf(settings.get(ProducerConfig.TRANSACTIONAL_ID_CONFIG)).trim();
   }
@@ -258,7 +267,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
   @Override
   public void beginTransaction() {
     wire.beginTransaction();
-    uncommitted = new Uncommitted(gate, transactionTimeout());
+    uncommitted = new Uncommitted(gate, kafka.clients(), transactionTimeout());
     abortedInCommit = false;
   }
 
@@ -278,7 +287,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
 
   /**
    * Commits, and gives each record the label that the current zone has by now. Records whose label
-   * rises by that are sent again, so their offsets are not those that their futures gave.
+   * rises by that are sent again, so their offsets are not those that their futures gave before.
    *
    * @throws FlowException if that is blocked or refused; the transaction is then aborted
    */
@@ -287,6 +296,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
     try {
       decide();
     } catch (FlowException denied) {
+      Zone.find().ifPresent(zone -> Attempt.heed(zone, denied));
       abortTransaction();
       abortedInCommit = true;
       throw denied;

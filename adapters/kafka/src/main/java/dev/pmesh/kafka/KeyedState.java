@@ -54,6 +54,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
         false,
         view -> {
           Entry entry = view.get(bytes);
+          view.wasReadBy(zone);
           touch(zone, entry);
           return Optional.ofNullable(entry.value()).map(this::value);
         });
@@ -106,27 +107,37 @@ public final class KeyedState<K, V> implements AutoCloseable {
    */
   public void forEach(BiConsumer<K, V> action) {
     Zone caller = gate.zone();
-    try (Entries.View view = entries.view(caller, true)) {
-      for (Bytes key : lowestFirst(view)) {
-        Entry entry = view.get(key);
-        Zone zone = caller.subZone();
-        try (Scope scope = zone.bind()) {
-          // A removal is touched as well, since the caller learns of it by the key's absence.
-          touch(zone, entry);
-          caller.join(zone.label(), topic.name);
-          byte[] value = entry.value();
-          if (value != null) {
-            action.accept(
-                keys.deserializer().deserialize(topic.name, key.get().clone()), value(value));
-          }
-        } catch (RuntimeException e) {
-          // One entry's block must not keep the others from their destination.
-          if (!(FlowException.behind(e) instanceof BlockedException)) {
-            throw e;
-          }
-        } finally {
-          caller.join(zone.label(), topic.name);
+    inView(
+        caller,
+        true,
+        view -> {
+          visit(caller, view, action);
+          return view;
+        });
+  }
+
+  private void visit(Zone caller, Entries.View view, BiConsumer<K, V> action) {
+    view.wasReadBy(caller);
+    for (Bytes key : lowestFirst(view)) {
+      Entry entry = view.get(key);
+      Zone zone = caller.subZone();
+      view.wasReadBy(zone);
+      try (Scope scope = zone.bind()) {
+        // A removal is touched as well, since the caller learns of it by the key's absence.
+        touch(zone, entry);
+        caller.join(zone.label(), topic.name);
+        byte[] value = entry.value();
+        if (value != null) {
+          action.accept(
+              keys.deserializer().deserialize(topic.name, key.get().clone()), value(value));
         }
+      } catch (RuntimeException e) {
+        // One entry's block must not keep the others from their destination.
+        if (!(FlowException.behind(e) instanceof BlockedException)) {
+          throw e;
+        }
+      } finally {
+        caller.join(zone.label(), topic.name);
       }
     }
   }

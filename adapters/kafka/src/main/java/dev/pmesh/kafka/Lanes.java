@@ -125,6 +125,10 @@ final class Lanes implements AutoCloseable {
     return held.computeIfAbsent(partition, p -> new Lane(p, kafka.topic(p.topic())));
   }
 
+  boolean holds(Lane lane) {
+    return held.get(lane.partition) == lane;
+  }
+
   List<Lane> stopped() {
     return held.values().stream().filter(Lane::stopped).toList();
   }

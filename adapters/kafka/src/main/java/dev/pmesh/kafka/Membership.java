@@ -1,7 +1,11 @@
 package dev.pmesh.kafka;
 
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** A consumer's place in its group. Keyed state that is opened on its thread belongs to it. */
@@ -11,9 +15,23 @@ final class Membership {
   private final Clients clients;
   final Tasks tasks;
   private final AtomicLong polls = new AtomicLong();
-  private volatile ConsumerGroupMetadata place;
+  private volatile Place place;
 
-  Membership(Clients clients, ConsumerGroupMetadata place, Tasks tasks) {
+  /** A member in one generation of its group, and the partitions that it had then. */
+  record Place(ConsumerGroupMetadata member, Set<TopicPartition> partitions) {
+    /** In this order, so that the partitions are no older than the generation. */
+    static Place of(Consumer<?, ?> consumer) {
+      return new Place(consumer.groupMetadata(), consumer.assignment());
+    }
+
+    Set<TopicPartition> numbered(int number) {
+      return partitions.stream()
+          .filter(held -> held.partition() == number)
+          .collect(Collectors.toSet());
+    }
+  }
+
+  Membership(Clients clients, Place place, Tasks tasks) {
     this.clients = clients;
     this.tasks = tasks;
     this.place = place;
@@ -26,7 +44,7 @@ final class Membership {
   }
 
   /** Call on the consumer's thread, after each poll. */
-  void renew(ConsumerGroupMetadata now) {
+  void renew(Place now) {
     place = now;
     polls.incrementAndGet();
     OF_THREAD.set(this);
@@ -38,7 +56,7 @@ final class Membership {
   }
 
   /** As of the last poll. The group's coordinator turns it down once the partitions have moved. */
-  ConsumerGroupMetadata place() {
+  Place place() {
     return place;
   }
 }

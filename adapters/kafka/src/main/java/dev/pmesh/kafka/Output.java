@@ -66,7 +66,7 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
     this.inTransaction = inTransaction;
     attempt = inTransaction && callback == null ? null : Attempt.of(zone);
     if (attempt != null) {
-      attempt.sending(this);
+      attempt.sending(hasCallback());
     }
     try {
       sent = wire.send(record, this);
@@ -118,7 +118,26 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
     return callback != null;
   }
 
-  /** A failure that {@code get} has thrown is the sender's to deal with. A callback only hears. */
+  /** A task's exception reaches nobody, so a failure that may pass still fails its call. */
+  private void thrown(ExecutionException failure) {
+    Attempt call = Attempt.of(zone);
+    if (call == null || isUnsendable(failure) || !call.mayBeInTask()) {
+      unheard = null;
+    }
+  }
+
+  /** Its transaction was made again, so the record has another offset. */
+  void sentAgain(Future<RecordMetadata> again) {
+    sent = again;
+  }
+
+  /** Whether the brokers have answered. False also while the record is yet to be sent. */
+  boolean isAnswered() {
+    Future<RecordMetadata> answer = sent;
+    return answer != null && answer.isDone();
+  }
+
+  /** A failure that {@code get} has thrown is the handler's to deal with. A callback only hears. */
   @Nullable Exception unheardFailure() {
     return unheard;
   }
@@ -133,7 +152,7 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
     try {
       return delegate().get();
     } catch (ExecutionException e) {
-      unheard = null;
+      thrown(e);
       throw e;
     }
   }
@@ -144,7 +163,7 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
     try {
       return delegate().get(timeout, unit);
     } catch (ExecutionException e) {
-      unheard = null;
+      thrown(e);
       throw e;
     }
   }

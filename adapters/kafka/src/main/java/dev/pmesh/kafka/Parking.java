@@ -8,6 +8,7 @@ import com.google.common.primitives.Longs;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.kafka.admin.Calls;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,9 @@ final class Parking implements AutoCloseable {
   static final String ORIGIN = "pmesh.origin";
   static final String OMITTED = "pmesh.omitted";
   static final String TIMESTAMP = "pmesh.timestamp";
+  static final String PIECE = "pmesh.piece";
+  static final String PIECE_OF = "pmesh.piece-of";
+  private static final int MAX_PIECE_BYTES = 1_000_000;
   private static final int MAX_ERROR_CHARS = 1000;
 
   /**
@@ -113,11 +117,52 @@ final class Parking implements AutoCloseable {
           failures,
           withOffset);
     } catch (RecordTooLargeException | RecordBatchTooLargeException e) {
-      // A pointer. No handler could take it for the record, so it passes the retry topic by.
-      byte[] place = record.reference().getBytes(UTF_8);
-      var pointer = new ProducerRecord<>(deadLetterTopic, place, new byte[0]);
-      pointer.headers().add(OMITTED, place);
-      send(pointer, record, failure, failures, withOffset);
+      sendInPieces(record, "key", raw.key());
+      sendInPieces(record, "value", raw.value());
+      int number = 0;
+      for (Header header : raw.headers()) {
+        sendInPieces(record, "header " + number++ + " " + header.key(), header.value());
+      }
+      send(pointer(record), record, failure, failures, withOffset);
+    }
+  }
+
+  /** No handler could take it for the record, so it passes the retry topic by. */
+  private ProducerRecord<byte[], byte[]> pointer(Fetched record) {
+    byte[] place = record.reference().getBytes(UTF_8);
+    var pointer = new ProducerRecord<>(deadLetterTopic, place, new byte[0]);
+    pointer.headers().add(OMITTED, place);
+    return pointer;
+  }
+
+  /**
+   * Keeps a part of a record that is too large for one letter, as the record itself may expire. The
+   * bytes are in a header, so that nobody takes a piece for a record. Each says where it belongs,
+   * so one that is sent again after a crash does no harm.
+   */
+  private void sendInPieces(Fetched record, String part, byte @Nullable [] bytes) {
+    if (bytes == null) {
+      return;
+    }
+    int size = Math.min(bytes.length, MAX_PIECE_BYTES);
+    int at = 0;
+    while (true) {
+      int end = at + Math.min(size, bytes.length - at);
+      var piece = pointer(record);
+      set(piece.headers(), PIECE_OF, at + " " + part);
+      piece.headers().add(PIECE, Arrays.copyOfRange(bytes, at, end));
+      try {
+        store(piece, List.of());
+        if (end == bytes.length) {
+          return;
+        }
+        at = end;
+      } catch (RecordTooLargeException | RecordBatchTooLargeException e) {
+        size /= 2;
+        if (size == 0) {
+          throw e;
+        }
+      }
     }
   }
 
@@ -132,6 +177,10 @@ final class Parking implements AutoCloseable {
     set(headers, ERROR, Ascii.truncate(failure.toString(), MAX_ERROR_CHARS, "..."));
     set(headers, ORIGIN, noted(record.raw, ORIGIN).orElseGet(record::reference));
     set(headers, TIMESTAMP, noted(record.raw, TIMESTAMP).orElse("" + record.raw.timestamp()));
+    store(copy, withOffset ? List.of(record) : List.of());
+  }
+
+  private void store(ProducerRecord<byte[], byte[]> copy, List<Fetched> committed) {
     if (!transactional) {
       Calls.await(producer.send(copy));
       return;
@@ -143,7 +192,7 @@ final class Parking implements AutoCloseable {
         lanes,
         producer,
         letter,
-        withOffset ? List.of(record) : List.of(),
+        committed,
         () -> {
           Calls.await(producer.send(copy));
           return true;

@@ -95,7 +95,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     this.positions = positions;
     this.announcer = new Announcer(lanes, listener);
     this.membership =
-        new Membership(lanes.kafka.clients(), lanes.consumer().groupMetadata(), lanes.tasks);
+        new Membership(lanes.kafka.clients(), Membership.Place.of(lanes.consumer()), lanes.tasks);
   }
 
   void run() {
@@ -251,7 +251,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     // Kafka waits whole milliseconds, and rounding down would spin through the last one.
     Duration wait = Duration.ofMillis((waitNanos + 999_999) / 1_000_000);
     ConsumerRecords<byte[], byte[]> records = fetch(wait);
-    membership.renew(lanes.consumer().groupMetadata());
+    membership.renew(Membership.Place.of(lanes.consumer()));
     labels.forget();
     long now = System.nanoTime();
     for (TopicPartition partition : records.partitions()) {
@@ -262,6 +262,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         }
       }
     }
+    positions.noteBeginnings();
   }
 
   private ConsumerRecords<byte[], byte[]> fetch(Duration wait) {

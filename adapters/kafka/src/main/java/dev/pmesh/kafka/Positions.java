@@ -1,18 +1,23 @@
 package dev.pmesh.kafka;
 
 import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.consumer.internals.AutoOffsetResetStrategy;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,10 +29,12 @@ final class Positions {
   static final String GONE_BACK = "its log has gone back, and lost records that were read";
 
   private static final Logger LOG = LoggerFactory.getLogger(Positions.class);
+  private static final Duration POSITION_WAIT = Duration.ofMillis(200);
 
   private final Lanes lanes;
   private final Backlog backlog;
   private final AutoOffsetResetStrategy start;
+  private final List<Lane> beginning = new ArrayList<>();
 
   Positions(Lanes lanes, Backlog backlog, AutoOffsetResetStrategy start) {
     this.lanes = lanes;
@@ -62,6 +69,26 @@ final class Positions {
         }
       }
       case NONE -> throw missing;
+    }
+    if (start.type() != AutoOffsetResetStrategy.StrategyType.EARLIEST) {
+      partitions.forEach(partition -> beginning.add(lanes.of(partition)));
+    }
+  }
+
+  /**
+   * Has the group's first position committed. Its next member would else begin at a later end or
+   * time, and pass over the records in between.
+   */
+  void noteBeginnings() {
+    beginning.removeIf(lane -> lane.done != Lane.NONE || !lanes.holds(lane));
+    try {
+      for (Lane lane : beginning) {
+        long next = lanes.consumer().position(lane.partition, POSITION_WAIT);
+        lane.doneUpTo(backlog.oldest(lane.partition, new OffsetAndMetadata(next)));
+      }
+    } catch (TimeoutException | InvalidOffsetException leftToTheNextPoll) {
+      // So that one with no leader does not keep the others waiting.
+      Collections.rotate(beginning, -1);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.pmesh.kafka;
 
-import java.lang.reflect.Field;
+import static dev.pmesh.kafka.ClientFields.read;
+
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -74,11 +75,14 @@ public final class SilentBrokers {
     return producer;
   }
 
-  /** Returns the same consumer, which is unchanged if it has {@code group.protocol=consumer}. */
+  /** Returns the same consumer. */
   public static <K, V> KafkaConsumer<K, V> leftBy(KafkaConsumer<K, V> consumer) {
-    if (read(consumer, "delegate") instanceof ClassicKafkaConsumer<?, ?> classic) {
-      insertInto(read(classic, "client"), CONSUMER_PATIENCE_MILLIS);
-    }
+    Object delegate = read(consumer, "delegate");
+    insertInto(
+        delegate instanceof ClassicKafkaConsumer<?, ?>
+            ? read(delegate, "client")
+            : read(delegate, "applicationEventHandler", "networkThread", "networkClientDelegate"),
+        CONSUMER_PATIENCE_MILLIS);
     return consumer;
   }
 
@@ -93,11 +97,7 @@ public final class SilentBrokers {
             KafkaClient.class.getClassLoader(),
             new Class<?>[] {KafkaClient.class},
             (proxy, method, args) -> watch.invoke(method, args));
-    try {
-      field(owner, "client").set(owner, watched);
-    } catch (ReflectiveOperationException e) {
-      throw otherVersion(e);
-    }
+    ClientFields.write(owner, "client", watched);
   }
 
   private @Nullable Object invoke(Method method, Object[] args) throws Throwable {
@@ -187,23 +187,5 @@ public final class SilentBrokers {
       links.put(node.idString(), link);
     }
     return link;
-  }
-
-  private static Object read(Object owner, String name) {
-    try {
-      return field(owner, name).get(owner);
-    } catch (ReflectiveOperationException e) {
-      throw otherVersion(e);
-    }
-  }
-
-  private static Field field(Object owner, String name) throws NoSuchFieldException {
-    Field field = owner.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return field;
-  }
-
-  private static LinkageError otherVersion(ReflectiveOperationException cause) {
-    return new LinkageError("use the version of kafka-clients that pmesh-kafka depends on", cause);
   }
 }

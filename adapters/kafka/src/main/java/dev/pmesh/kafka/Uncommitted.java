@@ -3,7 +3,6 @@ package dev.pmesh.kafka;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import java.time.Duration;
@@ -13,16 +12,14 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a producer's open transaction has written. Whether it commits may depend on all that the
  * committing zone has read, so each record must have that label. A record cannot be changed once it
- * is sent: if the label has risen, the transaction is aborted and made again from copies.
+ * is sent: if the label has risen, the transaction is aborted and made again: from copies, or if it
+ * is large, from what the brokers have of it.
  */
 final class Uncommitted {
   static final int MAX_KEPT_BYTES = 32 << 20;
@@ -38,10 +36,11 @@ final class Uncommitted {
 
   private record Write(Zone zone, Label label, Topic topic) {}
 
-  private record Copy(
-      Write write, ProducerRecord<byte[], byte[]> unsealed, Future<RecordMetadata> stored) {}
+  private record Copy(Write write, ProducerRecord<byte[], byte[]> unsealed, Output output) {}
 
   private final Gate gate;
+  private final Clients clients;
+  private final StoredRecords<Write> stored = new StoredRecords<>();
   private final Set<Write> writes = new LinkedHashSet<>();
   private final List<Copy> copies = new ArrayList<>();
   private final List<Consumer<Producer<byte[], byte[]>>> offsets = new ArrayList<>();
@@ -52,7 +51,11 @@ final class Uncommitted {
   private boolean closed;
   private boolean decided;
 
-  Uncommitted(Gate gate, Duration timeout) {
+  /** Whether making it again has begun. If that fails, the client holds only a part of it. */
+  private boolean torn;
+
+  Uncommitted(Gate gate, Clients clients, Duration timeout) {
+    this.clients = clients;
     this.gate = gate;
     this.timeout = timeout;
   }
@@ -87,7 +90,7 @@ final class Uncommitted {
       Label label,
       Topic topic,
       ProducerRecord<byte[], byte[]> record,
-      Future<RecordMetadata> stored) {
+      Output output) {
     if (closed) {
       throw new IllegalStateException("the transaction is being committed");
     }
@@ -105,9 +108,11 @@ final class Uncommitted {
     var copy =
         new ProducerRecord<>(topic.name, null, keep(record.key()), keep(record.value()), headers);
     if (bytes <= MAX_KEPT_BYTES) {
-      copies.add(new Copy(write, copy, stored));
+      copies.add(new Copy(write, copy, output));
     } else {
+      copies.forEach(earlier -> stored.add(earlier.write, earlier.output));
       copies.clear();
+      stored.add(write, output);
     }
   }
 
@@ -125,7 +130,6 @@ final class Uncommitted {
    * Leaves the client in a transaction whose records carry the decision to commit it.
    *
    * @throws dev.pmesh.enforcer.FlowException if a topic may not have that label
-   * @throws TooLarge if they do not, and were too many to keep
    */
   void carryDecision(Producer<byte[], byte[]> wire) {
     synchronized (this) {
@@ -133,6 +137,9 @@ final class Uncommitted {
     }
     if (decided) {
       return; // The commit timed out, and is being tried again.
+    }
+    if (torn) {
+      throw new KafkaException("the transaction could not be made again, so it must be aborted");
     }
     Zone decider = Zone.find().orElseGet(this::allSenders);
     Map<Write, Label> raised = new HashMap<>();
@@ -144,9 +151,6 @@ final class Uncommitted {
       }
     }
     if (!raised.isEmpty()) {
-      if (bytes > MAX_KEPT_BYTES) {
-        throw new TooLarge();
-      }
       makeAgain(wire, raised, gate.policy());
     }
     decided = true;
@@ -162,11 +166,19 @@ final class Uncommitted {
   private void makeAgain(Producer<byte[], byte[]> wire, Map<Write, Label> raised, Policy policy) {
     wire.flush();
     // A send that failed must fail the commit, as its sender was told.
-    List<RecordMetadata> places = copies.stream().map(Uncommitted::place).toList();
+    List<RecordMetadata> places =
+        copies.stream().map(copy -> StoredRecords.place(copy.output)).toList();
+    stored.requireAll();
     wire.abortTransaction();
     wire.beginTransaction();
+    torn = true;
+    // If one fails, so does the commit.
+    BiFunction<Write, ProducerRecord<byte[], byte[]>, Future<RecordMetadata>> resend =
+        (write, again) -> {
+          LabelHeader.add(again, write.topic, raised.getOrDefault(write, write.label), policy);
+          return wire.send(again);
+        };
     for (int i = 0; i < copies.size(); i++) {
-      Write write = copies.get(i).write;
       ProducerRecord<byte[], byte[]> first = copies.get(i).unsealed;
       RecordMetadata place = places.get(i);
       var again =
@@ -177,29 +189,14 @@ final class Uncommitted {
               first.key(),
               first.value(),
               new RecordHeaders(first.headers()));
-      Label label = Objects.requireNonNullElse(raised.get(write), write.label);
-      LabelHeader.add(again, write.topic, label, policy);
-      // If it fails, so does the commit.
-      Future<RecordMetadata> unused = wire.send(again);
+      copies.get(i).output.sentAgain(resend.apply(copies.get(i).write, again));
     }
+    stored.readBack(
+        clients,
+        timeout,
+        (write, again) -> {
+          var unused = resend.apply(write, again);
+        });
     offsets.forEach(send -> send.accept(wire));
-  }
-
-  /** Wrapped, as a bare timeout would tell the caller to commit again. */
-  private static RecordMetadata place(Copy copy) {
-    try {
-      return Calls.await(copy.stored);
-    } catch (ApiException e) {
-      throw new KafkaException("a send of the transaction failed, so it must be aborted", e);
-    }
-  }
-
-  static final class TooLarge extends RecordBatchTooLargeException {
-    TooLarge() {
-      super(
-          "the zone's label rose after a send, and a transaction of over "
-              + (MAX_KEPT_BYTES >> 20)
-              + " MB cannot be labelled again: read before sending, or commit more often");
-    }
   }
 }

@@ -9,8 +9,12 @@ import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.kafka.admin.KafkaDoctor;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -18,8 +22,10 @@ import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -144,5 +150,22 @@ class AccessTest extends KafkaScenario {
     String topic = broker.name("compacted");
     broker.brokers.createCompactedTopics(Map.of(topic, 1));
     assertThat(doctor.problems()).anyMatch(p -> p.startsWith("topic " + topic + " is compacted"));
+  }
+
+  @Test
+  void anAdapterCannotChangeATopicsSettingsAndAnOperatorCan() {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, events);
+    try (var adapter = kafka("ads").clients().admin()) {
+      for (AlterConfigOp change :
+          List.of(
+              new AlterConfigOp(new ConfigEntry("retention.ms", "1"), OpType.SET),
+              new AlterConfigOp(new ConfigEntry("retention.ms", "-1"), OpType.DELETE),
+              new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), OpType.APPEND))) {
+        Map<ConfigResource, Collection<AlterConfigOp>> changes = Map.of(topic, List.of(change));
+        assertThatThrownBy(() -> Calls.await(adapter.incrementalAlterConfigs(changes).all()))
+            .isInstanceOf(TopicAuthorizationException.class);
+        Calls.await(broker.brokers.admin().incrementalAlterConfigs(changes).all());
+      }
+    }
   }
 }

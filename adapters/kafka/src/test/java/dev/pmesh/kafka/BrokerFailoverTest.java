@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,7 +51,7 @@ class BrokerFailoverTest {
   Path dir;
 
   private final List<String> acknowledged = new ArrayList<>();
-  private final List<String> read = new ArrayList<>();
+  private final Map<Consumer<?, ?>, List<String>> readBy = new HashMap<>();
 
   @Test
   @Timeout(300)
@@ -64,21 +65,23 @@ class BrokerFailoverTest {
       brokers.awaitReady(3, LONG);
       brokers.createTopics(Map.of(TOPIC, PARTITIONS));
       Producer<String, String> producer = patientProducer(operator, kafka);
-      try (Consumer<String, String> reader = patientReader(operator, kafka)) {
+      try (var classic = patientReader(operator, kafka, "classic");
+          var newer = patientReader(operator, kafka, "consumer")) {
+        var readers = List.of(classic, newer);
         write(producer);
-        catchUp(reader);
+        readers.forEach(this::catchUp);
 
         int frozen = quorumLeader(brokers);
         kafka.broker(frozen).pause();
         write(producer);
-        catchUp(reader);
+        readers.forEach(this::catchUp);
         kafka.broker(frozen).resume();
         awaitHandback(brokers);
 
         int killed = quorumLeader(brokers);
         kafka.broker(killed).kill();
         write(producer);
-        catchUp(reader);
+        readers.forEach(this::catchUp);
         // Kafka's own timeouts would have got there too, and only later.
         assertThat(logs(kafka))
             .contains("Node " + killed + " led the controllers", "Fencing broker " + killed);
@@ -92,7 +95,7 @@ class BrokerFailoverTest {
         kafka.broker(other).resume();
         assertThat(answers(operator, kafka, alone, LONG)).isTrue();
         write(producer);
-        catchUp(reader);
+        readers.forEach(this::catchUp);
         assertThat(logs(kafka)).contains("no news from the controllers");
 
         // The last to stop has no controller to hand its partitions to.
@@ -160,8 +163,10 @@ class BrokerFailoverTest {
     return all.toString();
   }
 
-  private static Consumer<String, String> patientReader(Credentials operator, LocalKafka kafka) {
+  private static Consumer<String, String> patientReader(
+      Credentials operator, LocalKafka kafka, String protocol) {
     Map<String, Object> settings = KafkaSettings.reader(operator, kafka.bootstrap());
+    settings.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, protocol);
     settings.put(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG, HOUR_MILLIS);
     StringDeserializer text = new StringDeserializer();
     Consumer<String, String> reader =
@@ -172,6 +177,7 @@ class BrokerFailoverTest {
   }
 
   private void catchUp(Consumer<String, String> reader) {
+    List<String> read = readBy.computeIfAbsent(reader, first -> new ArrayList<>());
     while (!read.containsAll(acknowledged)) {
       reader.poll(Duration.ofMillis(200)).forEach(record -> read.add(record.value()));
     }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.local.Ports;
 import dev.pmesh.local.kafka.LocalKafka;
@@ -94,10 +93,7 @@ class BrokerRecoveryTest {
     kafka.broker(1).start();
     kafka.broker(2).start();
     Awaitility.await().atMost(LONG).until(() -> kafka.broker(1).logTail().contains("Not starting"));
-    for (String address : kafka.bootstrap().split(",", -1)) {
-      int port = Integer.parseInt(address.substring(address.indexOf(':') + 1));
-      assertThat(Ports.listening("127.0.0.1", port)).isFalse();
-    }
+    assertNoneListens();
 
     kafka.broker(0).start();
     awaitBrokers(3);
@@ -144,28 +140,33 @@ class BrokerRecoveryTest {
   }
 
   @Test
-  void twoLostDisksLoseWhatTheThirdHadMissed() throws Exception {
+  void afterTwoLostDisksNoBrokerServesUntilOneIsFoundAgain() throws Exception {
     write("pair");
     awaitInSync();
     kafka.broker(2).kill();
     write("pair");
+    write("unknown-to-the-third");
     List.of(0, 1).forEach(node -> kafka.broker(node).kill());
+    copy(kafka.folder(1), dir.resolve("found"));
     wipe(0);
     wipe(1);
-    startAll();
-    awaitInSync();
-    try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
-      long stored =
-          Awaitility.await()
-              .atMost(LONG)
-              .ignoreExceptions()
-              .until(() -> brokers.ends(topics), ends -> true)
-              .values()
-              .stream()
-              .mapToLong(Long::longValue)
-              .sum();
-      ExpectedFailure.of("K5", () -> assertThat(stored).isEqualTo(acknowledged.size()));
+    IntStream.range(0, 3).forEach(i -> kafka.broker(i).start());
+    for (int node : List.of(0, 1, 2)) {
+      Awaitility.await().atMost(LONG).until(() -> saysLost(node, "[0, 1]"));
     }
+    assertNoneListens();
+
+    kafka.broker(1).kill();
+    wipe(1);
+    copy(dir.resolve("found"), kafka.folder(1));
+    kafka.broker(1).start();
+    awaitBrokers(3);
+    assertNothingLost();
+  }
+
+  private boolean saysLost(int node, String nodes) throws IOException {
+    return Files.readString(kafka.broker(node).launch().log())
+        .contains("nodes " + nodes + " have lost their disks");
   }
 
   @Test
@@ -221,6 +222,39 @@ class BrokerRecoveryTest {
     IntStream.range(0, 5).forEach(i -> kafka.broker(i).start());
     awaitBrokers(5);
     assertNothingLost();
+
+    // Two more disks are a minority, and yet all that a partition had in sync.
+    Awaitility.await().atMost(LONG).until(() -> !Files.exists(mark(4)));
+    TopicPartition pair = new TopicPartition("pair", 0);
+    try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
+      var homes = new NewTopic(pair.topic(), Map.of(0, List.of(3, 4, 2)));
+      await(brokers.admin().createTopics(List.of(homes)).all());
+      store(pair, "on three disks");
+      kafka.broker(2).kill();
+      store(pair, "on two disks");
+    }
+    for (int node : List.of(3, 4)) {
+      kafka.broker(node).kill();
+    }
+    wipe(3);
+    wipe(4);
+    List.of(2, 3, 4).forEach(node -> kafka.broker(node).start());
+    Awaitility.await().atMost(LONG).until(() -> saysLost(3, "[3, 4]") || saysLost(4, "[3, 4]"));
+
+    Files.deleteIfExists(mark(3));
+    Files.deleteIfExists(mark(4));
+    awaitBrokers(5);
+    store(pair, "after the loss was accepted");
+  }
+
+  private void store(TopicPartition partition, String value) {
+    StringSerializer text = new StringSerializer();
+    try (var producer =
+        new KafkaProducer<>(KafkaSettings.producer(operator, kafka.bootstrap()), text, text)) {
+      await(
+          producer.send(
+              new ProducerRecord<>(partition.topic(), partition.partition(), "key", value)));
+    }
   }
 
   @Test
@@ -438,6 +472,17 @@ class BrokerRecoveryTest {
     }
   }
 
+  private void assertNoneListens() {
+    for (String address : kafka.bootstrap().split(",", -1)) {
+      int port = Integer.parseInt(address.substring(address.indexOf(':') + 1));
+      assertThat(Ports.listening("127.0.0.1", port)).isFalse();
+    }
+  }
+
+  private Path mark(int node) {
+    return kafka.folder(node).resolve("logs/new-disk");
+  }
+
   private void startAll() {
     IntStream.range(0, 3).forEach(i -> kafka.broker(i).start());
     awaitBrokers(3);
@@ -465,6 +510,9 @@ class BrokerRecoveryTest {
                       .flatMap(topic -> topic.partitions().stream())
                       .allMatch(partition -> partition.isr().size() == 3));
     }
+    Awaitility.await()
+        .atMost(LONG)
+        .until(() -> IntStream.range(0, 3).noneMatch(node -> Files.exists(mark(node))));
   }
 
   private void create(String topic) {

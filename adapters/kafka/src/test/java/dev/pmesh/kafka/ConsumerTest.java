@@ -285,16 +285,21 @@ class ConsumerTest extends KafkaScenario {
   void aPollThatTakesLongerToHandleThanTheGroupWaitsIsHandledOnce() {
     IntStream.range(0, 25).forEach(n -> emit("event " + n));
     List<String> seen = new CopyOnWriteArrayList<>();
+    Map<Long, Integer> callsByPoll = new ConcurrentHashMap<>();
+    Clients clients = kafka("worker").clients();
     closing(
         consumer("worker", events)
             .settings(Map.of("max.poll.interval.ms", 15_000))
             .start(
                 record -> {
                   seen.add(record.value());
+                  callsByPoll.merge(Membership.ofThread(clients).polls(), 1, Integer::sum);
                   Thread.sleep(1000);
                 }));
     until(() -> seen.size() > 25 || broker.committed(group("worker", events), events) == 25);
     assertThat(seen).hasSize(25);
+    // No turn lasts 3 s. A slow machine makes fewer calls in one, never more.
+    assertThat(callsByPoll.values()).allMatch(calls -> calls <= 2);
   }
 
   @Test

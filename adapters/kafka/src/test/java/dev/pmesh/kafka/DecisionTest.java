@@ -6,10 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.kafka.admin.Calls;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.KafkaException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,18 @@ class DecisionTest extends KafkaScenario {
     var ann = broker.readRaw(out).get(0);
     assertThat(List.of(ann.key(), ann.timestamp())).isEqualTo(List.of("key", 1234L));
     assertThat(ann.headers().lastHeader("trace").value()).containsExactly(7);
+  }
+
+  @Test
+  void afterItsCommitAFutureGivesTheOffsetThatReadersSee() {
+    try (Scope scope = zone("worker")) {
+      producer.beginTransaction();
+      var sent = producer.send(new ProducerRecord<>(out, "ann"));
+      readReligion();
+      producer.commitTransaction();
+      until(() -> !broker.readRaw(out).isEmpty());
+      assertThat(Calls.await(sent).offset()).isEqualTo(broker.readRaw(out).get(0).offset());
+    }
   }
 
   @Test
@@ -111,27 +124,48 @@ class DecisionTest extends KafkaScenario {
   }
 
   @Test
-  void aTransactionTooLargeToLabelAgainCommitsOnlyUnderTheLabelItWasSentWith() {
-    producer = transactional(Map.of("compression.type", "lz4", "transaction.timeout.ms", 60_000));
+  void aTransactionTooLargeToCopyGetsTheLabelOfItsCommitToo() {
+    producer = transactional(Map.of("compression.type", "lz4"));
+    // Kafka would delete records of 1970 at its next look.
+    out = broker.topic("out", Map.of("retention.ms", "-1"));
     String part = "x".repeat(1_000_000);
+    var other = producer("worker");
+    List<String> expected = new ArrayList<>();
     for (boolean rises : List.of(true, false)) {
       try (Scope scope = zone("worker")) {
         producer.beginTransaction();
-        for (int bytes = 0; bytes <= Uncommitted.MAX_KEPT_BYTES; bytes += part.length()) {
-          send(out, part);
+        for (int n = 0; n * part.length() <= Uncommitted.MAX_KEPT_BYTES; n++) {
+          var record = new ProducerRecord<>(out, 0, 1000L + n, "key " + n, part);
+          record.headers().add("trace", new byte[] {7});
+          var unused = producer.send(record);
+          expected.add("key %d %d 1 true %s".formatted(n, 1000 + n, rises ? "[religion]" : "[]"));
+          if (n == 5 && rises) {
+            // Another producer's record, which lies among the transaction's.
+            producer.flush();
+            Calls.await(other.send(new ProducerRecord<>(out, 0, 1L, "other", "")));
+            expected.add(0, "other 1 0 false []");
+          }
         }
         if (rises) {
           readReligion();
-          assertThatThrownBy(producer::commitTransaction)
-              .isInstanceOf(KafkaException.class)
-              .hasMessageContaining("read before sending");
-          producer.abortTransaction();
-        } else {
-          producer.commitTransaction();
         }
+        producer.commitTransaction();
       }
     }
-    until(() -> broker.readRaw(out).size() == 34);
+    List<String> seen = new CopyOnWriteArrayList<>();
+    closing(
+        consumer("matchmaking", out)
+            .start(
+                r ->
+                    seen.add(
+                        labelled(
+                            "%s %d %d %b"
+                                .formatted(
+                                    r.key(),
+                                    r.timestamp(),
+                                    r.headers().toArray().length,
+                                    r.value().equals(part))))));
+    expect(seen, expected.toArray(String[]::new));
   }
 
   @Test

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Zone;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -127,24 +130,43 @@ class FailedOutputTest extends KafkaScenario {
     assertThat(values(broker.readRaw(out))).containsExactly("summary");
   }
 
-  @Test
-  void aRecordNearTheLimitIsParkedWholeAndOneOverItAsAPointer() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecordNearTheLimitIsParkedWholeAndOneOverItInPieces(boolean inTransactions) {
     String dead = broker.topicOfAtMost(100_000);
     String text = "x".repeat((1 << 20) - 150);
+    String noise = noise(200_000);
     emit(text);
-    emit(noise(200_000), RELIGION);
+    var large = new ProducerRecord<>(events, "ann", noise);
+    large.headers().add("trace", "7".getBytes(UTF_8));
+    emit(large, RELIGION);
+    var builder = consumer("worker", events).deadLetters(dead);
     closing(
-        consumer("worker", events)
-            .deadLetters(dead)
+        (inTransactions ? builder.transactions(transactional(Map.of())) : builder)
             .start(
                 record -> {
                   throw new IllegalStateException("cannot parse " + record.value());
                 }));
     awaitCommitted(2);
-    expect(watch("matchmaking", dead), text + " []", " [religion]");
-    assertThat(broker.readRaw(dead).get(1).headers().lastHeader(Parking.OMITTED).value())
-        .asString(UTF_8)
-        .isEqualTo(events + "-0@1");
+    until(() -> broker.stable(group("worker", events), events) == 2);
+    var letters = broker.readRaw(dead);
+    List<String> expected = new ArrayList<>(Collections.nCopies(letters.size(), " [religion]"));
+    expected.set(0, text + " []");
+    expect(watch("matchmaking", dead), expected.toArray(String[]::new));
+    Map<String, String> parts = new HashMap<>();
+    for (var letter : letters.subList(1, letters.size() - 1)) {
+      String[] place = header(letter, Parking.PIECE_OF).split(" ", 2);
+      assertThat(parts.getOrDefault(place[1], "")).hasSize(Integer.parseInt(place[0]));
+      parts.merge(place[1], header(letter, Parking.PIECE), String::concat);
+    }
+    assertThat(parts).isEqualTo(Map.of("key", "ann", "value", noise, "header 0 trace", "7"));
+    assertThat(letters.subList(1, letters.size()))
+        .allMatch(letter -> header(letter, Parking.OMITTED).equals(events + "-0@1"));
+    assertThat(header(letters.get(letters.size() - 1), Parking.ERROR)).contains("cannot parse");
+  }
+
+  private static String header(ConsumerRecord<String, String> record, String name) {
+    return new String(record.headers().lastHeader(name).value(), UTF_8);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static dev.pmesh.kafka.SharedBroker.WRITE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Throwables;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
@@ -16,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.junit.jupiter.api.Test;
@@ -271,9 +273,11 @@ class FailedRecordTest extends KafkaScenario {
     GuardedConsumer consumer =
         closing(consumer("worker", events).transactions(zombie).start(r -> {}));
     until(() -> consumer.ended().isCompletedExceptionally());
-    assertThat(consumer.ended().handle((none, failure) -> Fencing.behind(failure)).join())
-        .map(Fencing::transactionalId)
-        .hasValue(events);
+    assertThat(
+            Throwables.getCausalChain(consumer.ended().handle((none, failure) -> failure).join()))
+        .anyMatch(
+            cause ->
+                cause instanceof ProducerFencedException && cause.getMessage().contains(events));
     assertThat(broker.committed(group("worker", events), events)).isZero();
   }
 

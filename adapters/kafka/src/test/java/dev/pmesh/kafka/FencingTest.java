@@ -2,7 +2,6 @@ package dev.pmesh.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.expected.ExpectedFailure;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
@@ -17,15 +16,6 @@ class FencingTest {
     assertThat(isMishap(new SslAuthenticationException("SSL handshake failed"))).isTrue();
     assertThat(isMishap(new ProducerFencedException("a newer producer has the id"))).isFalse();
     assertThat(isMishap(new TransactionalIdAuthorizationException("not allowed"))).isFalse();
-  }
-
-  @Test
-  void aFencingCanBeCheckedOnlyInTheWordsOfThisKafka() {
-    String now = "transactionalId 'payer' and (producerId=7, epoch=2)";
-    assertThat(Fencing.behind(new ProducerFencedException(now)))
-        .contains(new Fencing("payer", 7, 2));
-    var reworded = Fencing.behind(new ProducerFencedException("payer, producer 7, epoch 2"));
-    ExpectedFailure.of("K47", () -> assertThat(reworded).isPresent());
   }
 
   private static boolean isMishap(KafkaException cause) {

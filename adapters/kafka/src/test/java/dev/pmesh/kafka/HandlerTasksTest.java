@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.ExecutionSequencer;
+import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.Zones;
@@ -172,15 +173,32 @@ class HandlerTasksTest extends KafkaScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"send", "state"})
+  @ValueSource(strings = {"send", "state", "trySend", "visit", "commit", "in the caller"})
   void anInputComesAgainIfItsTaskWasRefused(String kind) {
-    var producer = producer("worker");
+    var producer = kind.equals("commit") ? transactional(PATIENT) : producer("worker");
     var state = open();
+    var output = new ProducerRecord<String, String>(out, "a");
     Runnable work =
-        kind.equals("send")
-            ? () -> producer.send(new ProducerRecord<>(out, "a"))
-            : () -> count(state, "a");
-    free.complete(null);
+        switch (kind) {
+          case "state" -> () -> count(state, "a");
+          case "trySend" ->
+              () -> Denial.requireNone(producer.trySend(Zone.current(), output, null));
+          case "visit" ->
+              () -> {
+                state.forEach((key, value) -> {});
+                producer.send(output);
+              };
+          case "commit" -> producer::commitTransaction;
+          default -> () -> producer.send(output);
+        };
+    if (!kind.equals("in the caller")) {
+      free.complete(null);
+    }
+    var full =
+        new ThreadPoolExecutor(
+            1, 1, 1, HOURS, new SynchronousQueue<>(), new ThreadPoolExecutor.CallerRunsPolicy());
+    closing(full::shutdown);
+    full.execute(free::join);
     emit("a");
     closing(
         consumer("worker", events)
@@ -188,10 +206,47 @@ class HandlerTasksTest extends KafkaScenario {
                 record -> {
                   boolean first = seen.isEmpty();
                   seen.add(record.value());
-                  pool.submit(first ? () -> withNoLease(work) : work);
+                  (free.isDone() ? pool : full)
+                      .submit(
+                          () -> {
+                            if (kind.equals("commit")) {
+                              producer.beginTransaction();
+                              producer.send(output);
+                              readReligion();
+                            }
+                            if (first) {
+                              withNoLease(work);
+                            } else {
+                              work.run();
+                            }
+                          });
                 }));
     awaitCommitted(1);
-    assertThat(kind.equals("send") ? broker.readRaw(out).size() : stored("a")).isEqualTo(1);
+    assertThat(seen).hasSizeGreaterThan(1);
+    until(() -> (kind.equals("state") ? stored("a") : broker.readRaw(out).size()) > 0);
+    assertThat(kind.equals("state") ? stored("a") : broker.readRaw(out).size()).isEqualTo(1);
+  }
+
+  @Test
+  void anInputComesAgainIfItsTaskTookAFailedSendFromItsFuture() {
+    var producer = producer("worker");
+    var hasty =
+        closing(
+            kafka("worker")
+                .producer(SharedBroker.WRITE, SharedBroker.WRITE, Map.of("max.block.ms", 0)));
+    free.complete(null);
+    emit("a");
+    closing(
+        consumer("worker", events)
+            .start(
+                record -> {
+                  // Its first send finds no metadata, and times out.
+                  var through = seen.isEmpty() ? hasty : producer;
+                  seen.add(record.value());
+                  pool.submit(() -> through.send(new ProducerRecord<>(out, "a")).get());
+                }));
+    awaitCommitted(1);
+    assertThat(values(broker.readRaw(out))).containsExactly("a");
   }
 
   private void withNoLease(Runnable work) {

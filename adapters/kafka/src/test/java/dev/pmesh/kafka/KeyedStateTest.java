@@ -80,7 +80,7 @@ class KeyedStateTest extends KafkaScenario {
     var state = open("worker");
     var out = producer("worker");
     put(state, "mixed", "1", RELIGION);
-    for (int i = 0; i < 100; i++) {
+    for (int i = 0; i < 1000; i++) {
       try (Scope scope = zone("worker")) {
         state.put(
             "mixed", Integer.toString(Integer.parseInt(state.get("mixed").orElseThrow()) + 1));
@@ -95,7 +95,7 @@ class KeyedStateTest extends KafkaScenario {
     assertThat(values(broker.readRaw(ads))).containsExactly("7");
     List<String> allowed = watch("matchmaking", counts);
     until(() -> allowed.size() == 2);
-    assertThat(allowed).containsExactlyInAnyOrder("101 [religion]", "7 []");
+    assertThat(allowed).containsExactlyInAnyOrder("1001 [religion]", "7 []");
   }
 
   @Test

@@ -23,23 +23,6 @@ class OpenBugsTest extends KafkaScenario {
   private static final Map<String, Object> PATIENT = Map.of("transaction.timeout.ms", 200_000);
 
   @Test
-  void aLetterThatIsTooLargeLosesItsValue() {
-    String dead = broker.topicOfAtMost(1000);
-    String value = FailedOutputTest.noise(2000);
-    emit(value);
-    closing(
-        consumer("worker", events)
-            .deadLetters(dead)
-            .start(
-                record -> {
-                  throw new IllegalStateException("cannot parse it");
-                }));
-    awaitCommitted(1);
-    List<String> letters = values(broker.readRaw(dead));
-    ExpectedFailure.of("K4", () -> assertThat(letters).containsExactly(value));
-  }
-
-  @Test
   void aHeaderThatIsAddedToASealedRecordGoesUnnoticed() {
     emit("weather");
     var sealed = broker.readRaw(events).get(0);
@@ -70,8 +53,8 @@ class OpenBugsTest extends KafkaScenario {
   }
 
   @Test
-  void anAdapterMayShortenAnyTopicsRetention() {
-    var change = new AlterConfigOp(new ConfigEntry("retention.ms", "1"), AlterConfigOp.OpType.SET);
+  void anAdapterMayKeepAnyTopicFromExpiring() {
+    var change = new AlterConfigOp(new ConfigEntry("retention.ms", "-1"), AlterConfigOp.OpType.SET);
     Map<ConfigResource, Collection<AlterConfigOp>> changes =
         Map.of(new ConfigResource(ConfigResource.Type.TOPIC, events), List.of(change));
     try (var admin = kafka("ads").clients().admin()) {
@@ -79,22 +62,6 @@ class OpenBugsTest extends KafkaScenario {
           catchThrowable(() -> Calls.await(admin.incrementalAlterConfigs(changes).all()));
       ExpectedFailure.of(
           "K49", () -> assertThat(answer).isInstanceOf(AuthorizationException.class));
-    }
-  }
-
-  @Test
-  void aLargeTransactionCannotCommitOnceItsLabelHasRisen() {
-    var producer =
-        transactional(Map.of("compression.type", "lz4", "transaction.timeout.ms", 200_000));
-    String part = "x".repeat(1_000_000);
-    try (Scope scope = zone("worker")) {
-      producer.beginTransaction();
-      for (int bytes = 0; bytes <= Uncommitted.MAX_KEPT_BYTES; bytes += part.length()) {
-        Calls.await(producer.send(new ProducerRecord<>(events, part)));
-      }
-      readReligion();
-      Throwable answer = catchThrowable(producer::commitTransaction);
-      ExpectedFailure.of("K70", () -> assertThat(answer).isNull());
     }
   }
 }

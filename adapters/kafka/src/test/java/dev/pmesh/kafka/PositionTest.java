@@ -3,6 +3,7 @@ package dev.pmesh.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.kafka.admin.Calls;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -118,6 +119,36 @@ class PositionTest extends KafkaScenario {
           return !seen.isEmpty();
         });
     assertThat(seen).containsOnly("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void whereANewGroupBeganHoldsForItsNextMember(String protocol) {
+    Map<String, ?> latest = Map.of("auto.offset.reset", "latest", "group.protocol", protocol);
+    emit("old");
+    CompletableFuture<Void> assigned = new CompletableFuture<>();
+    PartitionListener listener =
+        new PartitionListener() {
+          @Override
+          public void assigned(Collection<TopicPartition> partitions) {
+            assigned.complete(null);
+          }
+
+          @Override
+          public void revoked(Collection<TopicPartition> partitions) {}
+        };
+    GuardedConsumer first =
+        closing(
+            consumer("worker", events)
+                .settings(latest)
+                .onPartitions(listener)
+                .startBatches(100, Duration.ofHours(1), batch -> seen.add("early")));
+    assigned.join();
+    awaitCommitted(1);
+    emit("new");
+    first.close();
+    read(latest);
+    expect(seen, "new");
   }
 
   @Test

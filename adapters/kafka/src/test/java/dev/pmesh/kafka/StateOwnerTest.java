@@ -11,6 +11,7 @@ import dev.pmesh.protocol.tls.Role;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -159,6 +160,70 @@ class StateOwnerTest extends KafkaScenario {
     assertThat(rebuilt("timer")).isEqualTo("in time []");
     put(heir, "the heir's");
     assertThat(rebuilt("timer")).isEqualTo("the heir's []");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void aFormerOwnerThatStaysInTheGroupWritesOnlyWhatItStillHolds(String protocol) {
+    events = broker.topic("events", 2);
+    Map<String, ?> settings = Map.of("group.protocol", protocol);
+    Counter former =
+        new Counter() {
+          @Override
+          public void revoked(Collection<TopicPartition> partitions) {}
+        };
+    former.start(member().settings(settings));
+    until(() -> former.states.size() == 2);
+    Counter heir = new Counter();
+    GuardedConsumer second = heir.start(member().settings(settings));
+    until(() -> heir.states.size() == 1);
+    int moved = heir.states.keySet().iterator().next();
+    // So that the former owner has polled in the group's new generation.
+    emit(new ProducerRecord<>(events, 1 - moved, "key", "click"));
+    until(() -> read(former, 1 - moved, "count").isPresent());
+    try (Scope timer = zone("worker")) {
+      for (int i = 0; i < 3; i++) {
+        assertThatThrownBy(() -> former.states.get(moved).put("timer", "late"))
+            .isInstanceOf(RefusedException.class);
+      }
+      former.states.get(1 - moved).put("timer", "kept");
+      heir.states.get(moved).put("timer", "the heir's");
+    }
+
+    second.close();
+    emit(new ProducerRecord<>(events, moved, "key", "click"));
+    until(() -> read(former, moved, "count").isPresent());
+    try (Scope timer = zone("worker")) {
+      assertThat(former.states.get(moved).get("timer")).contains("the heir's");
+      former.states.get(moved).put("timer", "regained");
+    }
+  }
+
+  private Optional<String> read(Counter member, int partition, String key) {
+    try (Scope scope = zone("worker")) {
+      return member.states.get(partition).get(key);
+    }
+  }
+
+  @Test
+  void aWriteThatRestsOnAReadFromBeforeACatchUpIsRefused() {
+    Counter owner = new Counter();
+    owner.start(member());
+    until(() -> !owner.states.isEmpty());
+    var state = owner.states.get(0);
+    try (var other = open(0);
+        Scope scope = zone("worker")) {
+      other.put("count", "10");
+    }
+    try (Scope timer = zone("worker")) {
+      assertThat(state.get("count")).isEmpty();
+      for (int tries = 0; tries < 3; tries++) {
+        assertThatThrownBy(() -> state.put("count", "1")).isInstanceOf(RefusedException.class);
+      }
+      assertThat(state.get("count")).contains("10");
+      state.put("count", "11");
+    }
+    assertThat(rebuilt("count")).isEqualTo("11 []");
   }
 
   @ParameterizedTest

@@ -4,10 +4,7 @@ import static dev.pmesh.kafka.SharedBroker.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.kafka.admin.Brokers;
-import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.protocol.tls.Role;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -133,29 +130,11 @@ class UnsettledTransactionTest extends KafkaScenario {
 
   @Test
   void aFencingThatTheCoordinatorInChargeDeniesDoesNotEndTheConsumer() {
-    GuardedConsumer consumer = copier(new MistakenFencing(), false);
+    GuardedConsumer consumer = copier(new ProducerFencedException("in any words"), false);
     until(
         () -> consumer.ended().isDone() || broker.committed(group("worker", events), events) == 3);
     assertThat(consumer.ended()).isNotDone();
     expect(watch("matchmaking", out), "a []", "faith [religion]", "b []");
-  }
-
-  /** Worded as Kafka's client does, with the epoch that really holds the id. */
-  private final class MistakenFencing extends ProducerFencedException {
-    MistakenFencing() {
-      super("");
-    }
-
-    @Override
-    public String getMessage() {
-      var credentials = broker.credentials(Role.OPERATOR, "test");
-      try (Brokers brokers = Brokers.connect(credentials, broker.bootstrap())) {
-        var holder =
-            Calls.await(brokers.admin().describeTransactions(List.of(out)).description(out));
-        return "Producer with transactionalId '%s' and (producerId=%d, epoch=%d) has been fenced"
-            .formatted(out, holder.producerId(), holder.producerEpoch());
-      }
-    }
   }
 
   @Test

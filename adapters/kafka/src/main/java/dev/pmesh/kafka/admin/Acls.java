@@ -33,7 +33,8 @@ final class Acls {
 
   /**
    * Enforcers may use the policy's topics, since they check each record themselves. They change a
-   * topic's settings only to keep a changelog from expiring.
+   * topic's settings only to keep a changelog from expiring, and our brokers allow them no other
+   * change.
    */
   Set<AclBinding> wanted() {
     Set<AclBinding> wanted = use(ENFORCERS);

@@ -57,18 +57,23 @@ public final class BrokerMain {
 
   private static void run(KafkaCluster cluster, int index, Path logs, Credentials credentials)
       throws Exception {
+    NewDisks disks = new NewDisks(cluster.brokers().size(), index, logs);
+    disks.markIfEmpty();
     format(cluster, index, logs);
     GroupCommit commit = GroupCommit.start(logs);
     MarkerHook.install();
+    SettingsHook.install();
     Withdrawal.install();
     StatusPort status = new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs));
     status.listen();
     KafkaConfig config =
         KafkaConfig.fromProps(BrokerConfig.of(cluster, index, logs, credentials), false);
-    QuorumGate gate =
-        new QuorumGate(cluster.brokers().size(), index, status.own(StatusPort.METADATA));
+    Status own = status.own(StatusPort.METADATA);
+    QuorumGate gate = new QuorumGate(cluster.brokers().size(), index, own);
+    Condition mayVote =
+        peers -> disks.mayVote(own.end(), peers, status::hasNewDisk) && gate.mayVote(peers);
 
-    gate.election(await("its peers", status, gate::mayVote))
+    gate.election(await("its peers", status, mayVote))
         .write(logs.resolve(StatusPort.METADATA), cluster.ids());
     status.reached(Stage.VOTING);
     KafkaNode node = KafkaNode.of(config, commit);
@@ -84,9 +89,10 @@ public final class BrokerMain {
           "other copies to lead its partitions",
           status,
           peers ->
-              QuorumGate.anyServing(peers)
-                  ? repair.round()
-                  : first.mayServe(controller.image(), peers));
+              disks.mayServe(controller.image(), peers.keySet(), status::hasNewDisk)
+                  && (QuorumGate.anyServing(peers)
+                      ? repair.round()
+                      : first.mayServe(controller.image(), peers)));
     }
     DiskAge.release(logs);
     node.broker().startup();
@@ -94,6 +100,7 @@ public final class BrokerMain {
     if (cluster.brokers().size() > 1) {
       Fitness.watch(node, controller);
     }
+    disks.awaitCatchUp(controller::image, node.broker().lifecycleManager().brokerEpoch());
     node.broker().awaitShutdown();
   }
 

@@ -37,6 +37,10 @@ final class StatusPort {
   static final String METADATA = "__cluster_metadata-0";
 
   private static final Logger LOG = LoggerFactory.getLogger(StatusPort.class);
+
+  /** Asked for as a partition, so that a node of an earlier release answers too. */
+  private static final String NEW_DISK = "__new_disk-0";
+
   private static final int ASK_STATUS = 1;
   private static final int ASK_FILES = 2;
   private static final int ASK_PULSES = 3;
@@ -101,7 +105,10 @@ final class StatusPort {
 
   /** This node's own answer. */
   Status own(String partition) throws IOException {
-    LogEnd end = LogEnd.of(folder(partition));
+    LogEnd end =
+        partition.equals(NEW_DISK) && NewDisks.isMarked(logs)
+            ? LogEnd.MISSING
+            : LogEnd.of(folder(partition));
     return new Status(stage, end, age, Election.read(logs.resolve(METADATA)));
   }
 
@@ -204,6 +211,11 @@ final class StatusPort {
       ends.put(self, LogEnd.MISSING);
     }
     return Optional.of(LogEnd.withEpochs(ends));
+  }
+
+  /** Empty if the peer does not answer. See {@link NewDisks}. */
+  Optional<Boolean> hasNewDisk(int peer) {
+    return statusOf(peer, NEW_DISK).map(status -> status.end().equals(LogEnd.MISSING));
   }
 
   /** Replaces this node's copy with a peer's, unless that one belongs to an earlier topic. */

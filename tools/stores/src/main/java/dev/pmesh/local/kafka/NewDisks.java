@@ -1,0 +1,202 @@
+package dev.pmesh.local.kafka;
+
+import com.google.common.collect.Maps;
+import dev.pmesh.local.kafka.StatusPort.Status;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.image.MetadataImage;
+import org.apache.kafka.metadata.BrokerRegistration;
+import org.apache.kafka.metadata.PartitionRegistration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps brokers from going on without records whose disks may all be gone. A record is acknowledged
+ * on as few as two disks, and the copies that are left cannot tell what they missed. So a node that
+ * starts with an empty folder marks it until it has caught up, and brokers do not start while too
+ * many are marked. An operator accepts the loss by deleting the marks.
+ */
+final class NewDisks {
+  private static final Logger LOG = LoggerFactory.getLogger(NewDisks.class);
+  private static final String MARK = "new-disk";
+  private static final int FIRST_LOG_ROUND = 10;
+  private static final int LOG_EVERY_ROUNDS = 100;
+
+  private final int size;
+  private final int self;
+  private final Path logs;
+
+  /** The nodes that had a mark when they last answered. */
+  private final Set<Integer> marked = new TreeSet<>();
+
+  private int heldRounds;
+
+  interface Marks {
+    /** Empty if the node does not answer. */
+    Optional<Boolean> of(int node);
+  }
+
+  NewDisks(int size, int self, Path logs) {
+    this.size = size;
+    this.self = self;
+    this.logs = logs;
+  }
+
+  /** Call before the folder is formatted. */
+  void markIfEmpty() throws IOException {
+    if (!Files.exists(logs.resolve("meta.properties"))) {
+      Files.write(Files.createDirectories(logs).resolve(MARK), new byte[0]);
+      Utils.flushDir(logs);
+    }
+  }
+
+  static boolean isMarked(Path logs) {
+    return Files.exists(logs.resolve(MARK));
+  }
+
+  /**
+   * A majority of empty disks would elect a node with old metadata, and a disk that is found again
+   * could then no longer join.
+   *
+   * @param own where this node's KRaft log ends
+   */
+  boolean mayVote(LogEnd own, Map<Integer, Status> peers, Marks marks) {
+    Map<Integer, LogEnd> ends = new TreeMap<>(Maps.transformValues(peers, Status::end));
+    ends.put(self, own);
+    if (ends.values().stream().allMatch(LogEnd.EMPTY::equals)) {
+      return true; // The cluster is new.
+    }
+    List<Integer> lost =
+        ends.keySet().stream()
+            .filter(id -> LogEnd.EMPTY.equals(ends.get(id)) && marks.of(id).orElse(true))
+            .toList();
+    return 2 * lost.size() <= size || hold(lost);
+  }
+
+  /**
+   * @param metadata the controller's view, which Kafka leaves empty until it has caught up
+   * @param peers those that answered just now
+   */
+  boolean mayServe(MetadataImage metadata, Collection<Integer> peers, Marks marks) {
+    for (int peer : peers) {
+      Boolean mark = marks.of(peer).orElse(null);
+      if (mark == null) {
+        return false;
+      }
+      note(peer, mark);
+    }
+    BrokerRegistration last = metadata.cluster().broker(self);
+    if (!metadata.isEmpty() && last == null) {
+      unmark(); // It has never served, so it has lost nothing.
+    }
+    note(self, isMarked(logs));
+    if (marked.isEmpty()) {
+      return true;
+    }
+    if (metadata.isEmpty() || (last != null && !last.fenced())) {
+      return false; // Last leaders are known only once this node's last process is written off.
+    }
+    List<Integer> lost =
+        marked.stream().filter(id -> metadata.cluster().broker(id) != null).toList();
+    // With most disks gone, the metadata may be too old to say which copies were in sync.
+    boolean held =
+        2 * lost.size() > size
+            || partitions(metadata).stream().anyMatch(p -> wasLedFromLostDisks(p, lost));
+    return !held || hold(lost);
+  }
+
+  /** Gives false. */
+  private boolean hold(List<Integer> lost) {
+    // Not at once, since in a new cluster the first leader's log is for a moment the only one.
+    if (heldRounds++ % LOG_EVERY_ROUNDS == FIRST_LOG_ROUND) {
+      LOG.error(
+          "Not starting, because nodes {} have lost their disks, which may have held the only"
+              + " copies of acknowledged records. Stop those nodes and give one of them its disk"
+              + " back. To go on without those records, delete logs/{} in their folders",
+          lost,
+          MARK);
+    }
+    return false;
+  }
+
+  private void note(int node, boolean mark) {
+    if (mark) {
+      marked.add(node);
+    } else {
+      marked.remove(node);
+    }
+  }
+
+  /** Kafka elects no other copy of such a partition until this node has handed it on. */
+  private boolean wasLedFromLostDisks(PartitionRegistration partition, List<Integer> lost) {
+    return !partition.hasLeader()
+        && has(partition.lastKnownElr, self)
+        && lost.contains(self)
+        && Arrays.stream(partition.replicas).filter(lost::contains).count() > 1;
+  }
+
+  /**
+   * Returns, with the mark gone, once each of this node's copies has been in sync.
+   *
+   * @param epoch that of the running broker's registration
+   */
+  void awaitCatchUp(Supplier<MetadataImage> images, long epoch) throws InterruptedException {
+    Set<String> caughtUp = new HashSet<>();
+    while (isMarked(logs)) {
+      MetadataImage metadata = images.get();
+      BrokerRegistration own = metadata.cluster().broker(self);
+      if (own != null && own.epoch() == epoch && isInSync(metadata, caughtUp)) {
+        unmark();
+      } else {
+        Thread.sleep(50);
+      }
+    }
+  }
+
+  private boolean isInSync(MetadataImage metadata, Set<String> caughtUp) {
+    boolean all = true;
+    for (var topic : metadata.topics().topicsById().values()) {
+      for (var partition : topic.partitions().entrySet()) {
+        String name = topic.id() + "-" + partition.getKey();
+        if (has(partition.getValue().isr, self)) {
+          caughtUp.add(name);
+        }
+        all &= caughtUp.contains(name) || !has(partition.getValue().replicas, self);
+      }
+    }
+    return all;
+  }
+
+  private void unmark() {
+    try {
+      if (Files.deleteIfExists(logs.resolve(MARK))) {
+        Utils.flushDir(logs);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<PartitionRegistration> partitions(MetadataImage metadata) {
+    return metadata.topics().topicsById().values().stream()
+        .flatMap(topic -> topic.partitions().values().stream())
+        .toList();
+  }
+
+  private static boolean has(int[] nodes, int node) {
+    return Arrays.stream(nodes).anyMatch(id -> id == node);
+  }
+}
