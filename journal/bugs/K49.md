@@ -1,15 +1,19 @@
-# Services may change topics' settings (open)
+# Services could change topics' settings (partly open)
 
 **Found by.** It was a known limit at 175101c.
 
-**How it showed.** Any adapter can shorten the retention of any topic in the policy.
+**How it showed.** Any adapter could shorten the retention of any topic in the policy, or have it compacted.
 
-**Cause.** Opening a state lifts its changelog's retention, and all adapters share a principal.
+**Cause.** Opening a state lifts its changelog's retention, all adapters share a principal, and Kafka's ACLs cannot allow one setting alone.
 
-**Fix.** None. The rights were gone through, and each is used: reading and writing the policy's topics, groups, transactional ids,
-and that one change. Kafka's ACLs cannot allow one setting alone, and the policy does not say which topics are changelogs. Moving
-the change to an admin's command would stop every program that opens a new changelog as the manual says. No code was tried.
+**Fix.** `SettingsHook` has the controller refuse every change of an adapter's but making retention unlimited.
 
-**Cost.** None.
+**Not taken.** Moving that change to an admin's command. It would stop every program that opens a new changelog as the manual says.
 
-**Test.** `OpenBugsTest.anAdapterMayShortenAnyTopicsRetention` is expected to fail.
+Still open: an adapter may lift the retention of a topic that is no changelog, since the policy does not say which are. Brokers of your own have no hook. And the adapter
+shares its process and key with the application, so brokers cannot tell it from code that poses as it.
+
+**Cost.** One more edit of Kafka's classes.
+
+**Test.** `AccessTest.anAdapterCannotChangeATopicsSettingsAndAnOperatorCan`, whose first case was the expected failure. Kafka's older `AlterConfigs` request is refused too, with no test.
+`OpenBugsTest.anAdapterMayKeepAnyTopicFromExpiring` is expected to fail.

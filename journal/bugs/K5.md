@@ -1,11 +1,19 @@
-# Kafka's open limits: K5, K29, K41, K47 and K70
+# Two lost disks lost records with no error (partly open)
 
-All were known at 175101c. No code was tried for K5, K29, K47 or K70.
+**Found by.** It was a known limit at 175101c.
 
-| Bug | What stays | Why | Expected to fail |
-| --- | --- | --- | --- |
-| K5 | A record is acknowledged on two disks while a third is away. Losing both loses it, with no error. | Requiring three copies would stop writes whenever one broker is down. | `BrokerRecoveryTest.twoLostDisksLoseWhatTheThirdHadMissed` |
-| K29 | Headers other than `pm` are outside the checksum. | It takes a new format, which released consumers would read as damaged. Only a writer that brokers let in can add one. | `OpenBugsTest.aHeaderThatIsAddedToASealedRecordGoesUnnoticed` |
-| K41 | [Failover](../broker-failover.md) now takes under a second, but a consumer with `group.protocol=consumer` waits 5 s for a frozen broker. | `SilentBrokers` fits only Kafka's classic consumer. | None. It is a delay, and any refresh of metadata ends it, so a test would not fail every time. |
-| K47 | A false fencing is told from a rival by the words of Kafka's error. | The client tells its epoch nowhere else. | `FencingTest.aFencingCanBeCheckedOnlyInTheWordsOfThisKafka` |
-| K70 | A transaction of over 32 MB cannot commit once its label rose. It fails with an error that names the cure. | Its copies would have to be read back from the brokers, or kept on a disk. | `OpenBugsTest.aLargeTransactionCannotCommitOnceItsLabelHasRisen` |
+**How it showed.** With one broker away, the other two lost their disks. All three came back, and went on with half of the acknowledged records.
+
+**Cause.** The third copy cannot tell what it missed. With two of three disks gone, even the metadata that says who was in sync is its own old one.
+
+**Fix.** `NewDisks`. A node marks an empty folder until it has caught up. No node votes while most are empty and one is not, no broker starts while most are marked,
+and a marked last leader does not hand on a partition of which another copy is marked too. The log names the nodes. An operator puts a disk back, which loses nothing, or deletes the marks.
+
+The first version held only the brokers. The controllers would then have elected the node with old metadata, and written over what a disk that is found again holds.
+
+Still open: the records are gone if both disks are, and two folders restored from backups have no mark. Requiring three copies would stop writes whenever one broker is down.
+To notice two backups, the third node would have to know of writes that were made while it was away, and no disk that is left does.
+
+**Cost.** Two empty disks now need an operator, also if the third copy happens to be whole. A start asks each peer one more question.
+
+**Test.** `BrokerRecoveryTest.afterTwoLostDisksNoBrokerServesUntilOneIsFoundAgain`, whose first half was the expected failure, and the second half of `aLargerClusterComesBackWholeWithAnEmptyDisk`.

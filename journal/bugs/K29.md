@@ -1,0 +1,16 @@
+# Kafka headers other than pm are outside the checksum (open)
+
+**Found by.** It was a known limit at 175101c.
+
+**How it shows.** A writer that is no adapter, and that the brokers let in, adds a header to a sealed record. Consumers deliver it under the record's label.
+
+**Cause.** The seal covers the topic, the key and the value.
+
+**Fix.** None, and no code was tried. Two designs were worked through, and each stops partitions of sound records during an upgrade:
+
+- A new format of `pm`. Released consumers check every byte of it, so they would read each new record as damaged. It needs one release that only reads it.
+- A second header with a checksum of the others. Released consumers hand it to the application and copy it into retries, whose other headers change. New consumers would read those as damaged.
+
+Either would also stop at a tracing header that an agent adds inside Kafka's client, after the seal.
+
+**Test.** `OpenBugsTest.aHeaderThatIsAddedToASealedRecordGoesUnnoticed` is expected to fail.
