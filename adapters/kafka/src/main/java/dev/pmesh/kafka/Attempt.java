@@ -80,8 +80,8 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   }
 
   /**
-   * Does something for a zone. A handler that is refused gets its input again by throwing. A task
-   * has nobody to throw to, so its refusal fails its call.
+   * Does something for a zone. A refusal fails the zone's call, since a task or a future may
+   * swallow it, on any thread.
    */
   static <T> T heeding(Zone zone, Supplier<T> work) {
     try {
@@ -94,7 +94,7 @@ final class Attempt implements AutoCloseable, Errand.Sender {
 
   static void heed(Zone zone, FlowException outcome) {
     Attempt attempt = of(zone);
-    if (outcome instanceof RefusedException e && attempt != null && attempt.mayBeInTask()) {
+    if (outcome instanceof RefusedException e && attempt != null) {
       attempt.refused(e);
     }
   }
@@ -157,7 +157,9 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   }
 
   private synchronized boolean tryFinish() {
-    finished = (transactions == null && !tasks.expectsState()) || tasksHaveEnded();
+    finished =
+        (transactions == null && !tasks.expectsState() && !errands.needTheirCall())
+            || tasksHaveEnded();
     returned = finished;
     return finished;
   }

@@ -6,6 +6,8 @@ import java.util.Deque;
 
 /** The tasks that one call has handed on, which may yet send. The call's lock guards this. */
 final class Errands {
+  private static final int LONG_WAITS_A_LIMIT = 30;
+
   private final Tasks tasks;
   private final Deque<Tasks.Task> running = new ArrayDeque<>(0);
   private long sinceNanos;
@@ -38,15 +40,28 @@ final class Errands {
     return !running.isEmpty();
   }
 
-  /** Whether any is still waited for. The first call starts the clock. */
+  /** Whether one is a thread, which has its zone only while the call lasts. */
+  boolean needTheirCall() {
+    return running.stream().anyMatch(Tasks.Task::needsItsCall);
+  }
+
+  /**
+   * Whether any is still waited for. The first call starts the clock. It starts again when an
+   * earlier call's tasks end, since these may be queued behind them.
+   */
   boolean remain(long limitNanos) {
     dropOver();
+    long now = System.nanoTime();
     if (running.isEmpty()) {
+      // Only the oldest call is asked again after so long.
+      if (waiting && !left && now - sinceNanos > limitNanos / LONG_WAITS_A_LIMIT) {
+        tasks.progressNanos = now;
+      }
       left = true;
     } else if (!waiting) {
       waiting = true;
-      sinceNanos = System.nanoTime();
-    } else if (System.nanoTime() - sinceNanos > limitNanos) {
+      sinceNanos = now;
+    } else if (now - sinceNanos > limitNanos && now - tasks.progressNanos > limitNanos) {
       abandoned = tasks.isClosing();
       if (!abandoned) {
         running.forEach(tasks::outlasted);

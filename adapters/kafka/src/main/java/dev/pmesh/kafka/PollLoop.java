@@ -234,6 +234,10 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         && !lanes.isClosing()
         && lanes.unconfirmed.failed() == null
         && delivery.nanosUntilDue() <= 0) {
+      if (!lanes.unconfirmed.awaitRoom()) {
+        behind = true;
+        return;
+      }
       delivery.step();
       behind = System.nanoTime() - began > LONGEST_TURN_NANOS;
     }

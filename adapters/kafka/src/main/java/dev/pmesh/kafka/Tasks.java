@@ -38,6 +38,9 @@ final class Tasks {
 
   private volatile boolean stateful;
 
+  /** When the tasks of a call that had waited for long last ended. */
+  volatile long progressNanos = System.nanoTime();
+
   static final class Task {
     private final Errand errand;
     private final long bornNanos = System.nanoTime();
@@ -51,6 +54,10 @@ final class Tasks {
 
     boolean isOver() {
       return errand.isOver();
+    }
+
+    boolean needsItsCall() {
+      return errand.needsItsRequest() && !isOver();
     }
 
     private List<StackTraceElement> place() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Unconfirmed {
   private static final int MAX_CALLS = 10_000;
+  private static final Duration ROOM_WAIT = Duration.ofMillis(10);
 
   /** The first and the last offset of a call's input in each partition. */
   record Call(Attempt attempt, Map<TopicPartition, Long> first, Map<TopicPartition, Long> last) {}
@@ -40,6 +41,11 @@ final class Unconfirmed {
 
   boolean isFull() {
     return calls.size() >= MAX_CALLS;
+  }
+
+  /** Waits only briefly, since working off so many calls may take longer than the group waits. */
+  boolean awaitRoom() {
+    return !isFull() || awaitsCommit() || await(ROOM_WAIT) || !isFull();
   }
 
   /** The oldest call that is not confirmed, if an output of it has failed. */

@@ -10,6 +10,7 @@ import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.Zones;
+import dev.pmesh.enforcer.internal.carry.Errand;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultEventExecutorGroup;
 import java.time.Duration;
 import java.util.Collection;
@@ -173,7 +174,7 @@ class HandlerTasksTest extends KafkaScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"send", "state", "trySend", "visit", "commit", "in the caller"})
+  @ValueSource(strings = {"send", "state", "trySend", "visit", "commit", "in the caller", "stage"})
   void anInputComesAgainIfItsTaskWasRefused(String kind) {
     var producer = kind.equals("commit") ? transactional(PATIENT) : producer("worker");
     var state = open();
@@ -206,6 +207,10 @@ class HandlerTasksTest extends KafkaScenario {
                 record -> {
                   boolean first = seen.isEmpty();
                   seen.add(record.value());
+                  if (kind.equals("stage")) {
+                    free.thenRun(first ? () -> withNoLease(work) : work);
+                    return;
+                  }
                   (free.isDone() ? pool : full)
                       .submit(
                           () -> {
@@ -247,6 +252,26 @@ class HandlerTasksTest extends KafkaScenario {
                 }));
     awaitCommitted(1);
     assertThat(values(broker.readRaw(out))).containsExactly("a");
+  }
+
+  @Test
+  void timeInAPoolsQueueDoesNotCountWhileEarlierTasksEnd() throws InterruptedException {
+    long limit = Duration.ofSeconds(3).toNanos();
+    List<Errands> calls = List.of(new Errands(tasks), new Errands(tasks));
+    List<Future<?>> handedOn = List.of(free, new CompletableFuture<>());
+    for (int i = 0; i < 2; i++) {
+      try (Scope scope = zone("worker")) {
+        Errand.Sender call = calls.get(i)::add;
+        scope.zone().belongTo(call);
+        Errand.begin(scope.zone(), handedOn.get(i));
+      }
+      assertThat(calls.get(i).remain(limit)).isTrue();
+    }
+    Thread.sleep(3100);
+    free.complete(null);
+    assertThat(List.of(calls.get(0).remain(limit), calls.get(1).remain(limit)))
+        .containsExactly(false, true);
+    until(() -> !calls.get(1).remain(limit));
   }
 
   private void withNoLease(Runnable work) {

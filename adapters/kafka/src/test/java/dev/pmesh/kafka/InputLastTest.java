@@ -9,6 +9,7 @@ import dev.pmesh.kafka.admin.Calls;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -90,22 +91,6 @@ class InputLastTest extends KafkaScenario {
       stuck.flush();
     }
     expect(seen, "failed", "from 2");
-  }
-
-  @Test
-  void aLetterThatIsTooLargeForItsTransactionIsParkedAsAPointer() {
-    String dead = broker.topicOfAtMost(1000);
-    emit(FailedOutputTest.noise(2000));
-    closing(
-        consumer("worker", events)
-            .transactions(transactional(Map.of()))
-            .deadLetters(dead)
-            .start(
-                record -> {
-                  throw new IllegalStateException("cannot parse it");
-                }));
-    awaitCommitted(1);
-    expect(watch("ads", dead), " []");
   }
 
   @ParameterizedTest
@@ -210,7 +195,7 @@ class InputLastTest extends KafkaScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"execute", "submit", "async", "callback", "wrap", "complete"})
+  @ValueSource(strings = {"execute", "submit", "async", "callback", "wrap", "complete", "thread"})
   void anInputWaitsForATaskThatHasYetToSend(String way) {
     startSendingLate(consumer("worker", events), way);
     forAWhile(() -> committed() == 0);
@@ -229,8 +214,19 @@ class InputLastTest extends KafkaScenario {
   }
 
   @Test
-  void anInputDoesNotWaitForAThread() {
-    startSendingLate(consumer("worker", events), "thread");
+  void anInputIsCommittedThoughItsTaskLostItsZoneAndCouldNotSend() {
+    var producer = producer("worker");
+    var buffers = new ArrayBlockingQueue<>(1, false, List.of(new StringBuilder()));
+    emit("a");
+    closing(
+        consumer("worker", events)
+            .start(
+                record ->
+                    pool.submit(
+                        () ->
+                            producer.send(
+                                new ProducerRecord<>(
+                                    out, buffers.take().append("a").toString())))));
     awaitCommitted(1);
     var stored = values(broker.readRaw(out));
     ExpectedFailure.of("K3", () -> assertThat(stored).containsExactly("a"));

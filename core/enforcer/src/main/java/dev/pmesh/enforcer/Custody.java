@@ -127,6 +127,7 @@ public final class Custody {
 
   /** Gives it to a thread that is about to start. */
   public void bequeath(Thread thread, Tenure tenure) {
+    Errand.beginThread(zone, thread, tenure == Tenure.REQUEST);
     Scope.bequeath(thread, zone, unzoned, tenure, sponsors);
   }
 

@@ -16,8 +16,13 @@ public final class Errand {
   private volatile boolean started;
   private volatile boolean ended;
 
-  private Errand(@Nullable Future<?> result) {
+  private final @Nullable Thread thread;
+  private final boolean needsItsRequest;
+
+  private Errand(@Nullable Future<?> result, @Nullable Thread thread, boolean needsItsRequest) {
     this.result = result;
+    this.thread = thread;
+    this.needsItsRequest = needsItsRequest;
   }
 
   /** Gives null if nobody waits for the zone's tasks. */
@@ -25,9 +30,21 @@ public final class Errand {
     if (zone == null || !(zone.owner() instanceof Sender sender)) {
       return null;
     }
-    Errand errand = new Errand(task instanceof Future<?> future ? future : null);
+    Errand errand = new Errand(task instanceof Future<?> future ? future : null, null, false);
     sender.sentOn(errand);
     return errand;
+  }
+
+  /** For a thread that is about to start in the zone. It is over when the thread has ended. */
+  public static void beginThread(@Nullable Zone zone, Thread thread, boolean needsItsRequest) {
+    if (zone != null && zone.owner() instanceof Sender sender) {
+      sender.sentOn(new Errand(null, thread, needsItsRequest));
+    }
+  }
+
+  /** Whether it loses its zone, and can send no more, once the request is over. */
+  public boolean needsItsRequest() {
+    return needsItsRequest;
   }
 
   /** From now on only {@link #end} ends it, as a task runs on after its future is cancelled. */
@@ -60,6 +77,8 @@ public final class Errand {
   /** Whether the task has run, or was cancelled. One that is merely dropped is never over. */
   public boolean isOver() {
     Future<?> known = result;
-    return ended || (known != null && known.isDone() && !started);
+    return ended
+        || (thread != null && thread.getState() == Thread.State.TERMINATED)
+        || (known != null && known.isDone() && !started);
   }
 }
