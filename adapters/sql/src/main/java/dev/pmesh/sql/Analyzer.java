@@ -47,18 +47,22 @@ public final class Analyzer {
    */
   public static String syntaxCheck(String sql) {
     StringJoiner bare = new StringJoiner(" ");
+    boolean named = false;
     for (Token token : statement(sql)) {
       bare.add(
           switch (token.type()) {
             case STRING -> "''";
             case NUMBER -> "1";
             case OPERATOR -> token.text();
-            default -> token.sql();
+            // PL/pgSQL would take a column of this name for its own clause.
+            default -> named && token.is("into") ? Sql.quote("into") : token.sql();
           });
+      named = token.is("as") || token.is(".");
     }
     // PL/pgSQL parses a whole block first. After EXPLAIN it takes any start for SQL.
     String text = bare.toString().replace(": =", ":=");
-    String block = "BEGIN RETURN; " + (text.startsWith("(") ? "EXPLAIN " : "") + text + "; END";
+    boolean oddStart = text.startsWith("(") || text.startsWith("table ");
+    String block = "BEGIN RETURN; " + (oddStart ? "EXPLAIN " : "") + text + "; END";
     return "DO E'" + block.replace("\\", "\\\\").replace("'", "''") + "'";
   }
 

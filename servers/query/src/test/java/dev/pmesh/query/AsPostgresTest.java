@@ -107,6 +107,14 @@ class AsPostgresTest extends OnEngine {
   }
 
   @Test
+  void checkOfAMessageTakesNoValidStatementForATypo() throws Exception {
+    create("t_into (\"into\" int)");
+    assertThat(answer("INSERT INTO t_into VALUES (1); TABLE t_into")).isEqualTo("CTDCZ");
+    assertThat(answer("SELECT 1 AS into; SELECT x.into FROM t_into x")).isEqualTo("TDCTDCZ");
+    assertThat(answer("SELECT 1; TABLE t_into +")).isEqualTo("EZ");
+  }
+
+  @Test
   void rollbackUndoesASetting() throws Exception {
     String tokyo = "SET TimeZone = 'Asia/Tokyo'";
     String oslo = "SET TimeZone = 'Europe/Oslo'";
