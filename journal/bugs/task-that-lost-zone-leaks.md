@@ -15,3 +15,5 @@ That ends with the request, unless a task handed the work on, since a task may w
 **Cost.** A request that starts a real worker, or a library's loop, is raised by what that reads for others until the request ends. A zone that the work enters by itself does not raise the sponsor.
 
 **Test.** `WorkInNoZoneTest`.
+Four of its five tests were seen to fail without the fix. `aStreamOnAnExecutor` passed, as Reactor gives an `ExecutorService` a `Callable`.
+It now uses a bare executor, as the finder did, and was not run without the fix again. The finder's 12 cases are all blocked.

@@ -81,7 +81,7 @@ class WorkInNoZoneTest extends MeshFixture {
     raisesByWhatItReads(
         key ->
             Mono.fromCallable(() -> cache.getIfPresent(key))
-                .subscribeOn(Schedulers.fromExecutor(pool))
+                .subscribeOn(Schedulers.fromExecutor(task -> pool.execute(task)))
                 .block());
   }
 

@@ -225,6 +225,18 @@ class UnguardedFilesTest {
     assertThat(named).doesNotExist();
   }
 
+  /** A file system that has no such attributes fails by itself, with no cause. */
+  @Test
+  void anAttributeIsCheckedLikeContent() throws Exception {
+    for (String name : List.of("matches", "ads")) {
+      Path file = Files.createFile(dir.resolve(name));
+      GuardedProcess.Step set = () -> Files.setAttribute(file, "user:faith", FAITH.getBytes(UTF_8));
+      Throwable failure = catchThrowable(() -> app.withFaith(set));
+      assertThat(failure != null && failure.getCause() instanceof BlockedException)
+          .isEqualTo(name.equals("ads"));
+    }
+  }
+
   @Test
   void aNameIsCheckedLikeContent() throws Exception {
     app.withFaith(

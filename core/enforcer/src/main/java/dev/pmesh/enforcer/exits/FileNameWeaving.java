@@ -45,6 +45,7 @@ public final class FileNameWeaving implements Weaving {
     weaver.advise(
         provider, namedOneOf("copy", "move", "createLink", "createSymbolicLink"), Pair.class);
     weaver.advise(provider, named("createDirectory"), Folder.class);
+    weaver.advise("sun.nio.fs.UnixUserDefinedFileAttributeView", named("write"), Attribute.class);
   }
 
   private static void check(Object path) throws IOException {
@@ -161,6 +162,14 @@ public final class FileNameWeaving implements Weaving {
         case "createSymbolicLink" -> checkNewName(first.resolveSibling(second), first);
         default -> checkNewName(first, second);
       }
+    }
+  }
+
+  /** A user-defined attribute holds any bytes. */
+  static final class Attribute {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("file") Path file) throws IOException {
+      check(file);
     }
   }
 
