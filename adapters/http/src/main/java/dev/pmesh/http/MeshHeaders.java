@@ -2,6 +2,8 @@ package dev.pmesh.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Seal;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.LabelFormatException;
@@ -69,5 +71,13 @@ record MeshHeaders(String client, String server, String method, String path) {
   /** Whether the response has no body, whatever its headers say. */
   boolean bodiless(int status) {
     return method.equals("HEAD") || status == 204 || status == 205 || status == 304;
+  }
+
+  static int statusOf(FlowException denied) {
+    return denied instanceof BlockedException ? 403 : 503;
+  }
+
+  static String headerOf(FlowException denied) {
+    return denied instanceof BlockedException ? BLOCKED : REFUSED;
   }
 }

@@ -62,8 +62,13 @@ public final class OwnValves implements Weaving {
       }
       MeshFilter.Admission admission = filter.admitOrAnswer(request, response);
       if (admission != null) {
+        ValveAnswers.Answer.expect(request, admission);
         try (Scope scope = admission.zone().bind()) {
           getNext().invoke(request, response);
+        } finally {
+          if (Reply.to(request) == null && !request.isAsync()) {
+            admission.zone().end();
+          }
         }
       }
     }

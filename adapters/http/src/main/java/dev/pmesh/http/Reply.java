@@ -2,7 +2,6 @@ package dev.pmesh.http;
 
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.Longs;
-import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
@@ -299,11 +298,9 @@ final class Reply extends ServletOutputStream {
   private void tell(FlowException denied) throws IOException {
     if (!committed) {
       committed = true;
-      boolean blocked = denied instanceof BlockedException;
       container.reset();
-      container.setStatus(
-          blocked ? HttpServletResponse.SC_FORBIDDEN : HttpServletResponse.SC_SERVICE_UNAVAILABLE);
-      container.setHeader(blocked ? MeshHeaders.BLOCKED : MeshHeaders.REFUSED, Peer.token(denied));
+      container.setStatus(MeshHeaders.statusOf(denied));
+      container.setHeader(MeshHeaders.headerOf(denied), Peer.token(denied));
       container.setContentLengthLong(0);
       container.getOutputStream().close();
     } else if (framed) {

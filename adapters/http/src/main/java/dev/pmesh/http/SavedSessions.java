@@ -19,6 +19,7 @@ import java.util.Map;
 import net.bytebuddy.asm.Advice;
 import org.apache.catalina.session.StandardSession;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Has Tomcat save a session under the labels of its attributes. Those that the file may not have
@@ -122,7 +123,12 @@ public final class SavedSessions implements Weaving {
           label -> {
             Zone probe = gate.open(label, SessionLabels.ORIGIN, null);
             try {
-              return Streams.admits(stream, probe);
+              boolean admitted = Streams.admits(stream, probe);
+              if (!admitted) {
+                LoggerFactory.getLogger(SavedSessions.class)
+                    .warn("A session is saved without attributes that were blocked or refused");
+              }
+              return admitted;
             } finally {
               probe.end();
             }

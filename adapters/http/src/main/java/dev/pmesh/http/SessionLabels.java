@@ -31,6 +31,11 @@ record SessionLabels(
     Object session, Function<String, @Nullable Object> get, BiConsumer<String, Object> put) {
   static final String ORIGIN = "the session";
   private static final String LABEL = "pmesh.label:";
+
+  /** Spring keeps a session's bean a second time under this prefix, and never sets that anew. */
+  private static final String CALLBACK =
+      "org.springframework.web.context.request.ServletRequestAttributes.DESTRUCTION_CALLBACK.";
+
   private static final Map<Object, Gate> SERVED = new MapMaker().weakKeys().makeMap();
 
   /** Not the session's own lock, which the application may hold for long. */
@@ -68,7 +73,7 @@ record SessionLabels(
   /** After the value, as a writer raises the label before it sets the value. */
   void afterRead(String name, @Nullable Object value) {
     raise(name, SharedValue.hold(value));
-    gain(label(name));
+    gain(name.startsWith(CALLBACK) ? ofValue(name) : label(name));
   }
 
   /** Gives the names that are the application's. */
@@ -87,7 +92,9 @@ record SessionLabels(
   /** The label of what an attribute holds now, with the changes that were made in place. */
   Label ofValue(String name) {
     raise(name, SharedValue.hold(get.apply(name)));
-    return label(name);
+    return name.startsWith(CALLBACK)
+        ? label(name).join(ofValue(name.substring(CALLBACK.length())))
+        : label(name);
   }
 
   private static void gain(Label label) {

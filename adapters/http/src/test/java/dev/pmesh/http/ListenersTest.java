@@ -218,6 +218,56 @@ class ListenersTest extends WebFixture {
                         "logged pastafarian (held)"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"body", "redirect", "stream"})
+  void whatAValveAnswersItselfIsChecked(String way) throws Exception {
+    Valve valve =
+        new ValveBase() {
+          @Override
+          public void invoke(Request request, Response response) throws IOException {
+            switch (way) {
+              case "body" -> response.getWriter().print(readFaith());
+              case "redirect" -> response.sendRedirect("/" + readFaith());
+              default -> feed(request, response);
+            }
+          }
+        };
+    URI uri =
+        web.start(
+            profiles.credentials(),
+            context -> {
+              new MeshFilter(profiles).register(context);
+              TomcatErrorPages.contextOf(context).getPipeline().addValve(valve);
+            },
+            (in, out) -> {});
+    var allowed = Web.get(plain("legacy"), uri);
+    assertThat(allowed.headers() + allowed.body()).contains("pastafarian");
+    if (way.equals("stream")) {
+      List<String> lines = new CopyOnWriteArrayList<>();
+      assertThatThrownBy(() -> readLines(plain("banner"), uri, lines))
+          .isInstanceOf(IOException.class);
+      assertThat(lines).doesNotContain("pastafarian");
+    } else {
+      var blocked = Web.get(plain("banner"), uri);
+      assertThat(blocked.statusCode()).isEqualTo(403);
+      assertThat(blocked.headers() + blocked.body()).doesNotContain("pastafarian");
+    }
+  }
+
+  @Test
+  void springsCallbackForABeanHasTheBeansLabel() throws Exception {
+    String callback =
+        "org.springframework.web.context.request.ServletRequestAttributes.DESTRUCTION_CALLBACK.";
+    inALaterRequest(
+        (in, out) -> {
+          for (String bean : List.of("theme", "faith")) {
+            in.getSession().setAttribute(callback + bean, bean);
+            in.getSession().removeAttribute(callback + bean);
+          }
+        });
+    assertThat(heard).containsExactly("removed theme", "removed faith (held)");
+  }
+
   private final class Hearing extends ValveBase implements AccessLog {
     @Override
     public void invoke(Request request, Response response) throws IOException, ServletException {
