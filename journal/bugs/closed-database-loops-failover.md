@@ -11,3 +11,4 @@ Found by an independent tester (a model).
 **Cost.** None.
 
 **Test.** `FailoverTest.databaseCanBeClosedDroppedAndMadeAgain`.
+It was not run without the fix. The finder's script now passes.

@@ -21,3 +21,4 @@ would close a shard for what another holds at each seed row, and still miss a ta
 On a listed table, each guard makes one write to the control plane for each new label after each change of the schema.
 
 **Test.** In `RestoredTablesTest`, from `rowsFromElsewhereRaiseTheLabelOfScans` to `aRiseOutlastsARestoreThoughAnOperatorsRowHadTheLabelFirst`. `rowsThatComeThroughAFileKeepTheLabelOfTheirWholeTable` shows what is open.
+Those of the three later cases were not run without their fixes. The script of update-past-guard-leaks passes.

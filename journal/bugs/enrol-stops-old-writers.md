@@ -15,3 +15,4 @@ No supported statement makes an internal trigger with a function of one's own, a
 **Cost.** Between `sql enrol` and `sql close`, a truncation or reload loses labels as it does under release 0.1. Earlier guards cannot write a database that is new or closed. Dropping `pmesh_label` takes `CASCADE`.
 
 **Test.** `EnrolledSampleTest.tablesGetTheirTriggersOnlyOnceEarlierGuardsAreGone`, and in `RestoredTablesTest`, `aDumpHasTheTriggers` and `enrolmentGivesATableTheCommentAndTheTriggerThatItLacks`.
+They were not run without the fix. The script of missing-trigger-passes-doctor passes. The one with a real service of 175101c was not run again.

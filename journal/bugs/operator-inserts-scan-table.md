@@ -11,3 +11,4 @@ Found by an independent tester (a model).
 **Cost.** Each row that a guard inserts or updates evaluates one condition, and enrolment makes a second trigger. Neither was measured. Each insert of an operator still reads the table's tombstones.
 
 **Test.** `RestoredTablesTest.anOperatorsInsertReadsNoOtherRow`.
+It was not run without the fix. The finder's script now passes, though its load still took 7.2 s against 0.9 s before enrolment.

@@ -11,3 +11,4 @@ Found by an independent tester (a model).
 **Cost.** The rebuilt table is read under the old one's high-water label until corrected, as rows may have risen between the copy and the renaming.
 
 **Test.** `RestoredTablesTest.aTableThatIsRebuiltUnderAnotherNameKeepsItsColumnsFormerNames`.
+It was not run without the fix. The finder's script now passes.

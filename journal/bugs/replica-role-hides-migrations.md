@@ -11,3 +11,4 @@ Found by an independent tester (a model).
 **Cost.** None. `doctor` does not notice that an operator has set an event trigger back to the default mode.
 
 **Test.** `RestoredTablesTest.aMigrationThatSkipsTriggersIsNoticed`.
+It was not run without the fix. The finder's script now passes.

@@ -13,3 +13,4 @@ Found by an independent tester (a model).
 **Cost.** One look at the tombstones for each table at `sql enrol`. Enrolling before the restore has ended opens the database too early.
 
 **Test.** `RestoredTablesTest.enrolmentMendsWhatADumpOfAllDataDoesToItsOwnSchema`.
+It was not run without the fix. The finder's script now passes.
