@@ -33,6 +33,11 @@ public final class Script {
     return statements;
   }
 
+  /** How many tokens {@link #splitNative} would make. */
+  public static int countNative(String text) {
+    return lexer(text, Lexer.Dialect.NATIVE).countTokens();
+  }
+
   /** The main keyword of each statement in text written for JDBC, after any WITH. */
   public static List<String> verbs(String text) {
     List<String> verbs = new ArrayList<>();

@@ -57,6 +57,10 @@ class CrowdTest {
     }
 
     private static String fill() throws IOException {
+      try (RawClient wordy = new RawClient("visitor")) {
+        wordy.query("VALUES (1)" + ",(1)".repeat(1_000_000));
+        assertThat(wordy.types()).isEqualTo("EZ");
+      }
       List<RawClient> clients = new ArrayList<>();
       Runtime heap = Runtime.getRuntime();
       do {

@@ -65,6 +65,15 @@ public final class Lexer {
     return tokens;
   }
 
+  /** Reads the rest of the text, and keeps none of its tokens. */
+  public int countTokens() {
+    int count = 0;
+    for (; skipBlanks(); count++) {
+      next();
+    }
+    return count;
+  }
+
   /** How much of the text has been read. */
   public int offset() {
     return at;

@@ -2,9 +2,11 @@ package dev.pmesh.query.session;
 
 import dev.pmesh.query.session.Named.Prepared;
 import dev.pmesh.query.types.PgType;
+import dev.pmesh.query.wire.Budget;
 import dev.pmesh.query.wire.Message;
 import dev.pmesh.query.wire.Replies;
 import dev.pmesh.query.wire.Replies.Signal;
+import dev.pmesh.sql.Script;
 import dev.pmesh.sql.UntraceableException;
 import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
@@ -14,18 +16,37 @@ import java.util.List;
 
 /** The messages of the simple and the extended query protocol. */
 final class Protocol {
+  /** What a token takes as an object, and in its statement's analysis. */
+  private static final long TOKEN_BYTES = 256;
+
+  private final Budget.Share memory;
   private final Conversation with;
   private final Named named;
   private final Replies replies;
 
-  Protocol(Conversation with) {
+  Protocol(Conversation with, Budget.Share memory) {
+    this.memory = memory;
     this.with = with;
     this.named = with.named;
     this.replies = with.replies;
   }
 
   void query(Message message) throws SQLException {
-    List<Command> commands = Command.parse(message.string());
+    String text = message.string();
+    withRoomFor(text, () -> query(Command.parse(text)));
+  }
+
+  private void withRoomFor(String text, Conversation.Step step) throws SQLException {
+    long bytes = TOKEN_BYTES * Script.countNative(text);
+    memory.take(bytes);
+    try {
+      step.run();
+    } finally {
+      memory.giveBack(bytes);
+    }
+  }
+
+  private void query(List<Command> commands) throws SQLException {
     // The guard commits it by itself, where PostgreSQL would undo it if a later one failed.
     if (commands.size() > 1 && commands.stream().anyMatch(c -> c.verb().equals("CREATE"))) {
       throw UntraceableException.unsupported("CREATE beside other statements in one message");
@@ -56,7 +77,11 @@ final class Protocol {
 
   void parse(Message message) throws SQLException {
     String name = message.string();
-    List<Command> commands = Command.parse(message.string());
+    String text = message.string();
+    withRoomFor(text, () -> prepare(name, Command.parse(text), message));
+  }
+
+  private void prepare(String name, List<Command> commands, Message message) throws SQLException {
     if (commands.size() > 1) {
       throw new SQLException("cannot insert multiple commands into a prepared statement", "42601");
     }

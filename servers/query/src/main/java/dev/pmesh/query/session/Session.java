@@ -34,7 +34,7 @@ final class Session {
     this.processId = processId;
     this.secret = secret;
     this.with = new Conversation(new Client(link, peer), link.replies(), warehouse, link.memory());
-    this.protocol = new Protocol(with);
+    this.protocol = new Protocol(with, link.memory());
   }
 
   void serve() throws InterruptedException {
