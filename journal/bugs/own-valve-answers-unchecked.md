@@ -10,4 +10,4 @@
 
 **Cost.** Each such piece is flushed.
 
-**Test.** `ListenersTest.whatAValveAnswersItselfIsChecked`.
+**Test.** `ListenersTest.whatAValveAnswersItselfIsChecked`. It was not run without the fix, but the finder's script was, and passes now.

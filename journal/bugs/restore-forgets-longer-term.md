@@ -13,4 +13,4 @@ cut off sent under the old policy for 46 s more.
 
 **Cost.** A resume is acknowledged after a minute. Traffic does not wait for that.
 
-**Test.** `SeedsTest`, an expected failure before.
+**Test.** `SeedsTest`, an expected failure before. The finder's script passes.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ListenersTest.springsCallbackForABeanHasTheBeansLabel`.
+**Test.** `ListenersTest.springsCallbackForABeanHasTheBeansLabel`. It was not run without the fix, but the finder's script was, and passes now.
