@@ -1,16 +1,21 @@
-# permitted-locks-all
+# permitted-locks-all (open), permitted-lock-drops-row and permitted-lock-quadratic
 
-**Found by** an independent tester (a model), with a script on a real cluster.
+**Found by** independent testers (models), with scripts on a real cluster.
 
-**How it showed.** In permitted-rows mode, `SELECT ... WHERE owner = 'w1' FOR UPDATE` returned one row and locked all 100.
+**How it shows.** In permitted-rows mode, `SELECT ... WHERE owner = 'w1' FOR UPDATE` returns one row and locks all 100.
 
 **Cause.** Each table is read through a subquery with `OFFSET 0`, so that the caller's expressions never run on a forbidden row. PostgreSQL pushes the lock
 into that subquery, below the caller's conditions.
 
-**Fix.** A locking statement's subqueries have no `OFFSET`. Each column is null in a forbidden row instead, so an expression that runs early learns nothing from it.
+**Tried, and taken back.** A locking statement's subqueries had no `OFFSET`, and each column was null in a forbidden row instead. That made two worse bugs:
+
+- permitted-lock-drops-row. A row whose label rose during the wait for its lock was null at PostgreSQL's second look. The caller's condition then dropped it
+  before the guard's test for a new label could stop the query. A permitted row went missing, and a forbidden rise gave no block.
+- permitted-lock-quadratic. The planner has neither indexes nor statistics for such columns, so joins compared every pair of rows.
+
+Putting the stop into each column would cure only the first, and needs a function that is not volatile: the planner does not merge a subquery with a volatile column.
 
 **Not taken.** Choosing rows without a lock and locking them by `ctid` would skip the second look that PostgreSQL gives a row which changed during the wait.
 
-**Cost.** A `CASE` for each column of such a read. An expression that fails on nulls can fail on a forbidden row, and that error has the table's high-water label.
-
-**Test.** `PermittedRowsTest.lockingReadLocksOnlyItsResultAndComputesNothingFromOtherRows`, which grew from the former expected failure.
+**Tests.** `PermittedRowsTest.rowThatGainsALabelDuringTheWaitForItsLockIsNotDropped`, which failed with the null columns.
+`OpenFaultsTest.lockingReadOfPermittedRowsLocksOnlyItsResult` is the expected failure.

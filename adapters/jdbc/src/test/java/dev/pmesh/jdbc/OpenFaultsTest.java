@@ -5,12 +5,25 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.expected.ExpectedFailure;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs by which a statement fails, waits or is blocked where it should not. */
 class OpenFaultsTest extends OnDatabase {
+  @Test
+  void lockingReadOfPermittedRowsLocksOnlyItsResult() throws SQLException {
+    site.write("INSERT INTO notes (id, body) VALUES (1, 'mine'), (2, 'other')");
+    Connection ads = site.connection("ads");
+    ads.unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+    ads.setAutoCommit(false);
+    assertThat(site.ask("ads", "SELECT id FROM notes WHERE body = 'mine' FOR UPDATE").rows())
+        .containsExactly("1");
+    List<String> free = site.admin("SELECT id FROM notes FOR UPDATE SKIP LOCKED");
+    ExpectedFailure.of("permitted-locks-all", () -> assertThat(free).containsExactly("2"));
+  }
+
   @Test
   void childAndParentCanReturnInOneStatement() throws SQLException {
     site.create("CREATE TABLE t_tree (id int PRIMARY KEY, parent int REFERENCES t_tree)");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
+import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.Site.Answer;
@@ -15,6 +16,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,7 +104,7 @@ class PermittedRowsTest extends OnDatabase {
   }
 
   @Test
-  void lockingReadLocksOnlyItsResultAndComputesNothingFromOtherRows() throws SQLException {
+  void lockingReadComputesNothingFromForbiddenRowsAndLeavesThemFree() throws SQLException {
     site.create("CREATE TABLE t_jobs (id int PRIMARY KEY, owner varchar(9), n int)");
     site.write("INSERT INTO t_jobs VALUES (1, 'mine', 1), (2, 'other', 1)");
     site.write("INSERT INTO t_jobs VALUES (3, 'mine', 1), (4, 'mine', 0)", "religion");
@@ -111,7 +113,7 @@ class PermittedRowsTest extends OnDatabase {
     ads.setAutoCommit(false);
     for (String sql :
         List.of(
-            "SELECT id, owner FROM t_jobs WHERE 1 / n = 1 AND owner = 'mine' FOR UPDATE",
+            "SELECT id, owner FROM t_jobs WHERE 1 / coalesce(n, 0) = 1 AND owner = 'mine' FOR UPDATE",
             "SELECT id, owner FROM t_jobs WHERE id BETWEEN 1 AND 4 ORDER BY owner LIMIT 1 FOR SHARE",
             "SELECT id, a.owner FROM t_jobs a JOIN t_jobs b USING (id) WHERE b.owner = 'mine' FOR UPDATE")) {
       try (Scope zone = site.enter("ads");
@@ -124,8 +126,34 @@ class PermittedRowsTest extends OnDatabase {
       }
       assertThat(site.admin("SELECT id FROM t_jobs FOR UPDATE SKIP LOCKED"))
           .as(sql)
-          .containsExactly("2", "3", "4");
+          .contains("3", "4")
+          .doesNotContain("1");
       ads.rollback();
     }
+  }
+
+  @Test
+  void rowThatGainsALabelDuringTheWaitForItsLockIsNotDropped() throws Exception {
+    site.create("CREATE TABLE t_counts (id int PRIMARY KEY, n int)");
+    site.write("INSERT INTO t_counts VALUES (1, 100), (2, 100)");
+    assertThat(lockBehindAWriter(1, "clicks").get().rows()).containsExactly("101");
+    Future<Answer> secret = lockBehindAWriter(2, "religion");
+    assertThatThrownBy(secret::get).hasCauseInstanceOf(BlockedException.class);
+  }
+
+  private Future<Answer> lockBehindAWriter(int id, String category) throws Exception {
+    site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+    Connection writer = site.connection("matcher");
+    writer.setAutoCommit(false);
+    try (Scope scope = site.enter("matcher", category)) {
+      Site.run(writer, "UPDATE t_counts SET n = n + 1 WHERE id = " + id);
+    }
+    Future<Answer> answer =
+        site.waiting(
+            () -> site.ask("ads", "SELECT n FROM t_counts WHERE id = " + id + " FOR UPDATE"));
+    try (Scope scope = site.enter("matcher", category)) {
+      writer.commit();
+    }
+    return answer;
   }
 }

@@ -18,15 +18,6 @@ public interface Rewrite {
     return null;
   }
 
-  /**
-   * For a statement that locks rows, a condition that holds wherever the {@link #rowFilter} does.
-   * The statement's own conditions may then be tested first, so that only their rows are locked.
-   * They see nulls in a row that does not meet this.
-   */
-  default @Nullable Sql rowMask(Scan scan) {
-    return null;
-  }
-
   /** What stands for one of the caller's parameters. */
   default Sql parameter(int number) {
     return Sql.of("?", number);

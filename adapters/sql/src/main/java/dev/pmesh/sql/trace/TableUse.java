@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Scan} in the making, and the SQL that reads it. */
@@ -97,8 +98,7 @@ final class TableUse {
     // In the table's order, on which the order of a natural join's columns depends.
     Collection<String> shown =
         table.columnNames().stream().filter(c -> positional || columns.containsKey(c)).toList();
-    Sql mask = filter == null ? null : rewrite.rowMask(scan());
-    out.add("(SELECT ").join(", ", shown.stream().map(c -> masked(Sql.quote(c), mask)).toList());
+    out.add("(SELECT ").add(shown.stream().map(Sql::quote).collect(Collectors.joining(", ")));
     out.add(" FROM " + table.sqlName() + " AS " + alias);
     if (filter != null) {
       // OFFSET keeps the planner from running the statement's own expressions on rows that the
@@ -108,19 +108,8 @@ final class TableUse {
       if (range != null) {
         out.add(" AND ").add(range.predicate(alias));
       }
-      out.add(mask == null ? " OFFSET 0" : "");
+      out.add(" OFFSET 0");
     }
     out.add(")");
-  }
-
-  /** The null is the column's own, so that its type keeps its length and its domain. */
-  private Sql masked(String column, @Nullable Sql mask) {
-    return mask == null
-        ? Sql.of(column)
-        : Sql.concat(
-            "CASE WHEN ",
-            mask,
-            " THEN %s.%s ELSE (NULL::%s).%2$s END AS %2$s"
-                .formatted(alias, column, table.sqlName()));
   }
 }

@@ -18,7 +18,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a query over only those rows that its readers may see, and audits the rest. The result also
@@ -225,11 +224,6 @@ final class PermittedRows {
               public Sql rowFilter(Scan scan) {
                 Sql permitted = listed(scan, -1 - 2 * scan.index());
                 return oneSnapshot ? permitted : orStop(scan, permitted);
-              }
-
-              @Override
-              public @Nullable Sql rowMask(Scan scan) {
-                return plan.analysis().locking() ? listed(scan, -1 - 2 * scan.index()) : null;
               }
             });
   }
