@@ -228,8 +228,9 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
   }
 
   private void close(Status status, Metadata trailers) {
+    Status shown = call.closed(status);
     try (Scope scope = enter()) {
-      application.onClose(status, trailers);
+      application.onClose(shown, trailers);
     }
   }
 

@@ -37,6 +37,7 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
   private final Attempts attempts;
   private final ClientCall<Outgoing, Incoming> wire;
   private volatile @Nullable ClientListener<R> responses;
+  private volatile @Nullable Cancellation cancellation;
   private @Nullable Metadata heldHeaders;
   private Label heldLabel = Label.PUBLIC;
   private int heldRequests;
@@ -73,6 +74,9 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
       refuseForNoZone();
       return;
     }
+    Cancellation watching = new Cancellation(context, zone);
+    cancellation = watching;
+    watching.watch();
     Outcomes.strip(headers);
     heldHeaders = headers;
     heldLabel = zone.label();
@@ -172,7 +176,7 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
   /** Ends the call with a denial. The application's later messages are dropped. */
   synchronized void stop(Denial denial) {
     attempts.deny(denial);
-    cancel("stopped by the mesh", null);
+    end("stopped by the mesh", null);
     if (opened) {
       // A cancellation does not reach a stream whose connection has closed. That one ends only when
       // its buffered messages are taken, and the denial drops them.
@@ -182,6 +186,20 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
 
   @Override
   public synchronized void cancel(@Nullable String message, @Nullable Throwable cause) {
+    Cancellation started = cancellation;
+    if (started != null && !over && (message != null || cause != null)) {
+      started.labelReason();
+    }
+    end(message, cause);
+  }
+
+  /** Call once the call is over. Gives what its listener may see of the status. */
+  Status closed(Status status) {
+    Cancellation started = cancellation;
+    return started == null ? status : started.end(status);
+  }
+
+  private synchronized void end(@Nullable String message, @Nullable Throwable cause) {
     if (over) {
       return;
     }
