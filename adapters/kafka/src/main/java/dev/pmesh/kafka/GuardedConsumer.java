@@ -52,6 +52,12 @@ public final class GuardedConsumer implements AutoCloseable {
     return ended.copy();
   }
 
+  /** Begins to {@link #close}, without waiting. Gives {@link #ended}. */
+  public CompletableFuture<Void> closeAsync() {
+    loop.stop();
+    return ended();
+  }
+
   /** Lets a running handler finish, commits what is done and leaves the group. */
   @Override
   public void close() {

@@ -3,18 +3,23 @@ package dev.pmesh.spring;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.kafka.ConsumerBuilder;
 import dev.pmesh.kafka.GuardedConsumer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.MetricName;
 import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.springframework.kafka.config.KafkaListenerEndpoint;
 import org.springframework.kafka.listener.AcknowledgingConsumerAwareMessageListener;
 import org.springframework.kafka.listener.BatchAcknowledgingConsumerAwareMessageListener;
@@ -24,6 +29,7 @@ import org.springframework.kafka.support.KafkaUtils;
 
 /** Runs one listener on guarded consumers, each record or batch in a zone with its label. */
 final class GuardedContainer implements MessageListenerContainer {
+  private static final Logger LOG = LoggerFactory.getLogger(GuardedContainer.class);
   private static final int BATCH_RECORDS = 500;
   private static final Duration BATCH_WAIT = Duration.ofMillis(20);
 
@@ -34,6 +40,9 @@ final class GuardedContainer implements MessageListenerContainer {
   private final boolean autoStartup;
   private final ContainerProperties properties;
   private final List<GuardedConsumer> running = new CopyOnWriteArrayList<>();
+
+  /** Completes when all the consumers that were told to stop have ended, in whichever way. */
+  private CompletableFuture<?> stopped = CompletableFuture.completedFuture(null);
 
   GuardedContainer(
       KafkaListenerEndpoint endpoint,
@@ -57,6 +66,7 @@ final class GuardedContainer implements MessageListenerContainer {
 
   @Override
   public synchronized void start() {
+    running.removeIf(consumer -> consumer.ended().isDone());
     while (running.size() < concurrency) {
       running.add(startOne(requireNonNull(properties.getMessageListener())));
     }
@@ -101,10 +111,29 @@ final class GuardedContainer implements MessageListenerContainer {
     }
   }
 
+  /** A listener does not wait, since the consumers could be waiting for it or for each other. */
   @Override
-  public synchronized void stop() {
-    running.forEach(GuardedConsumer::close);
+  public void stop() {
+    CountDownLatch ended = new CountDownLatch(1);
+    stop(ended::countDown);
+    boolean inListener = KafkaUtils.getConsumerGroupId() != null;
+    Duration limit = Duration.ofMillis(properties.getShutdownTimeout());
+    if (!inListener && !Uninterruptibles.awaitUninterruptibly(ended, limit)) {
+      LOG.warn("The listener {} is still at work, and stops when it returns", getListenerId());
+    }
+  }
+
+  @Override
+  public void stop(Runnable callback) {
+    var unused = closeAll().whenComplete((done, failure) -> callback.run());
+  }
+
+  private synchronized CompletableFuture<?> closeAll() {
+    for (GuardedConsumer consumer : running) {
+      stopped = CompletableFuture.allOf(stopped, consumer.closeAsync());
+    }
     running.clear();
+    return stopped;
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.ObjectProvider;
@@ -87,6 +88,9 @@ public final class HttpClientGuards {
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass(RestClient.class)
   static class Blocking {
+    /** The field in which templates, builders and wrappers all keep their factory. */
+    private static final String FACTORY = "requestFactory";
+
     @Bean
     static BeanPostProcessor pmeshRestClients(ObjectProvider<Routes> routes) {
       return new BeanPostProcessor() {
@@ -95,24 +99,37 @@ public final class HttpClientGuards {
         @Override
         public Object postProcessAfterInitialization(Object bean, String name) {
           if (bean instanceof RestClient.Builder builder) {
-            builder.requestFactory(requests(routes.getObject(), null));
+            guard(builder, builder::requestFactory, routes.getObject());
           } else if (bean instanceof RestTemplate template) {
-            template.setRequestFactory(
-                requests(routes.getObject(), readTimeout(template.getRequestFactory())));
+            guard(template, template::setRequestFactory, routes.getObject());
           }
           return bean;
         }
       };
     }
 
-    /** All of Spring's factories keep it in a field of this name, and none has a getter. */
-    private static @Nullable Duration readTimeout(ClientHttpRequestFactory factory) {
+    /** Replaces the factory that connects. Wrappers around it, as for buffering, stay. */
+    private static void guard(
+        Object holder, Consumer<ClientHttpRequestFactory> replace, Routes routes) {
+      Object factory = field(holder, FACTORY);
       if (factory instanceof AbstractClientHttpRequestFactoryWrapper wrapper) {
-        return readTimeout(wrapper.getDelegate());
+        guard(
+            wrapper,
+            guarded -> new DirectFieldAccessor(wrapper).setPropertyValue(FACTORY, guarded),
+            routes);
+      } else {
+        replace.accept(requests(routes, factory == null ? null : readTimeout(factory)));
       }
-      var fields = new DirectFieldAccessor(factory);
-      Object limit =
-          fields.isReadableProperty("readTimeout") ? fields.getPropertyValue("readTimeout") : null;
+    }
+
+    private static @Nullable Object field(Object holder, String name) {
+      var fields = new DirectFieldAccessor(holder);
+      return fields.isReadableProperty(name) ? fields.getPropertyValue(name) : null;
+    }
+
+    /** All of Spring's factories keep it in a field of this name, and none has a getter. */
+    private static @Nullable Duration readTimeout(Object factory) {
+      Object limit = field(factory, "readTimeout");
       if (limit instanceof Number millis) {
         return millis.longValue() > 0 ? Duration.ofMillis(millis.longValue()) : null;
       }

@@ -4,16 +4,21 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.http.MeshFilter;
 import jakarta.servlet.DispatcherType;
 import java.util.EnumSet;
+import org.springframework.beans.BeanWrapperImpl;
+import org.springframework.beans.factory.DisposableBean;
 import org.springframework.beans.factory.config.BeanFactoryPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
 import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.boot.web.server.ConfigurableWebServerFactory;
 import org.springframework.boot.web.server.Ssl;
+import org.springframework.boot.web.server.WebServer;
 import org.springframework.boot.web.server.WebServerFactoryCustomizer;
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
+import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Lazy;
 import org.springframework.core.Ordered;
 import org.springframework.core.PriorityOrdered;
 import org.springframework.core.env.Environment;
@@ -41,6 +46,23 @@ public final class WebGuards {
       First(MeshFilter filter) {
         super(filter);
       }
+    }
+
+    /**
+     * Boot destroys the server after all beans, and only then does Tomcat save or end its sessions.
+     * This bean depends on the enforcer, and so does that while the enforcer is still open.
+     */
+    @Bean
+    @Lazy(false)
+    DisposableBean pmeshServerEndsFirst(Enforcer enforcer, ApplicationContext context) {
+      return () -> {
+        // Boot 3 and 4 have the context's type in different packages.
+        var properties = new BeanWrapperImpl(context);
+        if (properties.isReadableProperty("webServer")
+            && properties.getPropertyValue("webServer") instanceof WebServer server) {
+          server.destroy();
+        }
+      };
     }
 
     @Bean

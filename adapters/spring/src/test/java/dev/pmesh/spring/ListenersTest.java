@@ -14,7 +14,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -27,20 +32,29 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Import;
+import org.springframework.kafka.KafkaException;
 import org.springframework.kafka.annotation.EnableKafka;
 import org.springframework.kafka.annotation.KafkaListener;
+import org.springframework.kafka.config.KafkaListenerEndpointRegistry;
 import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.core.DefaultKafkaConsumerFactory;
+import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.core.ProducerFactory;
+import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.kafka.support.KafkaHeaders;
 import org.springframework.kafka.support.serializer.ErrorHandlingDeserializer;
 import org.springframework.kafka.support.serializer.ParseStringDeserializer;
 import org.springframework.messaging.handler.annotation.Header;
+import org.springframework.scheduling.annotation.Async;
+import org.springframework.scheduling.annotation.EnableAsync;
 
 /** Listeners as Spring's manual writes them, on a real broker. */
 class ListenersTest {
@@ -106,6 +120,74 @@ class ListenersTest {
     }
   }
 
+  /** Listeners that stop their container, die, or do not return. */
+  @EnableAutoConfiguration
+  static class Troubled {
+    final CountDownLatch inside = new CountDownLatch(2);
+    final CountDownLatch stopped = new CountDownLatch(2);
+    final CountDownLatch stuck = new CountDownLatch(1);
+    final CountDownLatch released = new CountDownLatch(1);
+    final Map<Integer, Thread> readers = new ConcurrentHashMap<>();
+    final AtomicInteger calls = new AtomicInteger();
+    @Autowired ObjectProvider<KafkaListenerEndpointRegistry> registry;
+
+    MessageListenerContainer container(String id) {
+      return registry.getObject().getListenerContainer(id);
+    }
+
+    @KafkaListener(id = "stops", topics = "t-pair", concurrency = "2", autoStartup = "false")
+    void stops(ConsumerRecord<String, String> record) throws InterruptedException {
+      if (!record.value().equals("down")) {
+        readers.put(record.partition(), Thread.currentThread());
+        return;
+      }
+      inside.countDown();
+      inside.await();
+      container("stops").stop();
+      stopped.countDown();
+    }
+
+    @KafkaListener(id = "dies", topics = "t-scores", autoStartup = "false")
+    void dies(String score) {
+      if (calls.incrementAndGet() == 1) {
+        throw new StackOverflowError();
+      }
+    }
+
+    @KafkaListener(id = "sticks", topics = "t-scores", autoStartup = "false")
+    void sticks(String score) throws InterruptedException {
+      stuck.countDown();
+      released.await();
+    }
+  }
+
+  @EnableAutoConfiguration
+  @EnableAsync
+  @Import(Copier.class)
+  static class Copies {
+    @Autowired Copier copier;
+
+    @KafkaListener(topics = "t-scores", groupId = "copies")
+    void score(String score) {
+      copier.copy(score);
+    }
+  }
+
+  static class Copier {
+    static final CountDownLatch failed = new CountDownLatch(1);
+    @Autowired KafkaTemplate<Object, Object> template;
+
+    @Async
+    void copy(String score) {
+      try {
+        var unused = template.send("t-copies", score);
+      } catch (KafkaException atOnce) {
+        failed.countDown();
+        throw atOnce;
+      }
+    }
+  }
+
   @BeforeAll
   static void start(@TempDir Path dir) {
     broker = LocalKafka.start(dir, 1, mesh::credentials);
@@ -113,7 +195,8 @@ class ListenersTest {
         Brokers.connect(mesh.credentials(Role.OPERATOR, "test"), broker.bootstrap())) {
       admin.awaitReady(1, PATIENCE);
       admin.applyAcls(mesh.policy());
-      admin.createTopics(Map.of("t-ages", 1, "t-scores", 1, "t-failed", 1, "t-payments", 1));
+      admin.createTopics(
+          Map.of("t-ages", 1, "t-scores", 1, "t-failed", 1, "t-payments", 1, "t-pair", 2));
     }
     app = run(Application.class);
     send("t-scores", "ann", "7");
@@ -212,12 +295,103 @@ class ListenersTest {
     }
   }
 
+  @Test
+  void anAsyncSendThatFailsAtOnceBringsItsInputAgain() {
+    List<String> copies = new CopyOnWriteArrayList<>();
+    try (var copying = run(Copies.class, "spring.kafka.producer.properties.max.block.ms=100");
+        Brokers admin =
+            Brokers.connect(mesh.credentials(Role.OPERATOR, "test"), broker.bootstrap())) {
+      awaitZero(Copier.failed);
+      admin.createTopics(Map.of("t-copies", 1));
+      try (var reader =
+          app.getBean(GuardedKafka.class)
+              .consumer("copy-reader", new StringDeserializer(), new StringDeserializer())
+              .topics("t-copies")
+              .start(record -> copies.add(record.value()))) {
+        await().atMost(PATIENCE).until(() -> copies.contains("7"));
+      }
+    }
+  }
+
+  @Test
+  void twoListenerThreadsCanStopTheirContainerAtOnce() {
+    var troubled = run(Troubled.class);
+    Troubled listeners = troubled.getBean(Troubled.class);
+    MessageListenerContainer container = listeners.container("stops");
+    // Were a listener to wait for its own thread, only this would end the wait.
+    container.getContainerProperties().setShutdownTimeout(PATIENCE.multipliedBy(2).toMillis());
+    container.start();
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> {
+              sendToBoth("up");
+              return Set.copyOf(listeners.readers.values()).size() == 2;
+            });
+    sendToBoth("down");
+    awaitZero(listeners.stopped);
+    assertThat(container.isRunning()).isFalse();
+    // After a deadlock this would hang too.
+    troubled.close();
+  }
+
+  @Test
+  void aContainerWhoseConsumerDiedStartsAgain() {
+    try (var troubled = run(Troubled.class)) {
+      Troubled listeners = troubled.getBean(Troubled.class);
+      MessageListenerContainer container = listeners.container("dies");
+      container.start();
+      await().atMost(PATIENCE).until(() -> !container.isRunning());
+      container.start();
+      await().atMost(PATIENCE).until(() -> listeners.calls.get() > 1);
+    }
+  }
+
+  /** As when a listener calls {@code System.exit}, which waits for the context to close. */
+  @Test
+  void aListenerThatDoesNotReturnDelaysAStopOnlyUntilItsTimeout() {
+    try (var troubled = run(Troubled.class)) {
+      Troubled listeners = troubled.getBean(Troubled.class);
+      MessageListenerContainer container = listeners.container("sticks");
+      container.getContainerProperties().setShutdownTimeout(100);
+      container.start();
+      CountDownLatch ended = new CountDownLatch(1);
+      try {
+        awaitZero(listeners.stuck);
+        assertThat(
+                CompletableFuture.runAsync(
+                    () -> {
+                      container.stop();
+                      container.stop(ended::countDown);
+                    }))
+            .succeedsWithin(PATIENCE);
+        assertThat(ended.getCount()).isOne();
+      } finally {
+        listeners.released.countDown();
+      }
+      awaitZero(ended);
+    }
+  }
+
+  private static void awaitZero(CountDownLatch latch) {
+    await().atMost(PATIENCE).until(() -> latch.getCount() == 0);
+  }
+
+  private static void sendToBoth(String value) {
+    send(new ProducerRecord<>("t-pair", 0, null, value));
+    send(new ProducerRecord<>("t-pair", 1, null, value));
+  }
+
   private static void send(String topic, String key, String value) {
+    send(new ProducerRecord<>(topic, key, value));
+  }
+
+  private static void send(ProducerRecord<String, String> record) {
     try (Scope request = mesh.enforcer("profiles").enter("job");
         var producer =
             app.getBean(GuardedKafka.class)
                 .producer(new StringSerializer(), new StringSerializer())) {
-      var unused = producer.send(new ProducerRecord<>(topic, key, value));
+      var unused = producer.send(record);
     }
   }
 }

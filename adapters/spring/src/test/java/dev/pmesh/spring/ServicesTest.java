@@ -15,6 +15,7 @@ import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.testkit.TestMesh;
 import jakarta.servlet.Filter;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
@@ -49,6 +51,9 @@ import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Import;
 import org.springframework.core.Ordered;
 import org.springframework.http.ResponseEntity;
+import org.springframework.http.client.BufferingClientHttpRequestFactory;
+import org.springframework.http.client.ClientHttpRequestExecution;
+import org.springframework.http.client.ClientHttpResponse;
 import org.springframework.http.client.SimpleClientHttpRequestFactory;
 import org.springframework.scheduling.annotation.Async;
 import org.springframework.scheduling.annotation.EnableAsync;
@@ -93,6 +98,32 @@ class ServicesTest {
       var factory = new SimpleClientHttpRequestFactory();
       factory.setReadTimeout(200);
       return new RestTemplate(factory);
+    }
+
+    @Bean
+    RestTemplate logged() {
+      var template =
+          new RestTemplate(
+              new BufferingClientHttpRequestFactory(new SimpleClientHttpRequestFactory()));
+      template.getInterceptors().add(Application::readReply);
+      return template;
+    }
+
+    /** No candidate for injection, so that Boot still makes its own. */
+    @Bean(autowireCandidate = false)
+    RestClient.Builder loggedBuilder() {
+      return RestClient.builder()
+          .requestFactory(
+              new BufferingClientHttpRequestFactory(new SimpleClientHttpRequestFactory()))
+          .requestInterceptor(Application::readReply);
+    }
+
+    private static ClientHttpResponse readReply(
+        org.springframework.http.HttpRequest request, byte[] body, ClientHttpRequestExecution next)
+        throws IOException {
+      ClientHttpResponse reply = next.execute(request, body);
+      reply.getBody().transferTo(OutputStream.nullOutputStream());
+      return reply;
     }
 
     @Bean
@@ -252,6 +283,23 @@ class ServicesTest {
       assertThat(template.getForObject(profiles + "/name", String.class)).isEqualTo("Ann");
       assertThatThrownBy(() -> template.getForObject(profiles + "/faith", String.class))
           .isInstanceOf(BlockedException.class);
+    }
+  }
+
+  @Test
+  @SuppressWarnings("removal")
+  void aClientKeepsTheWrappersOfItsFactory() {
+    RestTemplate template = ads.getBean("logged", RestTemplate.class);
+    RestClient client = ads.getBean("loggedBuilder", RestClient.Builder.class).build();
+    for (UnaryOperator<String> get :
+        List.<UnaryOperator<String>>of(
+            url -> template.getForObject(url, String.class),
+            url -> client.get().uri(url).retrieve().body(String.class))) {
+      try (Scope request = mesh.enforcer("ads").enter("job")) {
+        assertThat(get.apply(profiles + "/name")).isEqualTo("Ann");
+        assertThatThrownBy(() -> get.apply(profiles + "/faith"))
+            .isInstanceOf(BlockedException.class);
+      }
     }
   }
 
