@@ -24,9 +24,13 @@ public final class Callers {
   private static final List<String> REFLECTION =
       List.of("java.lang.invoke.", "java.lang.reflect.", "jdk.internal.reflect.");
 
-  /** These report to their build on the test's thread, through standard output. */
-  private static final List<String> TEST_RUNNERS =
-      List.of("org.apache.maven.surefire.", "org.junit.");
+  /**
+   * What these do is not the work of the code that launched them. Test runners report to their
+   * build on the test's thread, and Boot starts its servers below the application's {@code main}.
+   */
+  private static final List<String> LAUNCHED =
+      List.of(
+          "org.apache.maven.surefire.", "org.junit.", "org.springframework.boot.SpringApplication");
 
   private static final long JUST_LOADED_NANOS = 200_000_000;
 
@@ -42,7 +46,7 @@ public final class Callers {
     return walk(
         frames ->
             frames
-                .takeWhile(frame -> !Author.isIn(frame.getDeclaringClass(), TEST_RUNNERS))
+                .takeWhile(frame -> !Author.isIn(frame.getDeclaringClass(), LAUNCHED))
                 .anyMatch(
                     frame ->
                         author(frame) == Author.APPLICATION
