@@ -13,6 +13,6 @@ for a fixed new key under a secret condition, and for a key computed from the ro
 would close its table. A key that the program itself computes is [K19](K19.md).
 
 **Cost.** One such write with a secret input closes the table to those who may not see it, until it is corrected. The rule does not ask which
-assignment reads the column, so `SET id = ?, n = n + 1` counts too. The two-world test still undoes secret moves, since its programs also choose keys.
+assignment reads the column, so `SET id = ?, n = n + 1` counts too, unless [the key stays](same-key-update-closes-table.md). The two-world test still undoes secret moves, since its programs also choose keys.
 
 **Test.** `IndirectLabelsTest.secretMoveOfARowLabelsTheKeysThatItDidNotChoose` (all five cases failed without the fix) and `moveThatReadsNoSecretLeavesOtherKeysOpen`.

@@ -29,6 +29,7 @@ class IndirectLabelsTest extends OnDatabase {
       strings = {
         "UPDATE notes SET id = (SELECT 10 + (faith = 'quaker')::int FROM members WHERE id = 1) WHERE id = 1",
         "UPDATE notes SET id = 10 WHERE id = 1 AND (SELECT faith <> 'quaker' FROM members WHERE id = 1)",
+        "INSERT INTO notes (id, n) VALUES (2, 10) ON CONFLICT (id) DO UPDATE SET id = excluded.n WHERE notes.n = 0",
         "UPDATE notes SET id = 10 + n WHERE id = 2",
         "UPDATE notes SET id = 10 WHERE id = 2 AND n = 0",
         "INSERT INTO notes (id) VALUES (2) ON CONFLICT (id) DO UPDATE SET id = 10 + notes.n"
@@ -48,6 +49,55 @@ class IndirectLabelsTest extends OnDatabase {
         "INSERT INTO notes (id) VALUES (2) ON CONFLICT (id) DO UPDATE SET id = excluded.id, n = excluded.n");
     assertThat(site.ask("ads", "SELECT id FROM notes WHERE id IN (5, 10)").rows())
         .containsExactly("5");
+  }
+
+  @Test
+  void keyThatIsSetToItselfIsNoMove() throws SQLException {
+    site.write("INSERT INTO notes (id, n) VALUES (2, 1)", "religion");
+    String versioned = "UPDATE notes SET id = ?, n = n + 1 WHERE id = ? AND n = 1";
+    site.ask("app", versioned, 2L, 2L);
+    site.write("UPDATE notes SET id = 2, n = 3 WHERE id = 2 AND n = 2");
+    site.write(
+        "INSERT INTO notes (id) VALUES (2) ON CONFLICT (id) DO UPDATE SET id = excluded.id, n = notes.n + 1");
+    assertThat(site.admin("SELECT n FROM notes WHERE id = 2")).containsExactly("4");
+    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id IN (1, 10)").rows())
+        .containsExactly("1");
+    site.ask("app", versioned, 10L, 2L);
+    assertThat(site.labelOf("notes", 10)).contains("religion");
+  }
+
+  @Test
+  void moveByASecretKeyColumnLabelsTheKeysThatItDidNotChoose() throws SQLException {
+    site.create("CREATE TABLE t_seats (id int, faith text, PRIMARY KEY (id, faith))");
+    site.write("INSERT INTO t_seats VALUES (1, 'quaker')");
+    site.mesh.apply(Site.POLICY + "  t_seats: []\n  t_seats.faith: [religion]\n");
+    site.write("UPDATE t_seats SET id = id + 1 WHERE id = 1");
+    assertThat(site.labelOf("t_seats", 20)).isEmpty();
+    site.write("UPDATE t_seats SET id = CASE faith WHEN 'quaker' THEN 10 ELSE 20 END WHERE id = 2");
+    assertThat(site.labelOf("t_seats", 20)).contains("religion");
+  }
+
+  @Test
+  void batchWithControlsIsWholeUnderTheDriversSavepoints() throws SQLException {
+    String insert = "INSERT INTO ads_picks (id) VALUES ";
+    try (GuardedDataSource source = autosaving(false);
+        Scope zone = site.enter("app");
+        Connection app = source.getConnection();
+        Statement batch = app.createStatement()) {
+      app.setAutoCommit(false);
+      for (String entry : List.of(insert + "(1)", insert + "(1)", "COMMIT")) {
+        batch.addBatch(entry);
+      }
+      assertFails("23505", batch::executeBatch);
+      assertFails("25P02", app::commit);
+      for (String entry : List.of(insert + "(2)", "SAVEPOINT a", insert + "(3)")) {
+        batch.addBatch(entry);
+      }
+      batch.executeBatch();
+      Site.run(app, "ROLLBACK TO a");
+      app.commit();
+    }
+    assertThat(site.admin("SELECT id FROM ads_picks")).containsExactly("2");
   }
 
   @Test

@@ -32,6 +32,8 @@ class PureFunctionsTest extends OnDatabase {
           SQL.formatted("SELECT public.by_default()"),
           SQL.formatted("SELECT public.other_name('TABLE public.members', false, true, '')::text"),
           SQL.formatted("SELECT max(most_common_vals::text) FROM pg_stats"),
+          PL.formatted(
+              "BEGIN FOR i IN 1..1 LOOP SELECT faith INTO x FROM abs(1) loop, public.members; END LOOP; RETURN x;"),
           PL.formatted("BEGIN x := faith FROM public.members WHERE id = m; RETURN x;"),
           PL.formatted("BEGIN EXECUTE 'SELECT max(faith) FROM mem' || 'bers' INTO x; RETURN x;"));
 
@@ -39,6 +41,8 @@ class PureFunctionsTest extends OnDatabase {
   private static final List<String> PURE =
       List.of(
           "RETURN (m + 1)::text",
+          PL.formatted(
+              "BEGIN FOR x IN SELECT * FROM abs(m + 1) LOOP RAISE DEBUG 'at %', m; END LOOP; RETURN x;"),
           "RETURN (SELECT max(g)::text FROM generate_series(m, 2) g)",
           SQL.formatted("SELECT trim(BOTH ' ' FROM substring(' ' || public.twice(m) FROM m))"),
           SQL.formatted(

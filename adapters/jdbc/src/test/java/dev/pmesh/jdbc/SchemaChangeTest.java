@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -184,13 +185,37 @@ class SchemaChangeTest extends OnDatabase {
   }
 
   @Test
-  void oldSnapshotDoesNotBringBackAViewsFormerDefinition() throws SQLException {
+  void anothersWaitForAViewDoesNotHoldUpTheTransactionThatAMigrationWaitsFor() throws Exception {
+    site.admin("CREATE VIEW public.t_ids AS SELECT id FROM public.notes");
+    Connection app = site.connection("app");
+    app.setAutoCommit(false);
+    site.write("SELECT count(*) FROM notes");
+    Future<?> migration = site.waiting(() -> site.admin("ALTER TABLE notes ALTER n SET DEFAULT 1"));
+    Future<List<String>> other =
+        site.inBackground(
+            () -> {
+              try (Scope zone = site.enter("app");
+                  Connection second = site.source("app").getConnection()) {
+                second.setAutoCommit(false);
+                return Site.run(second, "SELECT count(*) FROM t_ids");
+              }
+            });
+    Site.patiently().until(() -> site.admin("SELECT 1 FROM pg_locks WHERE NOT granted").size() > 1);
+    assertThat(site.write("SELECT count(*) FROM ads_picks").rows()).containsExactly("0");
+    app.rollback();
+    migration.get();
+    assertThat(other.get()).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE OR REPLACE", "DROP VIEW public.t_one; CREATE"})
+  void oldSnapshotDoesNotBringBackAViewsFormerDefinition(String change) throws SQLException {
     site.admin("CREATE VIEW public.t_one AS SELECT 1 AS n");
     Connection app = site.connection("app");
     app.setAutoCommit(false);
     app.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
     site.write("SELECT count(*) FROM notes");
-    site.admin("CREATE OR REPLACE VIEW public.t_one AS SELECT 2 AS n");
+    site.admin(change + " VIEW public.t_one AS SELECT 2 AS n");
     try (Scope zone = site.enter("app");
         Connection other = site.source("app").getConnection()) {
       Site.run(other, "SELECT count(*) FROM notes");

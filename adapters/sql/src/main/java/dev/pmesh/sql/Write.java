@@ -1,6 +1,8 @@
 package dev.pmesh.sql;
 
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an INSERT, UPDATE or DELETE changes.
@@ -8,6 +10,8 @@ import java.util.List;
  * @param alias the quoted name by which the statement knows the table
  * @param columns those that are given values
  * @param changesKey whether a SET clause assigns a primary-key column
+ * @param newKey the literal or parameter that SET gives each such column, or null if it computes
+ *     one. An upsert on the key leaves out those that get their own {@code excluded} value.
  * @param conflictOnKey whether only the primary key can decide ON CONFLICT
  * @param conflictFilter whether DO UPDATE has a WHERE clause
  * @param returning whether the statement has a RETURNING list of its own
@@ -19,6 +23,7 @@ public record Write(
     String alias,
     List<String> columns,
     boolean changesKey,
+    @Nullable Map<String, Sql> newKey,
     OnConflict onConflict,
     boolean conflictOnKey,
     boolean conflictFilter,

@@ -10,11 +10,14 @@ import dev.pmesh.sql.Write;
 import dev.pmesh.sql.Write.OnConflict;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Template;
+import dev.pmesh.sql.syntax.Token;
 import dev.pmesh.sql.syntax.Tokens;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
@@ -31,7 +34,10 @@ final class Writes {
   private final Tokens tokens;
   private final Scope outer;
   private final Set<String> written = new LinkedHashSet<>();
+  private final Map<String, Sql> newKey = new HashMap<>();
   private boolean changesKey;
+  private boolean computesKey;
+  private boolean onKey;
   private boolean conflictFilter;
   private List<String> outputs = List.of();
 
@@ -86,6 +92,7 @@ final class Writes {
         use.alias,
         List.copyOf(written),
         changesKey,
+        computesKey ? null : Map.copyOf(newKey),
         OnConflict.FAIL,
         false,
         false,
@@ -99,7 +106,6 @@ final class Writes {
     InsertedRows rows = InsertedRows.bind(queries, outer, target, conflict);
     written.addAll(rows.columns());
     OnConflict action = OnConflict.FAIL;
-    boolean onKey = false;
     Scope scope = outer;
     if (conflict < tokens.size()) {
       // ON CONFLICT and RETURNING both read the table.
@@ -126,6 +132,7 @@ final class Writes {
         Sql.quote(target.alias()),
         List.copyOf(written),
         changesKey,
+        computesKey ? null : Map.copyOf(newKey),
         action,
         onKey,
         conflictFilter,
@@ -233,7 +240,10 @@ final class Writes {
       Span value = new Span(tokens.expect(equals, "="), assignment.to());
       queries.expressions.bind(expression(value), scope, Clause.SET);
       written.addAll(columns);
-      changesKey |= !Collections.disjoint(columns, target.table().primaryKey());
+      if (!Collections.disjoint(columns, target.table().primaryKey())) {
+        changesKey = true;
+        computesKey |= equals != at + 1 || !noteNewKey(columns.get(0), value);
+      }
     }
     template.append(
         span.to() - 1,
@@ -242,6 +252,24 @@ final class Writes {
                 .updated()
                 .forEach(
                     extra -> out.add(", " + Sql.quote(extra.column()) + " = ").add(extra.value())));
+  }
+
+  /** Gives false if the value is computed. */
+  private boolean noteNewKey(String column, Span value) {
+    int at = value.from();
+    Token token = tokens.get(at);
+    boolean alone = at + 1 == value.to();
+    if (alone && token.type() == Token.Type.PARAMETER) {
+      newKey.put(column, Sql.of("?", Integer.parseInt(token.text())));
+    } else if (alone && (token.type() == Token.Type.NUMBER || token.isText())) {
+      newKey.put(column, Sql.of(token.sql()));
+    } else {
+      return onKey
+          && at + 3 == value.to()
+          && tokens.is(at, EXCLUDED, ".")
+          && tokens.get(at + 2).text().equals(column);
+    }
+    return true;
   }
 
   private void subscript(Span span, Scope scope) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Statements that take effect together or not at all. */
 final class Batch {
   private static final Set<String> CONTROLS =
-      Set.of("begin", "start", "commit", "end", "rollback", "abort");
+      Set.of("begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release");
 
   private final Session session;
   private final Runner runner;
@@ -76,6 +76,13 @@ final class Batch {
       }
     }
     session.transaction().forgetIfOver();
+    // A savepoint around the batch would not outlast such entries, or they would not outlast it.
+    return texts.stream().anyMatch(Batch::mayControl)
+        ? session.transaction().unsaved(this::together)
+        : together();
+  }
+
+  private long[] together() throws SQLException {
     if (controlsItsTransaction()) {
       return oneByOne();
     }

@@ -42,11 +42,11 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
    * @param rows the labels of the statement's inputs
    */
   void label(RowLabels rows, Parameters parameters) throws SQLException {
-    boolean moves = movesByWhatItReads();
+    Policy policy = session.readers().gate().policy();
+    boolean moves = mayMove(parameters) && readsMoreThanALookup(policy);
     if (!chooses() && !moves) {
       return;
     }
-    Policy policy = session.readers().gate().policy();
     Table table = plan.table();
     Label grounds =
         moves ? grounds(policy, rows).join(ofOwnRows(policy, rows)) : grounds(policy, rows);
@@ -93,12 +93,44 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
             && (plan.write().conflictFilter() || plan.footprint().inputs().size() > 1));
   }
 
-  /** Whether more than the caller's values and a row's key can decide if it moves, and where to. */
-  private boolean movesByWhatItReads() {
-    return plan.write().changesKey()
-        && (plan.footprint().inputs().size() > 1
-            || !plan.footprint().views().isEmpty()
-            || !plan.table().relation().primaryKey().containsAll(readBeforeWriting()));
+  /** Not if each key column is set to the value that the row must have already. */
+  private boolean mayMove(Parameters parameters) {
+    Map<String, Sql> newKey = plan.write().newKey();
+    return newKey == null
+        || !newKey.entrySet().stream()
+            .allMatch(k -> isFixedTo(k.getKey(), k.getValue(), parameters));
+  }
+
+  private boolean isFixedTo(String column, Sql value, Parameters parameters) {
+    KeyRange range = range();
+    for (KeyRange.Bound bound : range == null ? List.<KeyRange.Bound>of() : range.bounds()) {
+      if (bound.column().equals(column) && hasOneValue(bound)) {
+        Sql fixed = ((KeyRange.OneOf) bound.values()).values().get(0);
+        return fixed.text().equals(value.text())
+            && (value.parameters().isEmpty()
+                || parameters.areSame(fixed.parameters().get(0), value.parameters().get(0)));
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Whether it reads what a lookup of a key that it left free has no label for. That may use only
+   * the first key column, and so lack the sources of the others.
+   */
+  private boolean readsMoreThanALookup(Policy policy) throws SQLException {
+    Table table = plan.table();
+    List<String> key = table.relation().primaryKey();
+    List<String> read = readBeforeWriting();
+    if (plan.footprint().inputs().size() > 1
+        || !plan.footprint().views().isEmpty()
+        || !key.containsAll(read)) {
+      return true;
+    }
+    Label ofLookup = table.source(policy, read.stream().filter(key.get(0)::equals).toList());
+    return !ofLookup
+        .join(table.source(policy).orElse(Label.PUBLIC))
+        .covers(table.source(policy, read));
   }
 
   /** What a move learns from the rows that it meets. */

@@ -16,9 +16,12 @@ import java.sql.Clob;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.time.temporal.Temporal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.ByteStreamWriter;
@@ -136,6 +139,19 @@ final class Parameters {
   @Nullable Object plain(int number) {
     Value value = find(number);
     return value == null ? null : value.plain;
+  }
+
+  /** Whether two parameters are known to have one value. */
+  boolean areSame(int first, int second) {
+    Value a = find(first);
+    Value b = find(second);
+    return a != null
+        && b != null
+        && a.type != null
+        && a.type.equals(b.type)
+        && Stream.of(Number.class, String.class, UUID.class, Temporal.class, byte[].class)
+            .anyMatch(whole -> whole.isInstance(a.plain))
+        && Objects.deepEquals(a.plain, b.plain);
   }
 
   /** No less than the driver sends for some of them, if they are of a key's type. */

@@ -93,12 +93,14 @@ final class Session {
 
   /** For the guard's own statements: this connection if it is free for them, or else a spare. */
   Access access() throws SQLException {
-    boolean free =
-        !guard.isStandby()
-            && !physical.isClosed()
-            && transaction.isAbsent()
-            && !physical.isReadOnly();
-    return (free ? Access.on(physical) : database().spare()).within(runner.timeoutSeconds);
+    return (isFree() ? Access.on(physical) : database().spare()).within(runner.timeoutSeconds);
+  }
+
+  private boolean isFree() throws SQLException {
+    return !guard.isStandby()
+        && !physical.isClosed()
+        && transaction.isAbsent()
+        && !physical.isReadOnly();
   }
 
   /** For the guard's own statements that belong to the present transaction. */
@@ -343,8 +345,18 @@ final class Session {
   }
 
   private Access forLookups() throws SQLException {
-    boolean open = !guard.isStandby() && !transaction.isUntouched() && !transaction.hasFailed();
-    return open ? access().beside(own()) : access();
+    if (guard.isStandby() || physical.isClosed() || transaction.hasFailed() || isFree()) {
+      return access();
+    }
+    // Also before it begins: a wait on the spare connection would hold up all other transactions.
+    return access()
+        .beside(
+            new Access() {
+              @Override
+              public <T> T call(Task<T> task) throws SQLException {
+                return transaction.beforeItBegins(() -> task.run(physical));
+              }
+            });
   }
 
   /** Call before the server reads these values, which runs the checks of their types. */

@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
@@ -116,13 +117,14 @@ final class Transaction {
   }
 
   /** Does work outside the transaction, if that has not begun. Otherwise it is a part of it. */
-  void beforeItBegins(Work<?> work) throws SQLException {
+  @CanIgnoreReturnValue
+  <T> T beforeItBegins(Work<T> work) throws SQLException {
     boolean due = isUntouched() && !physical.getAutoCommit();
     if (due) {
       physical.setAutoCommit(true);
     }
     try {
-      work.run();
+      return work.run();
     } finally {
       if (due && !physical.isClosed()) {
         physical.setAutoCommit(false);
@@ -260,7 +262,7 @@ final class Transaction {
       }
     }
     if (!guards && !hasFailed() && driver.getAutosave() == AutoSave.ALWAYS) {
-      return savedAsOne(work);
+      return unsaved(() -> savedAsOne(work));
     }
     boolean done = false;
     try {
@@ -274,27 +276,33 @@ final class Transaction {
     }
   }
 
+  /** Runs work without the driver's savepoints, so that a failure fails the transaction. */
+  <T> T unsaved(Work<T> work) throws SQLException {
+    AutoSave setting = driver.getAutosave();
+    driver.setAutosave(setting == AutoSave.ALWAYS ? AutoSave.NEVER : setting);
+    try {
+      return work.run();
+    } finally {
+      driver.setAutosave(setting);
+    }
+  }
+
   /** Stands in for the driver's savepoints, which would undo only the work's last statement. */
   private <T> T savedAsOne(Work<T> work) throws SQLException {
-    driver.setAutosave(AutoSave.NEVER);
+    Queries.run(physical, "SAVEPOINT pmesh_work");
+    T result;
     try {
-      Queries.run(physical, "SAVEPOINT pmesh_work");
-      T result;
+      result = atomically(work);
+    } catch (SQLException | RuntimeException e) {
       try {
-        result = atomically(work);
-      } catch (SQLException | RuntimeException e) {
-        try {
-          Queries.run(physical, "ROLLBACK TO pmesh_work; RELEASE pmesh_work");
-        } catch (SQLException staysFailed) {
-          e.addSuppressed(staysFailed);
-        }
-        throw e;
+        Queries.run(physical, "ROLLBACK TO pmesh_work; RELEASE pmesh_work");
+      } catch (SQLException staysFailed) {
+        e.addSuppressed(staysFailed);
       }
-      Queries.run(physical, "RELEASE pmesh_work");
-      return result;
-    } finally {
-      driver.setAutosave(AutoSave.ALWAYS);
+      throw e;
     }
+    Queries.run(physical, "RELEASE pmesh_work");
+    return result;
   }
 
   /** Leaves the caller only the choice between rolling back wholly and to a savepoint. */

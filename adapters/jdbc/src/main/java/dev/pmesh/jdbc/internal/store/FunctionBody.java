@@ -79,11 +79,19 @@ final class FunctionBody {
    */
   private void findRelations(Tokens tokens, int from, int to, boolean item) {
     boolean inFrom = item;
+    boolean loopIsDue = false;
     boolean arguments = TAKE_FROM.contains(keyword(tokens, from - 2));
     for (int at = from; at < to; at = tokens.partner(at) + 1) {
       String word = keyword(tokens, at);
       if (tokens.partner(at) > at) {
         findRelations(tokens, at + 1, tokens.partner(at), item);
+        item = false;
+      } else if (word.equals("for") && tokens.is(at + 2, "in")) {
+        loopIsDue = true;
+      } else if (loopIsDue && word.equals("loop")) {
+        // Anywhere else this word may be an alias.
+        loopIsDue = false;
+        inFrom = false;
         item = false;
       } else if (AFTER_FROM.contains(word)
           || (item && (word.equals("with") || tokens.is(at, "values", "(")))) {

@@ -18,13 +18,17 @@ import java.util.function.Consumer;
 public final class Schema {
   private static final String RELATION = Queries.resource(Schema.class, "relation.sql");
 
-  /** By the version of its rule, as a transaction's snapshot may show one that is replaced. */
+  /**
+   * By the version of its rule, as a transaction's snapshot may show one that is replaced. It may
+   * also show a dropped view, whose visibility is null.
+   */
   private static final String DEFINITIONS =
       """
       SELECT coalesce(jsonb_object_agg(r.oid || '/' || r.xmin, pg_get_viewdef(c.oid)), '{}')
       FROM pg_class c JOIN pg_rewrite r ON ev_class = c.oid AND rulename = '_RETURN'
       WHERE pmesh.at(NULL) = ? AND relname = ANY (?::name[]) AND relkind = 'v'
         AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = ?::name)
+        AND pg_table_is_visible(c.oid) IS NOT NULL
       """;
 
   private static final int MAX_TABLES = 30_000;
