@@ -9,11 +9,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
  * Traces PostgreSQL statements against a catalog. Thread-safe if the catalog is; caches nothing.
  */
 public final class Analyzer {
+  /** Starts that are only SQL's, and those that are only PL/pgSQL's. */
+  private static final Pattern ODD_START =
+      Pattern.compile("(\\(|table|assert|get|null|perform|raise|return)( |$)");
+
   private final Catalog catalog;
   private final Predicate<String> pure;
 
@@ -61,7 +66,7 @@ public final class Analyzer {
     }
     // PL/pgSQL parses a whole block first. After EXPLAIN it takes any start for SQL.
     String text = bare.toString().replace(": =", ":=");
-    boolean oddStart = text.startsWith("(") || text.startsWith("table ");
+    boolean oddStart = ODD_START.matcher(text).lookingAt();
     String block = "BEGIN RETURN; " + (oddStart ? "EXPLAIN " : "") + text + "; END";
     return "DO E'" + block.replace("\\", "\\\\").replace("'", "''") + "'";
   }

@@ -80,6 +80,8 @@ class AsPostgresTest extends OnEngine {
     ask("marketer", "INSERT INTO t_twice VALUES (1)");
     assertThat(psql("marketer", "COPY t_twice TO STDOUT")).isEqualTo("1\n");
     assertThat(psql("marketer", "COPY t_twice (twice) TO STDOUT")).isEqualTo("2\n");
+    String replies = answer("COPY t_twice (twice) TO STDOUT");
+    ExpectedFailure.of("engine-small-differences", () -> assertThat(replies).isEqualTo("EZ"));
   }
 
   @Test
@@ -104,6 +106,33 @@ class AsPostgresTest extends OnEngine {
     assertThat(answer("BEGIN; INSERT INTO t_typo VALUES (3); COMMIT; SELECT nothing FROM t_typo"))
         .isEqualTo("CCCEZ");
     assertThat(direct("SELECT n FROM public.t_typo")).containsExactly("3");
+  }
+
+  @Test
+  void typoAfterARollbackLeavesTheTransactionFailed() throws Exception {
+    try (RawClient client = new RawClient("marketer")) {
+      client.query("BEGIN; SELECT 1");
+      assertThat(client.types()).isEqualTo("CTDCZ");
+      client.query("ROLLBACK; SELECT 1 +");
+      assertThat(client.types()).isEqualTo("EZ");
+      // A transaction that has failed cannot be asked to parse anything.
+      client.query("ROLLBACK; SELECT 1 +");
+      String replies = client.types();
+      ExpectedFailure.of("engine-small-differences", () -> assertThat(replies).isEqualTo("EZ"));
+    }
+  }
+
+  @Test
+  void statementOfPlpgsqlIsATypo() throws Exception {
+    for (String word : List.of("RETURN", "NULL", "PERFORM 1", "RAISE")) {
+      assertThat(answer("SELECT 1; COMMIT; " + word)).as(word).isEqualTo("EZ");
+    }
+  }
+
+  @Test
+  void allIsDiscardedOnlyOutsideATransaction() throws Exception {
+    assertThat(answer("DISCARD ALL")).isEqualTo("CZ");
+    assertThat(answer("BEGIN; DISCARD ALL")).isEqualTo("CEZ");
   }
 
   @Test

@@ -85,6 +85,10 @@ class CrowdTest {
         assertThat(late.types()).isEqualTo("TDCZ");
       }
       assertThat(takesALargeMessage()).isFalse();
+      try (RawClient late = new RawClient("visitor")) {
+        late.query("SELECT '" + "x".repeat(8_000_000) + "'");
+        assertThat(late.read().body()).contains("53200");
+      }
       crowd.get(0).close();
       await().atMost(OnEngine.PATIENCE).until(Crowd::takesALargeMessage);
       return "turned down";

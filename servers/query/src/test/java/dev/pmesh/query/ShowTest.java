@@ -28,4 +28,17 @@ class ShowTest extends OnEngine {
     assertThat(psql("marketer", script).lines().filter(line -> !line.matches("[A-Z]+")))
         .containsExactly("5s", "serializable", "on", "repeatable read", "repeatable read", "off");
   }
+
+  @Test
+  void transactionKeepsItsIsolationAndASavepointItsModes() throws Exception {
+    String script =
+        """
+        BEGIN; SET default_transaction_isolation = 'serializable'; SHOW transaction_isolation;
+        SAVEPOINT a; SET TRANSACTION READ ONLY; SHOW transaction_read_only;
+        ROLLBACK TO a; SHOW transaction_read_only;
+        COMMIT; SHOW transaction_isolation;
+        """;
+    assertThat(psql("marketer", script).lines().filter(line -> !line.matches("[A-Z]+")))
+        .containsExactly("read committed", "on", "off", "serializable");
+  }
 }

@@ -83,6 +83,10 @@ record Command(
     return verb.equals("COMMIT") || verb.equals("END");
   }
 
+  boolean rollsBackWholly() {
+    return (verb.equals("ROLLBACK") || verb.equals("ABORT")) && tokens().size() <= 2;
+  }
+
   /** Whether it is just the word with which {@code QueryClient} ends a transaction. */
   boolean endsTransaction() {
     return (verb.equals("COMMIT") || verb.equals("ROLLBACK")) && tokens().size() == 1;

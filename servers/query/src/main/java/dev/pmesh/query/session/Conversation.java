@@ -180,6 +180,9 @@ final class Conversation {
     int at = tokens.skip(1, "prepare");
     if (tokens.is(0, "discard")) {
       tokens.expect(at, "all");
+      if (transaction.isExplicit()) {
+        throw new SQLException("DISCARD ALL cannot run inside a transaction block", "25001");
+      }
       settings.reset();
     }
     if (tokens.is(at, "all")) {

@@ -77,8 +77,10 @@ final class Settings {
   private final Map<String, String> ofTransaction = new HashMap<>();
   private final Map<String, String> reported = new HashMap<>();
 
-  /** The values at each savepoint of the transaction, the latest first. */
-  private final Deque<Map.Entry<String, Map<String, String>>> savepoints = new ArrayDeque<>();
+  private record Savepoint(String name, Map<String, String> values, Map<String, String> modes) {}
+
+  /** The latest first. */
+  private final Deque<Savepoint> savepoints = new ArrayDeque<>();
 
   private Map<String, String> committed = Map.of();
   private Map<String, String> atStartup = Map.of();
@@ -149,8 +151,13 @@ final class Settings {
   }
 
   String get(String name) throws SQLException {
-    String initial = name.equals(PRESENT_ISOLATION) ? get(ISOLATION) : setting(name).initial;
+    String initial = name.equals(PRESENT_ISOLATION) ? isolationAtStart() : setting(name).initial;
     return ofTransaction.getOrDefault(name, values.getOrDefault(name, initial));
+  }
+
+  /** A new default holds from the next transaction on. */
+  private String isolationAtStart() throws SQLException {
+    return committed.getOrDefault(ISOLATION, setting(ISOLATION).initial);
   }
 
   /** Notes the modes in BEGIN or SET TRANSACTION, once the warehouse has accepted them. */
@@ -177,7 +184,7 @@ final class Settings {
   }
 
   void noteSavepoint(String name) {
-    savepoints.push(Map.entry(name, Map.copyOf(values)));
+    savepoints.push(new Savepoint(name, Map.copyOf(values), Map.copyOf(ofTransaction)));
   }
 
   void noteRelease(String savepoint) {
@@ -187,14 +194,16 @@ final class Settings {
 
   void noteRollbackTo(String savepoint) {
     dropAfter(savepoint);
-    restore(savepoints.element().getValue());
+    restore(savepoints.element().values);
   }
 
-  /** The warehouse has accepted the name, so it is there. */
+  /** The warehouse has accepted the name, so it is there. Modes do not outlast a release either. */
   private void dropAfter(String savepoint) {
-    while (!savepoints.element().getKey().equals(savepoint)) {
+    while (!savepoints.element().name.equals(savepoint)) {
       savepoints.pop();
     }
+    ofTransaction.clear();
+    ofTransaction.putAll(savepoints.element().modes);
   }
 
   boolean permittedRowsOnly() throws SQLException {
@@ -206,7 +215,7 @@ final class Settings {
   }
 
   int isolation() throws SQLException {
-    return switch (get(ISOLATION)) {
+    return switch (isolationAtStart()) {
       case "serializable" -> Connection.TRANSACTION_SERIALIZABLE;
       case "repeatable read" -> Connection.TRANSACTION_REPEATABLE_READ;
       default -> Connection.TRANSACTION_READ_COMMITTED;

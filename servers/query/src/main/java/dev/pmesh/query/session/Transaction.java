@@ -235,11 +235,11 @@ final class Transaction {
 
   /**
    * Has the warehouse parse statements that are yet to run, if that can be done now. A transaction
-   * that has begun would get its snapshot from it, which matters until it is about to commit.
+   * that has begun would get its snapshot from it, which matters until it is about to end.
    */
   boolean tryParse(List<Command> commands) throws SQLException {
     boolean alone = connection == null;
-    if (failed || !(alone || commands.get(0).commits())) {
+    if (failed || !(alone || commands.get(0).commits() || commands.get(0).rollsBackWholly())) {
       return false;
     }
     for (Command command : commands) {

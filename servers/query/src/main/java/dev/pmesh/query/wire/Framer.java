@@ -44,6 +44,8 @@ public final class Framer extends ByteToMessageDecoder {
   private final Budget budget;
   private @Nullable Link link;
   private @Nullable Future<?> timeout;
+  private @Nullable SQLException noRoom;
+  private int toSkip;
   private boolean encrypted;
   private boolean expected;
   private boolean declinedGss;
@@ -70,12 +72,23 @@ public final class Framer extends ByteToMessageDecoder {
     int header = link == null ? 0 : 1;
     if (over) {
       in.skipBytes(in.readableBytes());
+    } else if (noRoom != null) {
+      // Closing while the client sends would reset the connection, and it would miss the error.
+      int skipped = Math.min(toSkip, in.readableBytes());
+      in.skipBytes(skipped);
+      toSkip -= skipped;
+      if (toSkip == 0) {
+        fail(context, noRoom.getSQLState(), String.valueOf(noRoom.getMessage()));
+      }
     } else if (in.readableBytes() >= header + 4) {
       int length = in.getInt(in.readerIndex() + header);
       int limit = link == null ? MAX_STARTUP_BYTES : MAX_MESSAGE_BYTES;
       if (length < (link == null ? 8 : 4) || length > limit) {
         fail(context, "08P01", "a message's length is invalid, or over " + limit + " bytes");
-      } else if (hasRoom(context, length - 4) && in.readableBytes() >= header + length) {
+      } else if (!hasRoom(length - 4)) {
+        in.skipBytes(header + 4);
+        toSkip = length - 4;
+      } else if (in.readableBytes() >= header + length) {
         expected = false;
         ByteBuf frame = in.readSlice(header + length);
         if (link == null) {
@@ -88,7 +101,7 @@ public final class Framer extends ByteToMessageDecoder {
     }
   }
 
-  private boolean hasRoom(ChannelHandlerContext context, int size) {
+  private boolean hasRoom(int size) {
     try {
       if (link != null && !expected) {
         link.expect(size);
@@ -96,7 +109,7 @@ public final class Framer extends ByteToMessageDecoder {
       }
       return true;
     } catch (SQLException full) {
-      fail(context, full.getSQLState(), String.valueOf(full.getMessage()));
+      noRoom = full;
       return false;
     }
   }
