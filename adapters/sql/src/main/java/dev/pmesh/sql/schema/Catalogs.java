@@ -67,6 +67,8 @@ final class Catalogs {
           "* FROM pg_catalog.pg_attribute WHERE attname <> 'pmesh_label'",
           "pg_namespace",
           "* FROM pg_catalog.pg_namespace WHERE nspname <> 'pmesh'",
+          "pg_trigger",
+          "* FROM pg_catalog.pg_trigger WHERE tgname NOT IN ('pmesh_bypass', 'pmesh_bypass_row')",
           "pg_settings",
           "* FROM pg_catalog.pg_settings WHERE context = 'internal'",
           "pg_tables",
