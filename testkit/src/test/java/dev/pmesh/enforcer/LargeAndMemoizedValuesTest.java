@@ -8,7 +8,9 @@ import com.google.common.base.Suppliers;
 import dev.pmesh.testkit.contract.TransferContract.Step;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,34 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
     }
     Supplier<List<Member>> shared = cached(members);
     onlyAChangeRaises(() -> shared.get().get(999).notes(), notes -> notes.set(0, readReligion()));
+  }
+
+  @Test
+  void aLargeValueIsLookedAtOnlyWhenThatCouldRaiseTheReader() throws Exception {
+    AtomicInteger looks = new AtomicInteger();
+    List<String> table =
+        new ArrayList<>(Collections.nCopies(100_000, "")) {
+          @Override
+          public Iterator<String> iterator() {
+            looks.incrementAndGet();
+            return super.iterator();
+          }
+        };
+    Supplier<List<String>> shared = cached(table);
+    Step read = () -> assertThat(shared.get()).isSameAs(table);
+    request(read);
+    int atFirst = looks.get();
+    request(read);
+    for (int i = 0; i < 3; i++) {
+      request(
+          () -> {
+            String faith = readReligion();
+            shared.get().set(99_999, faith);
+          });
+    }
+    assertThat(looks).hasValue(atFirst);
+    assertRaises(read);
+    assertThat(looks).hasValue(atFirst + 1);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.pmesh.enforcer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.codahale.metrics.MetricRegistry;
+import io.micrometer.core.instrument.Measurement;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -74,7 +75,8 @@ class MetersTest extends MeshFixture {
     assertRaises(() -> assertThat(believers.count()).isEqualTo(7));
     assertRaises(() -> assertThat(lengths.totalAmount()).isEqualTo(7));
     assertRaises(lengths::takeSnapshot);
-    assertRaises(simple::getMeters);
+    assertDoesNotRaise(() -> assertThat(simple.find("believers").meters()).hasSize(1));
+    assertRaises(() -> simple.get("believers").meter().measure().forEach(Measurement::getValue));
     assertRaises(() -> assertThat(prometheus.scrape()).contains("believers_total 7"));
     assertRefused(RefusedException.Reason.NO_ZONE, prometheus::scrape);
     assertDoesNotRaise(both.counter("open")::count);
@@ -99,6 +101,33 @@ class MetersTest extends MeshFixture {
     assertRaises(dropwizard.counter("sum")::getCount);
     assertRaises(age::collect);
     assertDoesNotRaise(dropwizard.timer("wait")::getSnapshot);
+  }
+
+  @Test
+  void anAmountKeepsItsLabelInPrometheussCurrentClient() throws Exception {
+    var age =
+        io.prometheus.metrics.core.metrics.Gauge.builder().name("age").withoutExemplars().build();
+    var sizes =
+        io.prometheus.metrics.core.metrics.Histogram.builder()
+            .name("sizes")
+            .withoutExemplars()
+            .build();
+    var views =
+        io.prometheus.metrics.core.metrics.Counter.builder()
+            .name("views")
+            .withoutExemplars()
+            .build();
+    request(() -> age.set(7));
+    assertDoesNotRaise(age::get);
+    request(
+        () -> {
+          age.set(faith().length());
+          sizes.observe(faith().length());
+          views.inc();
+        });
+    assertRaises(age::get);
+    assertRaises(sizes::collect);
+    assertDoesNotRaise(views::collect);
   }
 
   @Test

@@ -38,7 +38,7 @@ class CellsTest {
 
   @Test
   void enforcersLeaveADeadCellAndARetiredCellLeavesItsAuditBehind() throws Exception {
-    try (Plane plane = new Plane(dir, 3, Plane.STEADY_TERM)) {
+    try (Plane plane = new Plane(dir, 3, Duration.ofSeconds(3))) {
       plane.admin.apply(TIGHT);
       List<String> extra = plane.addCell("extra");
       Cell retired = plane.admin.cells().get(1);

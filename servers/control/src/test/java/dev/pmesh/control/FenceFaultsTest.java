@@ -98,7 +98,7 @@ class FenceFaultsTest {
 
   @Test
   void losingAnyOneNodeRefusesNothing() throws Exception {
-    try (Plane plane = new Plane(dir, 3, Plane.STEADY_TERM)) {
+    try (Plane plane = new Plane(dir, 3, NodeConfig.DEFAULT_TERM)) {
       plane.admin.apply(LOOSE);
       List<Enforcer> fleet =
           List.of(plane.enforcer("gateway"), plane.enforcer("gateway"), plane.enforcer("gateway"));

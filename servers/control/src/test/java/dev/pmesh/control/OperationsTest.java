@@ -207,7 +207,7 @@ class OperationsTest {
 
   @Test
   void theAuthorityIsReplacedUnderARunningCluster() throws Exception {
-    try (Plane plane = new Plane(dir, 3, Plane.STEADY_TERM)) {
+    try (Plane plane = new Plane(dir, 3, NodeConfig.DEFAULT_TERM)) {
       plane.admin.apply(TIGHT);
       Enforcer gateway = plane.enforcer("gateway");
       Credentials outdated =

@@ -37,9 +37,6 @@ final class Plane implements AutoCloseable {
   /** A lease line gives up on a frozen node after a minute, which must not be the only cure. */
   static final Duration BEFORE_A_SILENT_LINE_ENDS = Duration.ofSeconds(40);
 
-  /** For tests in which nothing may be refused: no stall of a busy machine outlasts it. */
-  static final Duration STEADY_TERM = Duration.ofSeconds(10);
-
   final Path dir;
   final Authority authority;
   final List<String> roots;

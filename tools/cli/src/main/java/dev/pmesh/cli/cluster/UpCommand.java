@@ -13,6 +13,8 @@ import dev.pmesh.console.LoginLinks;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Role;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -85,7 +87,16 @@ public final class UpCommand implements Subcommand {
         migrate(folder);
       }
       if (policy != null) {
-        apply(policy, topology, folder);
+        try {
+          apply(policy, topology, folder);
+        } catch (StatusRuntimeException rejected) {
+          // Such as suspended roots, which can only be resumed while they run.
+          if (!fresh && rejected.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
+            nodes.detach();
+            output.note("The cluster is up, without that policy.");
+          }
+          throw rejected;
+        }
       } else if (fresh && topology.shape().hosts().size() == 1) {
         StoreAccess.follow(Policy.EMPTY, folder);
         output.note("Services get leases after the first 'pmesh policy apply FILE'.");

@@ -56,6 +56,21 @@ class UpDownTest {
     }
   }
 
+  @Test
+  void aClusterWhoseFolderWasCopiedStaysUpToBeResumed() throws Exception {
+    String policy = Files.writeString(dir.resolve("policy.yaml"), POLICY).toString();
+    Path shape = Files.writeString(dir.resolve("shape.json"), "{\"queues\": 0, \"shards\": 0}");
+    pmesh(0, "up", "--policy", policy, "--topology", shape.toString());
+    pmesh(0, "down");
+    Files.move(dir.resolve("cluster"), dir.resolve("original"));
+    Process copy =
+        new ProcessBuilder("cp", "-a", "original", "cluster").directory(dir.toFile()).start();
+    assertThat(copy.waitFor()).isZero();
+
+    assertThat(pmesh(1, "up", "--policy", policy)).contains("--resume");
+    assertThat(pmesh(1, "status")).contains("Suspended");
+  }
+
   private String pmesh(int expectedCode, String... args) {
     return Pmesh.run(dir.resolve("cluster"), expectedCode, args);
   }

@@ -1,6 +1,7 @@
 package dev.pmesh.local.kafka;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import dev.pmesh.local.kafka.StatusPort.Status;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -111,11 +112,20 @@ final class NewDisks {
     }
     List<Integer> lost =
         marked.stream().filter(id -> metadata.cluster().broker(id) != null).toList();
+    List<List<Integer>> led =
+        partitions(metadata).stream()
+            .filter(partition -> lost.contains(self) && awaitsThisNode(partition))
+            .map(partition -> Ints.asList(partition.replicas))
+            .toList();
     // With most disks gone, the metadata may be too old to say which copies were in sync.
     boolean held =
         2 * lost.size() > size
-            || partitions(metadata).stream().anyMatch(p -> wasLedFromLostDisks(p, lost));
-    return !held || hold(lost);
+            || led.stream().anyMatch(nodes -> nodes.stream().filter(lost::contains).count() > 1);
+    if (held) {
+      return hold(lost);
+    }
+    // A node that is down may come back empty while the partition is being handed on.
+    return led.stream().flatMap(List::stream).allMatch(id -> id == self || peers.contains(id));
   }
 
   /** Gives false. */
@@ -141,11 +151,8 @@ final class NewDisks {
   }
 
   /** Kafka elects no other copy of such a partition until this node has handed it on. */
-  private boolean wasLedFromLostDisks(PartitionRegistration partition, List<Integer> lost) {
-    return !partition.hasLeader()
-        && has(partition.lastKnownElr, self)
-        && lost.contains(self)
-        && Arrays.stream(partition.replicas).filter(lost::contains).count() > 1;
+  private boolean awaitsThisNode(PartitionRegistration partition) {
+    return !partition.hasLeader() && has(partition.lastKnownElr, self);
   }
 
   /**

@@ -5,6 +5,7 @@ import com.google.common.primitives.Primitives;
 import java.io.ByteArrayOutputStream;
 import java.io.CharArrayWriter;
 import java.io.StringWriter;
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
@@ -34,6 +35,9 @@ final class Fingerprint {
 
   /** Such as a collection in an item of a list. */
   private static final int SHALLOW = 2;
+
+  private static final int MANY_PARTS = 10_000;
+  private static final int PRIMITIVES_A_PART = 16;
 
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -94,6 +98,7 @@ final class Fingerprint {
 
   private final Queue<Object> pending = new ArrayDeque<>();
   private int parts;
+  private long primitives;
   private int depth;
   private @Nullable Set<Object> seen;
   private long hash;
@@ -105,7 +110,14 @@ final class Fingerprint {
     return type != String.class && SHAPES.get(type).changes;
   }
 
-  static long of(Object value) {
+  /**
+   * The outcome of one look.
+   *
+   * @param costly whether it took long enough to be worth sparing
+   */
+  record Look(long hash, boolean costly) {}
+
+  static Look of(Object value) {
     Fingerprint print = new Fingerprint();
     try {
       for (print.pending.add(value); !print.pending.isEmpty(); ) {
@@ -114,9 +126,9 @@ final class Fingerprint {
           print.open(print.pending.remove());
         }
       }
-      return print.hash;
+      return new Look(print.hash, print.parts + print.primitives / PRIMITIVES_A_PART > MANY_PARTS);
     } catch (RuntimeException | StackOverflowError changedMeanwhileOrCyclic) {
-      return System.nanoTime();
+      return new Look(System.nanoTime(), false);
     }
   }
 
@@ -126,7 +138,10 @@ final class Fingerprint {
       case TEXT -> mix(value.toString().hashCode());
       case HASHED -> mix(value.hashCode());
       case BYTES -> mix(((ByteBuffer) value).duplicate().clear().hashCode());
-      case PRIMITIVES -> mix(Arrays.deepHashCode(new Object[] {value}));
+      case PRIMITIVES -> {
+        primitives += Array.getLength(value);
+        mix(Arrays.deepHashCode(new Object[] {value}));
+      }
       case ARRAY -> {
         Object[] items = (Object[]) value;
         for (int i = 0; i < items.length && isInReach(); i++) {

@@ -1,8 +1,11 @@
 package dev.pmesh.enforcer.internal.carry;
 
+import static net.bytebuddy.matcher.ElementMatchers.nameMatches;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.not;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
+import static net.bytebuddy.matcher.ElementMatchers.takesNoArguments;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
@@ -22,7 +25,7 @@ import net.bytebuddy.asm.Advice;
 public final class MeterAmounts implements Weaving {
   private static final String MICROMETER = "io.micrometer.";
   private static final String DROPWIZARD = "com.codahale.metrics.";
-  private static final String PROMETHEUS = "io.prometheus.client.";
+  private static final String PROMETHEUS = "io.prometheus.";
   private static final Set<String> WRITES = Set.of("increment", "record");
   private static final Set<String> READS =
       Set.of("count", "totalAmount", "max", "takeSnapshot", "histogramCounts");
@@ -49,9 +52,18 @@ public final class MeterAmounts implements Weaving {
     }
     weaver.advise(DROPWIZARD + "Histogram", named("getSnapshot"), Meters.Scrape.class);
     for (String meter : List.of("Counter", "Gauge", "Summary", "Histogram")) {
-      String child = PROMETHEUS + meter + "$Child";
+      String child = PROMETHEUS + "client." + meter + "$Child";
       weaver.advise(child, writes.and(takesArguments(1)), Add.class);
       weaver.advise(child, named("get"), Meters.Scrape.class);
+      String point = PROMETHEUS + "metrics.core.metrics." + meter + "$DataPoint";
+      weaver.adviseIfPresent(
+          point,
+          nameMatches("(inc|set|observe)(WithExemplar)?").and(not(takesNoArguments())),
+          Add.class);
+      weaver.adviseIfPresent(
+          point,
+          namedOneOf("get", "getLongValue", "getCount", "getSum", "collect"),
+          Meters.Scrape.class);
     }
   }
 

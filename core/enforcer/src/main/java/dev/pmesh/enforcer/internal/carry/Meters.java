@@ -51,7 +51,8 @@ public final class Meters implements Weaving {
     Ledger ledger = Ledger.find(meters);
     Label label = ledger == null ? Label.PUBLIC : ledger.labelOf(ID.of(meter), null);
     Mark amounts = Mark.find(meter);
-    if (amounts != null) {
+    // A zone gains this when it reads the numbers, which a listing does not.
+    if (amounts != null && !Custody.current().hasZone()) {
       label = label.join(amounts.settle());
     }
     return Label.PUBLIC.covers(label)

@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer.internal.carry;
 
 import com.google.common.collect.MapMaker;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Level;
 import dev.pmesh.policy.Label;
 import java.util.LinkedHashSet;
@@ -24,6 +25,12 @@ public final class SharedValue {
   private Label crowdedOut = Label.PUBLIC;
   private Label label = Label.PUBLIC;
   private long fingerprint;
+  private boolean costly;
+
+  /** Of the holders that were let go with no look, and how many there have been. */
+  private Label sinceTheLook = Label.PUBLIC;
+
+  private long passedOver;
 
   /** A value that is as it was first found, such as an emptied buffer, has no changes left. */
   private @Nullable Long original;
@@ -40,30 +47,71 @@ public final class SharedValue {
       return Label.PUBLIC;
     }
     SharedValue shared = ALL.computeIfAbsent(value, first -> new SharedValue());
+    Label spared = shared.withoutALook(Level.current());
+    if (spared != null) {
+      return spared;
+    }
     // Only a request that was over before the look cannot have changed the value after it.
-    List<Level> finished = shared.finished();
-    return shared.update(Fingerprint.of(value), finished, Level.current());
+    Before before = shared.before();
+    return shared.update(Fingerprint.of(value), before, Level.current());
   }
 
-  private synchronized List<Level> finished() {
+  /** What was known when a look began. */
+  private record Before(List<Level> finished, long passedOver) {}
+
+  private synchronized Before before() {
+    return new Before(finished(), passedOver);
+  }
+
+  private List<Level> finished() {
     return holders.stream().filter(Level::isOver).toList();
   }
 
-  private synchronized Label update(long now, List<Level> finished, @Nullable Level holder) {
+  /** A costly look is put off while it could find no label that this thread lacks. */
+  private synchronized @Nullable Label withoutALook(@Nullable Level holder) {
+    if (!costly || !Custody.covers(ifChanged())) {
+      return null;
+    }
+    for (Level over : finished()) {
+      sinceTheLook = sinceTheLook.join(over.label());
+      holders.remove(over);
+      passedOver++;
+    }
+    Label most = ifChanged();
+    add(holder);
+    return most;
+  }
+
+  private Label ifChanged() {
+    return holders.stream()
+        .map(Level::label)
+        .reduce(label.join(crowdedOut).join(sinceTheLook), Label::join);
+  }
+
+  private synchronized Label update(Fingerprint.Look look, Before before, @Nullable Level holder) {
+    long now = look.hash();
+    costly = look.costly();
     if (original == null || original == now) {
       original = now;
       fingerprint = now;
       label = Label.PUBLIC;
     } else if (now != fingerprint) {
       fingerprint = now;
-      label = holders.stream().map(Level::label).reduce(label.join(crowdedOut), Label::join);
+      label = ifChanged();
     }
-    finished.forEach(holders::remove);
+    before.finished().forEach(holders::remove);
+    if (before.passedOver() == passedOver) {
+      sinceTheLook = Label.PUBLIC;
+    }
+    add(holder);
+    return label;
+  }
+
+  private void add(@Nullable Level holder) {
     if (holder != null && holders.add(holder) && holders.size() > MAX_HOLDERS) {
       Level oldest = holders.iterator().next();
       holders.remove(oldest);
       crowdedOut = crowdedOut.join(oldest.label());
     }
-    return label;
   }
 }

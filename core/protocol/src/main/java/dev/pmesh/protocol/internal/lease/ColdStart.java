@@ -80,8 +80,8 @@ public final class ColdStart {
         disks.stream()
             .filter(d -> from.getWitness() && d.getWitness() && sameBranch(d, from))
             .toList();
-    // Copies may be of any age, so by themselves they are a backup.
-    long witnesses = logs.stream().allMatch(DiskPosition::getCopied) ? 0 : logs.size();
+    // A copy may be of any age, so it vouches for no more than a backup does.
+    long witnesses = logs.stream().filter(log -> !log.getCopied()).count();
     int majority = Rosters.majority(roots);
     // Rule 7: a mere majority is not enough, since its one copy of a commit may be an old disk.
     // Either all roots are heard, or so many that each commit is on two of the disks heard from.

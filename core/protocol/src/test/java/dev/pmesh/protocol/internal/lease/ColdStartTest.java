@@ -25,6 +25,18 @@ class ColdStartTest {
   }
 
   @Test
+  void aCopiedDiskVouchesForNothing() {
+    assertThat(plan(3, copy("a"), disk("b"), disk("c")).orElseThrow().getLossy()).isFalse();
+    assertThat(plan(3, copy("a"), copy("b"), disk("c")).orElseThrow().getLossy()).isTrue();
+  }
+
+  private static RootReport copy(String name) {
+    RootReport.Builder report = disk(name).toBuilder();
+    report.getDiskBuilder().setCopied(true);
+    return report.build();
+  }
+
+  @Test
   void aFoundingIsLossyWhenMostDisksAreEmpty() {
     assertThat(plan(3, disk("a"), disk("b"), empty("c")).orElseThrow().getLossy()).isFalse();
     assertThat(plan(3, disk("a"), empty("b"), empty("c")).orElseThrow().getLossy()).isTrue();
