@@ -11,7 +11,9 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import ch.qos.logback.core.read.ListAppender;
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Scope;
 import java.io.FileWriter;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -35,7 +37,9 @@ class AfterTheScopeTest {
 
   @BeforeEach
   void start() throws Exception {
-    app = new GuardedProcess("file:" + dir + "/matches", "matchmaking");
+    app =
+        new GuardedProcess(
+            "file:" + dir + "/matches", "matchmaking", "file:" + dir + "/ads*", "ads");
   }
 
   @AfterEach
@@ -94,5 +98,36 @@ class AfterTheScopeTest {
     assertThatThrownBy(() -> Files.writeString(dir.resolve("rest"), faith))
         .hasCauseInstanceOf(RefusedException.class);
     assertThat(dir.resolve("rest")).doesNotExist();
+  }
+
+  @Test
+  void aLabelThatTheThreadKeepsDoesNotHideItsPast() throws Exception {
+    Path cities = cities();
+    app.withFaithKept(() -> {});
+    assertOnlyMatchesMayHave(Files.readString(cities) + FAITH);
+  }
+
+  @Test
+  void aLabelThatATaskWasGivenDoesNotHideItsPast() throws Exception {
+    Path cities = cities();
+    try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+      String city = Files.readString(cities);
+      Files.writeString(dir.resolve("ads-city"), city);
+      app.withFaithKept(() -> {});
+      assertOnlyMatchesMayHave(city + FAITH);
+    }
+  }
+
+  private Path cities() throws Exception {
+    try (Scope request = app.enforcer.enter("nearby")) {
+      return Files.writeString(dir.resolve("ads-cities"), "York");
+    }
+  }
+
+  private void assertOnlyMatchesMayHave(String text) throws Exception {
+    assertThatThrownBy(() -> Files.writeString(dir.resolve("ads"), text))
+        .hasCauseInstanceOf(BlockedException.class);
+    assertThat(dir.resolve("ads")).doesNotExist();
+    assertThat(Files.writeString(dir.resolve("matches"), text)).hasContent(text);
   }
 }

@@ -25,9 +25,11 @@ final class GuardedProcess implements AutoCloseable {
       purposes: [matchmaking, ads]
       categories:
         religion: {owner: privacy, allow: [matchmaking]}
+        city: {owner: privacy, allow: [matchmaking, ads]}
       sources:
         home: []
         faith: [religion]
+        nearby: [city]
       destinations:
         app: {kind: service, carrier: true}
       """;

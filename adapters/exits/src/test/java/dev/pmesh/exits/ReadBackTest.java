@@ -2,18 +2,24 @@ package dev.pmesh.exits;
 
 import static dev.pmesh.exits.GuardedProcess.FAITH;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.GuardedProcess.Step;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -37,7 +43,14 @@ class ReadBackTest {
 
   @BeforeEach
   void start() throws Exception {
-    app = new GuardedProcess("file:" + dir + "/matches*", "matchmaking", "export", "matchmaking");
+    app =
+        new GuardedProcess(
+            "file:" + dir + "/matches*",
+            "matchmaking",
+            "export",
+            "matchmaking",
+            "file:" + dir + "/ads*",
+            "ads");
     secret = dir.resolve("matches");
   }
 
@@ -164,5 +177,98 @@ class ReadBackTest {
     Files.delete(secret);
     app.inPublic(() -> Files.writeString(secret, "home"));
     assertThat(raises(() -> Files.readString(secret))).isFalse();
+  }
+
+  @Test
+  void aScratchFileThatIsDeletedOnClose() throws Exception {
+    try (var spool = FileChannel.open(secret, CREATE, READ, WRITE, DELETE_ON_CLOSE)) {
+      app.inPublic(() -> spool.write(UTF_8.encode("home")));
+      assertThat(raises(() -> spool.read(ByteBuffer.allocate(16), 0))).isFalse();
+      app.withFaith(() -> spool.write(UTF_8.encode(FAITH)));
+      assertThat(raises(() -> spool.read(ByteBuffer.allocate(16), 0))).isTrue();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFileThatWasRenamedWhileOpenAndPublic() throws Exception {
+    Path rolled = dir.resolve("matches.1");
+    try (var out = new FileOutputStream(secret.toFile());
+        var early = new FileInputStream(secret.toFile())) {
+      Files.move(secret, rolled);
+      Files.writeString(secret, "home");
+      app.withFaith(() -> out.write(FAITH.getBytes(UTF_8)));
+      assertThat(raises(() -> assertThat(early.read()).isEqualTo('q'))).isTrue();
+    }
+    assertThat(raises(() -> Files.readString(rolled))).isTrue();
+    assertThat(raises(() -> Files.readString(secret))).isFalse();
+  }
+
+  @Test
+  void aFileThatWasLinkedWhilePublic() throws Exception {
+    Path latest = Files.createLink(dir.resolve("matches-latest"), Files.createFile(secret));
+    assertThat(raises(() -> Files.readString(latest))).isFalse();
+    app.withFaith(() -> Files.writeString(secret, FAITH));
+    assertThat(raises(() -> Files.readString(latest))).isTrue();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aStreamThatIsMadeFromADescriptor() throws Exception {
+    Path open = Files.writeString(dir.resolve("open"), "home");
+    app.withFaith(() -> Files.writeString(secret, FAITH));
+    for (Path file : List.of(open, secret)) {
+      try (var opened = new RandomAccessFile(file.toFile(), "r");
+          var in = new FileInputStream(opened.getFD())) {
+        assertThat(raises(() -> assertThat(in.read()).isPositive())).isEqualTo(file.equals(secret));
+      }
+    }
+  }
+
+  @Test
+  void aCopyDoesNotRaiseItsOriginal() throws Exception {
+    Path original = dir.resolve("matches-original");
+    app.inPublic(() -> Files.writeString(original, "home"));
+    Files.createLink(dir.resolve("matches-link"), original);
+    Files.copy(original, secret);
+    app.withFaith(() -> Files.writeString(secret, FAITH));
+    assertThat(raises(() -> Files.readString(secret))).isTrue();
+    assertThat(raises(() -> Files.readString(original))).isFalse();
+  }
+
+  @Test
+  void aSinksFileIsRolledWithinItsFolder() throws Exception {
+    Path visits = dir.resolve("visits");
+    Path rolled = dir.resolve("visits.1");
+    Path older = dir.resolve("visits.2");
+    Path elsewhere = Files.createDirectory(dir.resolve("other")).resolve("visits");
+    try (FileSink sink = FileSink.open(app.enforcer, "export", visits)) {
+      app.withFaith(() -> sink.writeLine(FAITH));
+    }
+    for (Path forbidden : List.of(elsewhere, dir.resolve("ads"))) {
+      assertThatThrownBy(() -> Files.move(visits, forbidden))
+          .hasCauseInstanceOf(BlockedException.class);
+    }
+    Files.move(visits, rolled);
+    assertThat(rolled.toFile().renameTo(older.toFile())).isTrue();
+    assertThat(raises(() -> Files.readString(older))).isTrue();
+  }
+
+  @Test
+  void aMoveAfterTheEnforcerHasClosedSaysSo() throws Exception {
+    app.withFaith(() -> Files.writeString(secret, FAITH));
+    app.closeEnforcer();
+    assertThatThrownBy(() -> Files.move(secret, dir.resolve("matches-done")))
+        .hasCauseInstanceOf(RefusedException.class)
+        .hasMessageContaining("The enforcer has closed");
+    assertThat(secret).exists();
+  }
+
+  @Test
+  void aPublicFileThatIsMovedOverOneWithALabel() throws Exception {
+    app.withFaith(() -> Files.writeString(secret, FAITH));
+    Files.move(Files.writeString(dir.resolve("next"), "home"), secret, REPLACE_EXISTING);
+    boolean raised = raises(() -> assertThat(Files.readString(secret)).isEqualTo("home"));
+    ExpectedFailure.of("replaced-file-keeps-label", () -> assertThat(raised).isFalse());
   }
 }

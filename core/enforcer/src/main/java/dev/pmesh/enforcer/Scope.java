@@ -230,7 +230,8 @@ public final class Scope implements AutoCloseable {
   }
 
   static Label pastLabel() {
-    return INNERMOST.get() == null ? PAST.get() : visitedLabel();
+    Scope scope = INNERMOST.get();
+    return scope == null || scope.kept ? PAST.get().join(visitedLabel()) : scope.visited;
   }
 
   /** Says that the code around this scope gets a result from it. */

@@ -4,10 +4,16 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.internal.carry.Callers;
 import dev.pmesh.policy.Label;
 import java.io.File;
+import java.io.FileDescriptor;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +25,22 @@ import org.jspecify.annotations.Nullable;
 final class Contents {
   static final String ORIGIN = "a file that this process wrote";
   private static final int FIRST_SWEEP = 1024;
+  private static final String DESCRIPTORS = "/proc/self/fd";
+  private static final boolean HAS_DESCRIPTORS = new File(DESCRIPTORS).isDirectory();
+  private static final String DELETED = " (deleted)";
 
-  /** By canonical path. Only files that have had a label are here. */
+  /** By canonical path. Only files that have had a label or a hard link are here. */
   private static final ConcurrentNavigableMap<String, Contents> ALL = new ConcurrentSkipListMap<>();
 
-  private static int added;
+  /** Names that are new since the last sweep, whose files may be yet to come. */
+  private static final Set<String> RECENT = new HashSet<>();
+
   private static int sweepAfter = FIRST_SWEEP;
 
   private volatile Label label = Label.PUBLIC;
+
+  /** The name that an adapter has given the file. */
+  private volatile @Nullable String sink;
 
   private Contents() {}
 
@@ -48,13 +62,43 @@ final class Contents {
     return ALL.get(key);
   }
 
-  static synchronized Contents of(String key) {
-    if (!ALL.containsKey(key) && ++added > sweepAfter) {
-      ALL.keySet().forEach(Contents::forgetIfAbsent);
-      added = 0;
-      sweepAfter = Math.max(FIRST_SWEEP, ALL.size());
+  /** The key of an open file as it is named now, or last was. Only Linux tells. */
+  static @Nullable String keyNow(FileDescriptor descriptor) {
+    if (!HAS_DESCRIPTORS) {
+      return null;
     }
-    return ALL.computeIfAbsent(key, first -> new Contents());
+    try {
+      String name =
+          Files.readSymbolicLink(Path.of(DESCRIPTORS + "/" + Internals.number(descriptor)))
+              .toString();
+      return name.endsWith(DELETED) && !new File(name).exists()
+          ? name.substring(0, name.length() - DELETED.length())
+          : name;
+    } catch (IOException closed) {
+      return null;
+    }
+  }
+
+  static void readIfAny(@Nullable String key) {
+    Contents contents = key == null ? null : find(key);
+    if (contents != null) {
+      contents.read();
+    }
+  }
+
+  static Contents of(String key) {
+    return register(key, new Contents());
+  }
+
+  /** Returns what the key has, which is the given contents if it had none. */
+  private static synchronized Contents register(String key, Contents contents) {
+    if (!ALL.containsKey(key) && RECENT.add(key) && RECENT.size() > sweepAfter) {
+      ALL.keySet().stream().filter(old -> !RECENT.contains(old)).forEach(Contents::forgetIfAbsent);
+      sweepAfter = Math.max(FIRST_SWEEP, ALL.size() - RECENT.size());
+      RECENT.clear();
+      RECENT.add(key);
+    }
+    return ALL.computeIfAbsent(key, first -> contents);
   }
 
   /** A file that is made anew has nothing of an earlier one of its name. */
@@ -72,12 +116,39 @@ final class Contents {
         .reduce(Label.PUBLIC, Label::join);
   }
 
-  /** A file or folder is about to be moved, copied or linked. */
+  /** The adapter's name for a file, if the file stays in its folder. */
+  static @Nullable String sinkAfterMove(String from, String to) {
+    String source = key(from);
+    Contents contents = find(source);
+    return contents != null
+            && Objects.equals(new File(source).getParent(), new File(key(to)).getParent())
+        ? contents.sink
+        : null;
+  }
+
+  /** A file or folder is about to be moved or linked. */
   static void alias(String from, String to) {
     String source = key(from);
     String target = key(to);
     under(source)
-        .forEach((key, contents) -> contents.name(target + key.substring(source.length())));
+        .forEach(
+            (key, contents) ->
+                register(target + key.substring(source.length()), contents)
+                    .add(contents.label, contents.sink));
+  }
+
+  /** What is written later by either name is under both, so it holds for a public file too. */
+  static void link(String existing, String link) {
+    Contents unused = of(key(existing));
+    alias(existing, link);
+  }
+
+  /** Call it before a copy, and after it for what the original gained meanwhile. */
+  static void copy(String from, String to) {
+    Contents original = any() ? find(key(from)) : null;
+    if (original != null) {
+      of(key(to)).add(original.label, null);
+    }
   }
 
   private static Map<String, Contents> under(String key) {
@@ -87,18 +158,16 @@ final class Contents {
     return found;
   }
 
-  private void name(String key) {
-    Contents replaced = ALL.putIfAbsent(key, this);
-    if (replaced != null) {
-      replaced.add(label);
-    }
+  boolean has(Label more, @Nullable String named) {
+    return label.covers(more) && (named == null || sink != null);
   }
 
   /** Call it before the bytes are written. */
-  void add(Label more) {
-    if (!label.covers(more)) {
+  void add(Label more, @Nullable String named) {
+    if (!has(more, named)) {
       synchronized (this) {
         label = label.join(more);
+        sink = named == null ? sink : named;
       }
     }
   }

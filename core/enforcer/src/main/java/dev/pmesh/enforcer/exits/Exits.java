@@ -108,13 +108,19 @@ public final class Exits implements AutoCloseable {
     return Zone.find().isPresent() ? zone() : standIn(label, "a task in no zone");
   }
 
-  /** For a thread in no zone that was given no data: a zone with what it has held before. */
+  /** For a thread in no zone whose past adds to what it was given: a zone with both. */
   static @Nullable Zone formerHolder() {
-    if (open.isEmpty() || Zone.find().isPresent() || holder() != null) {
+    if (open.isEmpty() || Zone.find().isPresent()) {
       return null;
     }
-    Label label = Custody.ofPast();
-    return isPublic(label) ? null : standIn(label, "an earlier request on this thread");
+    Label past = Custody.ofPast();
+    if (isPublic(past)) {
+      return null;
+    }
+    Label given = Custody.current().label();
+    return given.covers(past)
+        ? null
+        : standIn(given.join(past), "an earlier request on this thread");
   }
 
   static @Nullable Zone standIn(Label label, String origin) {
@@ -130,12 +136,8 @@ public final class Exits implements AutoCloseable {
    * variables outlive its scopes, so in no zone that is all that the thread has held.
    */
   static @Nullable Zone writer() {
-    Zone holder = holder();
-    if (holder != null) {
-      return holder;
-    }
     Zone former = formerHolder();
-    return former != null && Callers.includeTheApplication() ? former : null;
+    return former != null && Callers.includeTheApplication() ? former : holder();
   }
 
   /** As {@link #writer}, unless an adapter has checked what the thread writes. */

@@ -49,12 +49,13 @@ public final class FileNameWeaving implements Weaving {
   }
 
   private static void check(Object path) throws IOException {
-    check(path, Exits.uncheckedWriter());
+    check(path, Exits.uncheckedWriter(), null);
   }
 
-  private static void check(Object path, @Nullable Zone zone) throws IOException {
+  private static void check(Object path, @Nullable Zone zone, @Nullable String sink)
+      throws IOException {
     if (zone != null) {
-      LocalExit.file(path.toString()).check(zone);
+      LocalExit.file(path.toString()).orElse(sink).check(zone);
     }
     if (Contents.any()) {
       Contents.forgetIfAbsent(Contents.key(path.toString()));
@@ -62,14 +63,25 @@ public final class FileNameWeaving implements Weaving {
   }
 
   /** What a file holds goes with it to its new name, whoever gives it that. */
-  private static void checkNewName(Object source, Object target) throws IOException {
+  private static void checkNewName(Object source, Object target, @Nullable String sink)
+      throws IOException {
     Label held = Contents.any() ? Contents.labelUnder(source.toString()) : Label.PUBLIC;
     Zone zone = Exits.uncheckedWriter();
     if (Exits.isPublic(held)) {
-      check(target, zone);
+      check(target, zone, null);
     } else {
-      check(target, Exits.standIn(zone == null ? held : held.join(zone.label()), Contents.ORIGIN));
-      Contents.alias(source.toString(), target.toString());
+      check(
+          target,
+          Exits.standIn(zone == null ? held : held.join(zone.label()), Contents.ORIGIN),
+          sink);
+    }
+  }
+
+  /** A sink's file that is rolled within its folder is still that sink. */
+  private static void move(String source, String target) throws IOException {
+    checkNewName(source, target, Contents.any() ? Contents.sinkAfterMove(source, target) : null);
+    if (Contents.any()) {
+      Contents.alias(source, target);
     }
   }
 
@@ -131,7 +143,7 @@ public final class FileNameWeaving implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This File source, @Advice.Argument(0) File target) {
       try {
-        checkNewName(source, target);
+        move(source.getPath(), target.getPath());
       } catch (IOException denied) {
         throw new UncheckedIOException(denied);
       }
@@ -158,9 +170,34 @@ public final class FileNameWeaving implements Weaving {
         @Advice.Argument(1) Path second)
         throws IOException {
       switch (method) {
-        case "createLink" -> checkNewName(second, first);
-        case "createSymbolicLink" -> checkNewName(first.resolveSibling(second), first);
-        default -> checkNewName(first, second);
+        case "createLink" -> {
+          checkNewName(second, first, null);
+          if (Exits.everGuarded()) {
+            Contents.link(second.toString(), first.toString());
+          }
+        }
+        case "createSymbolicLink" -> {
+          Path existing = first.resolveSibling(second);
+          checkNewName(existing, first, null);
+          if (Contents.any()) {
+            Contents.alias(existing.toString(), first.toString());
+          }
+        }
+        case "copy" -> {
+          checkNewName(first, second, null);
+          Contents.copy(first.toString(), second.toString());
+        }
+        default -> move(first.toString(), second.toString());
+      }
+    }
+
+    @Advice.OnMethodExit(inline = false)
+    static void exit(
+        @Advice.Origin("#m") String method,
+        @Advice.Argument(0) Path first,
+        @Advice.Argument(1) Path second) {
+      if (method.equals("copy")) {
+        Contents.copy(first.toString(), second.toString());
       }
     }
   }

@@ -38,7 +38,7 @@ public final class FileWeaving implements Weaving {
     for (String reader :
         List.of(
             "java.io.FileInputStream", "java.io.RandomAccessFile", "sun.nio.ch.FileChannelImpl")) {
-      weaver.advise(reader, named("read").and(isPublic()), Read.class);
+      weaver.advise(reader, namedOneOf("read", "readLine").and(isPublic()), Read.class);
     }
     weaver.advise(
         "sun.nio.fs.UnixFileSystemProvider", named("newAsynchronousFileChannel"), AsyncRead.class);
@@ -61,8 +61,13 @@ public final class FileWeaving implements Weaving {
     static void exit(
         @Advice.FieldValue("fd") FileDescriptor descriptor,
         @Advice.FieldValue("path") @Nullable String path) {
-      if (Contents.any() && path != null && !holdsClasses(path)) {
-        LocalExit.behind(descriptor, path).wasRead();
+      if (!Contents.any()) {
+        return;
+      }
+      if (path == null) {
+        Contents.readIfAny(Contents.keyNow(descriptor));
+      } else if (!holdsClasses(path)) {
+        LocalExit.behind(descriptor, path).wasRead(descriptor);
       }
     }
 
@@ -76,9 +81,8 @@ public final class FileWeaving implements Weaving {
   static final class AsyncRead {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.Argument(0) Path path) {
-      Contents contents = Contents.any() ? Contents.find(Contents.key(path.toString())) : null;
-      if (contents != null) {
-        contents.read();
+      if (Contents.any()) {
+        Contents.readIfAny(Contents.key(path.toString()));
       }
     }
   }
@@ -111,16 +115,22 @@ public final class FileWeaving implements Weaving {
       } else if (StandardStreams.include(descriptor)) {
         StandardStreams.write(out, bytes, requireNonNull(zone));
       } else {
-        return toFile(out, bytes, requireNonNull(zone), LocalExit.behind(descriptor, path));
+        return toFile(
+            out, descriptor, bytes, requireNonNull(zone), LocalExit.behind(descriptor, path));
       }
       return true;
     }
 
-    private static boolean toFile(FileOutputStream out, ByteBuffer bytes, Zone zone, LocalExit exit)
+    private static boolean toFile(
+        FileOutputStream out,
+        FileDescriptor descriptor,
+        ByteBuffer bytes,
+        Zone zone,
+        LocalExit exit)
         throws IOException {
       try (HandOver handOver = exit.start(zone, out, sink -> Exits.rest(zone, sink))) {
         if (handOver != null) {
-          exit.willHold(handOver.label());
+          exit.willHold(descriptor, handOver.label(), null);
         }
         if (handOver != null && !StreamWrites.write(out, bytes, handOver)) {
           throw exit.failure(out, Exits.outcome(handOver.obstacle()));
@@ -151,7 +161,7 @@ public final class FileWeaving implements Weaving {
       if (pass != null) {
         HandOver passed = pass.handOver();
         if (passed != null && !passed.sink().startsWith("log:") && Exits.zone() != null) {
-          LocalExit.behind(descriptor, path).willHold(passed.label());
+          LocalExit.behind(descriptor, path).willHold(descriptor, passed.label(), passed.sink());
         }
         if (passed == null || passed.isArmedThroughout()) {
           return null;
@@ -172,7 +182,7 @@ public final class FileWeaving implements Weaving {
       if (handOver == null) {
         return null;
       }
-      exit.willHold(handOver.label());
+      exit.willHold(descriptor, handOver.label(), null);
       return (Runnable) handOver::close;
     }
 

@@ -30,13 +30,26 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
 
   private final String name;
 
+  /** The sink to check if the policy does not list the name. */
+  private final String otherwise;
+
   /** Found at first need. */
   private volatile @Nullable String key;
 
   private volatile @Nullable Contents contents;
 
   private LocalExit(String name) {
+    this(name, name.substring(0, name.indexOf(':') + 1) + "(unlisted)");
+  }
+
+  private LocalExit(String name, String otherwise) {
     this.name = name;
+    this.otherwise = otherwise;
+  }
+
+  /** This exit, taken for the sink unless the policy lists it. */
+  LocalExit orElse(@Nullable String sink) {
+    return sink == null ? this : new LocalExit(name, sink);
   }
 
   static LocalExit file(String path) {
@@ -82,37 +95,50 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
     }
   }
 
-  /** Data with this label is about to go through this open file. */
-  void willHold(Label label) {
-    if (name.startsWith("file:") && !name.equals(NAMELESS) && !Exits.isPublic(label)) {
-      Contents known = contents();
-      if (known == null && new File(key()).isFile()) {
-        known = Contents.of(key());
-        contents = known;
+  /**
+   * Data with this label is about to go through this open file.
+   *
+   * @param sink the name that an adapter gives the file
+   */
+  void willHold(FileDescriptor descriptor, Label label, @Nullable String sink) {
+    if (!name.startsWith("file:") || name.equals(NAMELESS) || Exits.isPublic(label)) {
+      return;
+    }
+    Contents known = contents;
+    if (known != null) {
+      if (known.has(label, sink)) {
+        return;
       }
-      if (known != null) {
-        known.add(label);
-      }
+      known.add(label, sink);
+    }
+    String now = keyNow(descriptor);
+    File file = new File(now);
+    // A scratch file is deleted as soon as it is open.
+    if (file.isFile() || !file.exists()) {
+      Contents named = Contents.of(now);
+      named.add(label, sink);
+      contents = known == null ? named : known;
     }
   }
 
   /** This thread has read from this open file. */
-  void wasRead() {
-    Contents known = contents();
-    if (known != null) {
+  void wasRead(FileDescriptor descriptor) {
+    Contents known = contents;
+    if (known == null) {
+      known = Contents.find(keyNow(descriptor));
+    }
+    if (known == null) {
+      // Another process may have renamed it.
+      Contents.readIfAny(key());
+    } else {
+      contents = known;
       known.read();
     }
   }
 
-  private @Nullable Contents contents() {
-    Contents known = contents;
-    if (known == null) {
-      known = Contents.find(key());
-      if (known != null) {
-        contents = known;
-      }
-    }
-    return known;
+  private String keyNow(FileDescriptor descriptor) {
+    String now = Contents.keyNow(descriptor);
+    return now == null ? key() : now;
   }
 
   private String key() {
@@ -157,7 +183,7 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
       if (entry.isEmpty() && isInitializingAClass()) {
         return null;
       }
-      return toSink.apply(entry.orElse(name.substring(0, name.indexOf(':') + 1) + "(unlisted)"));
+      return toSink.apply(entry.orElse(otherwise));
     } catch (FlowException denied) {
       if (isInitializingAClass()) {
         return null;
@@ -168,6 +194,11 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
 
   IOException failure(Closeable stream, FlowException denied) {
     Exits.shut(stream);
+    if (Exits.gates().isEmpty()) {
+      return new IOException(
+          denied.getMessage() + ". The enforcer has closed. Send data to " + name + " before that",
+          denied);
+    }
     return new IOException(
         denied.getMessage()
             + (Exits.formerHolder() == null

@@ -53,8 +53,8 @@ public final class Logs {
 
   /** The zone whose data may be in the text of this thread's events, if it is not public. */
   static @Nullable Zone author() {
-    Zone holder = Exits.holder();
-    return holder != null ? holder : Exits.formerHolder();
+    Zone former = Exits.formerHolder();
+    return former != null ? former : Exits.holder();
   }
 
   /**
