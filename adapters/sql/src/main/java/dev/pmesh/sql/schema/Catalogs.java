@@ -65,8 +65,6 @@ final class Catalogs {
               + OWN_SCHEMA,
           "pg_attribute",
           "* FROM pg_catalog.pg_attribute WHERE attname <> 'pmesh_label'",
-          "pg_trigger",
-          "* FROM pg_catalog.pg_trigger WHERE tgname NOT IN ('pmesh_bypass', 'pmesh_bypass_row')",
           "pg_namespace",
           "* FROM pg_catalog.pg_namespace WHERE nspname <> 'pmesh'",
           "pg_trigger",
