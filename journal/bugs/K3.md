@@ -33,11 +33,11 @@ A third tester found kafka-backlog-outruns-wait: time in a pool's queue counted,
 tasks end, and a consumer that is 10,000 calls ahead polls while it waits. A thread that inherits the zone is now waited for too, which covers the virtual threads of
 kafka-virtual-or-grpc-not-awaited. An ordinary thread has its zone only while the call lasts, so the call lasts until it ends.
 
-Still open: queue items, periodic tasks and tasks of over 30 s are not waited for. Nothing tells a late one from an endless one. Nor are gRPC's callbacks, and a task that has lost its zone
-cannot tell its call that it was refused (kafka-zoneless-task-loses-output). No code was tried for these two.
+Still open: queue items, periodic tasks and tasks of over 30 s are not waited for. Nothing tells a late one from an endless one.
+Tasks in no zone and gRPC's callbacks have files of their own: kafka-zoneless-task-loses-output and kafka-virtual-or-grpc-not-awaited.
 
 **Cost.** With transactions or state, tasks of different calls no longer overlap, and a delayed task holds up the consumer for its delay. A thread holds up the consumer while it runs, an endless one for 30 s. Each task costs a stack trace.
 A rebalance waits up to 10 s for a dropped task, and then repeats those inputs.
 
 **Test.** `HandlerTasksTest`, whose cases were seen to fail without the fix but for the one with Netty, and `InputLastTest.anInputWaitsForATaskThatHasYetToSend` and `aTaskThatNeverRunsHoldsUpTheCommitForALimitedTimeAndNoRecord`.
-`HandlerTasksTest.timeInAPoolsQueueDoesNotCountWhileEarlierTasksEnd` shows the clock. `InputLastTest.anInputIsCommittedThoughItsTaskLostItsZoneAndCouldNotSend` is expected to fail.
+`HandlerTasksTest.timeInAPoolsQueueDoesNotCountWhileEarlierTasksEnd` shows the clock. `anItemInAQueueIsNotWaitedFor` is expected to fail.

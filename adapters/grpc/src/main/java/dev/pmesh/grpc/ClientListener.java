@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.exits.Readers;
 import dev.pmesh.policy.Label;
@@ -59,6 +60,9 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
    */
   private final AtomicInteger wanted = new AtomicInteger();
 
+  /** Lasts until the application has heard of the call's end, since its callbacks may send. */
+  private final @Nullable Errand errand;
+
   private boolean accepted;
 
   ClientListener(
@@ -76,6 +80,8 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
     this.readers =
         zone == null || method.getType().serverSendsOneMessage() ? null : new Readers(zone);
     this.blocking = readers != null && FetchedMessage.isKeptBy(options);
+    // A blocking stub has no callbacks, and never hears of the end of a stream that is left unread.
+    this.errand = FetchedMessage.isKeptBy(options) ? null : Errand.begin(zone, this);
   }
 
   /** A blocking stub asks for one more each time it gives out a message, on the reader's thread. */
@@ -231,6 +237,8 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
     Status shown = call.closed(status);
     try (Scope scope = enter()) {
       application.onClose(shown, trailers);
+    } finally {
+      Errand.end(errand);
     }
   }
 

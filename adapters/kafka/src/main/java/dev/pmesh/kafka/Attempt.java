@@ -1,7 +1,9 @@
 package dev.pmesh.kafka;
 
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.carry.Errand;
@@ -77,6 +79,18 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   /** The call that a zone works for, if any. */
   static @Nullable Attempt of(Zone zone) {
     return zone.owner() instanceof Attempt attempt ? attempt : null;
+  }
+
+  /** This thread's zone. If a task of a call has none, the refusal fails that call. */
+  static Zone zoneIn(Gate gate) {
+    try {
+      return gate.zone();
+    } catch (RefusedException e) {
+      if (Custody.owner() instanceof Attempt attempt) {
+        attempt.refused(e);
+      }
+      throw e;
+    }
   }
 
   /**

@@ -11,6 +11,8 @@ final class Errands {
   private final Tasks tasks;
   private final Deque<Tasks.Task> running = new ArrayDeque<>(0);
   private long sinceNanos;
+  private long lookedNanos;
+  private long lastEndNanos;
   private boolean waiting;
   private boolean left;
   private boolean abandoned;
@@ -25,13 +27,19 @@ final class Errands {
       Tasks.Task task = new Tasks.Task(errand);
       if (tasks.isWorthWaitingFor(task)) {
         running.add(task);
+        errand.keepZoneFor(Tasks.LIMIT);
       }
     }
   }
 
   private void dropOver() {
     while (!running.isEmpty() && running.element().isOver()) {
-      running.remove();
+      // One whose end was not seen may have ended long ago, behind a task that was given up.
+      long guess = lookedNanos - tasks.gaveUpNanos > 0 ? System.nanoTime() : lookedNanos;
+      long ended = running.remove().endedNanos().orElse(guess);
+      if (waiting && !left && ended - lastEndNanos > 0) {
+        lastEndNanos = ended;
+      }
     }
   }
 
@@ -52,20 +60,24 @@ final class Errands {
   boolean remain(long limitNanos) {
     dropOver();
     long now = System.nanoTime();
+    lookedNanos = now;
     if (running.isEmpty()) {
-      // Only the oldest call is asked again after so long.
-      if (waiting && !left && now - sinceNanos > limitNanos / LONG_WAITS_A_LIMIT) {
-        tasks.progressNanos = now;
+      boolean longWait = waiting && lastEndNanos - sinceNanos > limitNanos / LONG_WAITS_A_LIMIT;
+      if (longWait && !left && lastEndNanos - tasks.progressNanos > 0) {
+        tasks.progressNanos = lastEndNanos;
       }
       left = true;
     } else if (!waiting) {
       waiting = true;
       sinceNanos = now;
+      lastEndNanos = now;
     } else if (now - sinceNanos > limitNanos && now - tasks.progressNanos > limitNanos) {
+      tasks.gaveUpNanos = now;
       abandoned = tasks.isClosing();
       if (!abandoned) {
         running.forEach(tasks::outlasted);
       }
+      running.forEach(Tasks.Task::leave);
       running.clear();
       left = true;
     }

@@ -89,7 +89,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
    */
   @Override
   public Future<RecordMetadata> send(ProducerRecord<K, V> record, @Nullable Callback callback) {
-    Zone zone = gate.zone();
+    Zone zone = Attempt.zoneIn(gate);
     ProducerRecord<byte[], byte[]> bytes = serialize(record);
     Output output = new Output(zone, interceptors.before(callback, bytes.headers()));
     return Attempt.heeding(

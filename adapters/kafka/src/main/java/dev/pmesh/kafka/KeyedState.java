@@ -47,7 +47,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
 
   /** The key's value. That it has none is knowledge too, and carries the same label. */
   public Optional<V> get(K key) {
-    Zone zone = gate.zone();
+    Zone zone = Attempt.zoneIn(gate);
     Bytes bytes = bytes(key);
     return inView(
         zone,
@@ -67,14 +67,14 @@ public final class KeyedState<K, V> implements AutoCloseable {
    * @throws dev.pmesh.enforcer.RefusedException if the partition has had another writer meanwhile
    */
   public void put(K key, V value) {
-    Zone zone = gate.zone();
+    Zone zone = Attempt.zoneIn(gate);
     byte[] bytes = values.serializer().serialize(topic.name, value);
     write(zone, bytes(key), bytes == null ? null : bytes.clone());
   }
 
   /** Removes a value with a labelled tombstone. */
   public void remove(K key) {
-    write(gate.zone(), bytes(key), null);
+    write(Attempt.zoneIn(gate), bytes(key), null);
   }
 
   private void write(Zone zone, Bytes key, byte @Nullable [] value) {
@@ -106,7 +106,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
    * that. Entries with fewer categories come first.
    */
   public void forEach(BiConsumer<K, V> action) {
-    Zone caller = gate.zone();
+    Zone caller = Attempt.zoneIn(gate);
     inView(
         caller,
         true,

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -24,7 +25,13 @@ final class Tasks {
   private static final Logger LOG = LoggerFactory.getLogger(Tasks.class);
   private static final int FRAMES_OF_A_PLACE = 4;
   private static final List<String> PLUMBING =
-      List.of("java.", "jdk.", "dev.pmesh.enforcer.", "com.google.common.util.concurrent.");
+      List.of(
+          "java.",
+          "jdk.",
+          "dev.pmesh.enforcer.",
+          "dev.pmesh.grpc.",
+          "io.grpc.",
+          "com.google.common.util.concurrent.");
 
   /** The limit for a call that the consumer does not go past. */
   final long inCallNanos;
@@ -41,6 +48,9 @@ final class Tasks {
   /** When the tasks of a call that had waited for long last ended. */
   volatile long progressNanos = System.nanoTime();
 
+  /** When the wait for a call's tasks last ran out. */
+  volatile long gaveUpNanos = System.nanoTime();
+
   static final class Task {
     private final Errand errand;
     private final long bornNanos = System.nanoTime();
@@ -54,6 +64,14 @@ final class Tasks {
 
     boolean isOver() {
       return errand.isOver();
+    }
+
+    OptionalLong endedNanos() {
+      return errand.endedNanos();
+    }
+
+    void leave() {
+      errand.keepZoneFor(Duration.ZERO);
     }
 
     boolean needsItsCall() {

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.ExecutionSequencer;
+import com.google.common.util.concurrent.Runnables;
+import com.google.common.util.concurrent.SettableFuture;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.Zones;
 import dev.pmesh.enforcer.internal.carry.Errand;
+import dev.pmesh.expected.ExpectedFailure;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultEventExecutorGroup;
 import java.time.Duration;
 import java.util.Collection;
@@ -18,10 +21,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Timer;
 import java.util.TimerTask;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.ScheduledExecutorService;
@@ -228,8 +233,95 @@ class HandlerTasksTest extends KafkaScenario {
                 }));
     awaitCommitted(1);
     assertThat(seen).hasSizeGreaterThan(1);
-    until(() -> (kind.equals("state") ? stored("a") : broker.readRaw(out).size()) > 0);
+    if (kind.equals("commit")) {
+      // Readers see a transaction only once its markers have followed its commit.
+      until(() -> !broker.readRaw(out).isEmpty());
+    }
     assertThat(kind.equals("state") ? stored("a") : broker.readRaw(out).size()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"send", "state", "next task", "next stage", "next thread"})
+  void anInputComesAgainIfItsTaskHadLostItsZone(String kind) {
+    var producer = producer("worker");
+    var state = open();
+    var buffers = new ArrayBlockingQueue<>(1, false, List.of("a"));
+    Runnable send = () -> producer.send(new ProducerRecord<>(out, "a"));
+    Runnable work =
+        switch (kind) {
+          case "state" -> () -> count(state, "a");
+          case "next task" -> () -> pool.submit(send);
+          case "next stage" -> () -> CompletableFuture.runAsync(send, pool);
+          case "next thread" -> () -> new Thread(new FutureTask<>(send, null)).start();
+          default -> send;
+        };
+    emit("a");
+    closing(
+        consumer("worker", events)
+            .start(
+                record -> {
+                  seen.add(record.value());
+                  pool.submit(
+                      () -> {
+                        if (!buffers.isEmpty()) {
+                          buffers.poll(); // This makes the first call's task a worker.
+                        }
+                        work.run();
+                      });
+                }));
+    expect(seen, "a");
+    free.complete(null);
+    awaitCommitted(1);
+    assertThat(kind.equals("state") ? stored("a") : broker.readRaw(out).size()).isEqualTo(1);
+  }
+
+  @Test
+  void aLibrarysTaskIsWaitedForThoughItHasNoZone() {
+    assertThat(isWaitedFor(() -> pool.execute(Runnables.doNothing()))).isTrue();
+  }
+
+  @Test
+  void anItemInAQueueIsNotWaitedFor() {
+    var outbox = new LinkedBlockingQueue<String>();
+    boolean waited = isWaitedFor(() -> outbox.add("a"));
+    ExpectedFailure.of("K3", () -> assertThat(waited).isTrue());
+  }
+
+  @Test
+  void aListenerOfGuavasIsWaitedForUntilItHasRun() {
+    SettableFuture<String> reply = SettableFuture.create();
+    Attempt call;
+    try (Scope scope = zone("worker")) {
+      call = new Attempt(scope.zone(), null, false, tasks);
+      reply.addListener(() -> seen.add("heard"), pool);
+    }
+    assertThat(call.isConfirmed()).isFalse();
+    reply.set("a");
+    assertThat(call.isConfirmed()).isFalse();
+    free.complete(null);
+    CompletableFuture.runAsync(() -> {}, pool).join();
+    assertThat(call.isConfirmed()).isTrue();
+    assertThat(seen).containsExactly("heard");
+  }
+
+  @Test
+  void aThreadThatATaskStartsHasItsZoneWhileTheInputWaits() {
+    var producer = producer("worker");
+    emit("a", RELIGION);
+    emit("b");
+    closing(
+        consumer("worker", events)
+            .start(
+                record -> {
+                  seen.add(record.value());
+                  Runnable send = () -> producer.send(new ProducerRecord<>(out, record.value()));
+                  pool.execute(() -> new Thread(send).start());
+                }));
+    expect(seen, "a", "b");
+    free.complete(null);
+    awaitCommitted(2);
+    assertThat(values(broker.readRaw(out))).containsExactlyInAnyOrder("a", "b");
+    expect(watch("ads", out), "b []");
   }
 
   @Test
@@ -272,6 +364,28 @@ class HandlerTasksTest extends KafkaScenario {
     assertThat(List.of(calls.get(0).remain(limit), calls.get(1).remain(limit)))
         .containsExactly(false, true);
     until(() -> !calls.get(1).remain(limit));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTaskThatEndedLongAgoGivesALaterOneNoMoreTime(boolean tellsItsEnd)
+      throws InterruptedException {
+    long limit = Duration.ofMillis(300).toNanos();
+    List<Errands> calls = List.of(new Errands(tasks), new Errands(tasks), new Errands(tasks));
+    for (int i = 0; i < 3; i++) {
+      try (Scope scope = zone("worker")) {
+        Errand.Sender call = calls.get(i)::add;
+        scope.zone().belongTo(call);
+        Errand errand = Errand.begin(scope.zone(), i == 1 ? free : new CompletableFuture<>());
+        assertThat(calls.get(i).remain(limit)).isTrue();
+        if (i == 1 && tellsItsEnd) {
+          Errand.end(errand);
+        }
+      }
+    }
+    free.complete(null);
+    Thread.sleep(400);
+    assertThat(calls).noneMatch(call -> call.remain(limit));
   }
 
   private void withNoLease(Runnable work) {

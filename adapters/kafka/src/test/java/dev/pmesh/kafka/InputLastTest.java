@@ -4,12 +4,10 @@ import static dev.pmesh.kafka.SharedBroker.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.admin.Calls;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -211,25 +209,6 @@ class InputLastTest extends KafkaScenario {
     emit("b");
     expect(seen, "a", "b");
     awaitCommitted(2);
-  }
-
-  @Test
-  void anInputIsCommittedThoughItsTaskLostItsZoneAndCouldNotSend() {
-    var producer = producer("worker");
-    var buffers = new ArrayBlockingQueue<>(1, false, List.of(new StringBuilder()));
-    emit("a");
-    closing(
-        consumer("worker", events)
-            .start(
-                record ->
-                    pool.submit(
-                        () ->
-                            producer.send(
-                                new ProducerRecord<>(
-                                    out, buffers.take().append("a").toString())))));
-    awaitCommitted(1);
-    var stored = values(broker.readRaw(out));
-    ExpectedFailure.of("K3", () -> assertThat(stored).containsExactly("a"));
   }
 
   @Test

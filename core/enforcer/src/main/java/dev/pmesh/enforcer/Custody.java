@@ -50,7 +50,11 @@ public final class Custody {
     if (sponsors.isEmpty()) {
       return of(label);
     }
-    List<Sponsor> waiting = sponsors.stream().filter(Sponsor::mayBeWaiting).distinct().toList();
+    List<Sponsor> waiting =
+        sponsors.stream()
+            .filter(one -> one.mayBeWaiting() || one.awaitsTasks())
+            .distinct()
+            .toList();
     return waiting.isEmpty() ? of(label) : new Custody(null, label, null, waiting);
   }
 
@@ -70,8 +74,19 @@ public final class Custody {
 
   /** For a task that is to run once. An adapter may wait until its scope has been closed. */
   public Custody forTask(Object task) {
-    Errand begun = Errand.begin(zone, task);
+    Errand begun = Errand.begin(served(), task);
     return begun == null ? this : new Custody(zone, unzoned, begun, sponsors);
+  }
+
+  private @Nullable Zone served() {
+    return zone == null ? Sponsor.awaiting(sponsors) : zone;
+  }
+
+  /** Whoever waits for this thread's work and its tasks, whether or not the work has a zone. */
+  public static @Nullable Object owner() {
+    Zone zone = Scope.boundZone();
+    Zone served = zone == null ? Sponsor.awaiting(Scope.sponsors()) : zone;
+    return served == null ? null : served.owner();
   }
 
   /** For a task that will not be resumed after all, so that no adapter waits for it. */
@@ -127,8 +142,8 @@ public final class Custody {
 
   /** Gives it to a thread that is about to start. */
   public void bequeath(Thread thread, Tenure tenure) {
-    Errand.beginThread(zone, thread, tenure == Tenure.REQUEST);
-    Scope.bequeath(thread, zone, unzoned, tenure, sponsors);
+    Errand begun = Errand.beginThread(served(), thread, zone != null && tenure == Tenure.REQUEST);
+    Scope.bequeath(thread, zone, unzoned, tenure, sponsors, begun);
   }
 
   /**

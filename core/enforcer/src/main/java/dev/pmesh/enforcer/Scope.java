@@ -29,7 +29,11 @@ public final class Scope implements AutoCloseable {
   private static final ThreadLocal<Label> PAST = ThreadLocal.withInitial(() -> Label.PUBLIC);
 
   private record Bequest(
-      @Nullable Zone zone, Label unzoned, Tenure tenure, List<Sponsor> sponsors) {}
+      @Nullable Zone zone,
+      Label unzoned,
+      Tenure tenure,
+      List<Sponsor> sponsors,
+      @Nullable Errand errand) {}
 
   /** Who opened a scope, and so whether it can have been left behind by mistake. */
   enum Opener {
@@ -80,6 +84,7 @@ public final class Scope implements AutoCloseable {
     this.tenure = bequest.tenure;
     this.unzoned = bequest.unzoned;
     this.sponsors = bequest.sponsors;
+    this.errand = bequest.errand;
   }
 
   Scope(@Nullable Zone zone, Opener opener) {
@@ -134,8 +139,13 @@ public final class Scope implements AutoCloseable {
   }
 
   static void bequeath(
-      Thread thread, @Nullable Zone zone, Label unzoned, Tenure tenure, List<Sponsor> sponsors) {
-    BEQUESTS.put(thread, new Bequest(zone, unzoned, tenure, sponsors));
+      Thread thread,
+      @Nullable Zone zone,
+      Label unzoned,
+      Tenure tenure,
+      List<Sponsor> sponsors,
+      @Nullable Errand errand) {
+    BEQUESTS.put(thread, new Bequest(zone, unzoned, tenure, sponsors, errand));
   }
 
   private static @Nullable Scope inheritance() {
@@ -254,7 +264,7 @@ public final class Scope implements AutoCloseable {
 
   private @Nullable Zone unlessLeftBehind() {
     consulted = true;
-    if (tenure == Tenure.REQUEST && zone != null && zone.isOver()) {
+    if (tenure == Tenure.REQUEST && zone != null && zone.isOver() && !Errand.keepsZone(errand)) {
       dropZone();
     }
     boolean ended = given != null && opener != Opener.WRAPPER && given.ends() != endsBefore;

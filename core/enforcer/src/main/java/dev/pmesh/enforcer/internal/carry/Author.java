@@ -64,6 +64,7 @@ enum Author {
           "org.springframework.web.context.request.async.WebAsyncManager",
           "io.github.resilience4j.bulkhead.",
           "io.github.resilience4j.retry.",
+          "org.springframework.scheduling.concurrent.SimpleAsyncTaskScheduler",
           "org.springframework.scheduling.support.",
           "org.springframework.security.concurrent.");
 

@@ -25,6 +25,8 @@ abstract class Callback {
   /** It follows the inputs, and then takes in what the action has read. */
   private final Mark outcome;
 
+  private volatile @Nullable Errand untilCalled;
+
   private Callback(Object action, Custody custody, Tenure tenure, @Nullable Object input) {
     this.action = action;
     this.custody = custody;
@@ -57,6 +59,13 @@ abstract class Callback {
     if (scope != null) {
       scope.close();
     }
+    Errand.end(untilCalled);
+  }
+
+  /** For one that is called however its future ends, so that an adapter may wait for the call. */
+  final Callback awaited() {
+    untilCalled = Errand.beginListener(this);
+    return this;
   }
 
   /** Of any shape but {@link BiFunction}, whose methods clash with {@link Function}'s. */

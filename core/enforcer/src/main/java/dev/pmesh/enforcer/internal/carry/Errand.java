@@ -1,6 +1,9 @@
 package dev.pmesh.enforcer.internal.carry;
 
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Zone;
+import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,8 @@ public final class Errand {
   private volatile @Nullable Future<?> result;
   private volatile boolean started;
   private volatile boolean ended;
+  private volatile long endedNanos;
+  private volatile long zoneUntilNanos = System.nanoTime();
 
   private final @Nullable Thread thread;
   private final boolean needsItsRequest;
@@ -27,7 +32,21 @@ public final class Errand {
 
   /** Gives null if nobody waits for the zone's tasks. */
   public static @Nullable Errand begin(@Nullable Zone zone, Object task) {
-    if (zone == null || !(zone.owner() instanceof Sender sender)) {
+    return beginFor(zone == null ? null : zone.owner(), task);
+  }
+
+  /** For a stage that this thread has made, in a zone or not. It is over when it is done. */
+  static void beginStage(Object stage) {
+    Errand unused = beginFor(Custody.owner(), stage);
+  }
+
+  /** For a listener that this thread adds to a future, and which has to end it. */
+  static @Nullable Errand beginListener(Callback listener) {
+    return beginFor(Custody.owner(), listener);
+  }
+
+  private static @Nullable Errand beginFor(@Nullable Object owner, Object task) {
+    if (!(owner instanceof Sender sender)) {
       return null;
     }
     Errand errand = new Errand(task instanceof Future<?> future ? future : null, null, false);
@@ -36,10 +55,23 @@ public final class Errand {
   }
 
   /** For a thread that is about to start in the zone. It is over when the thread has ended. */
-  public static void beginThread(@Nullable Zone zone, Thread thread, boolean needsItsRequest) {
-    if (zone != null && zone.owner() instanceof Sender sender) {
-      sender.sentOn(new Errand(null, thread, needsItsRequest));
+  public static @Nullable Errand beginThread(
+      @Nullable Zone zone, Thread thread, boolean needsItsRequest) {
+    if (zone == null || !(zone.owner() instanceof Sender sender)) {
+      return null;
     }
+    Errand errand = new Errand(null, thread, needsItsRequest);
+    sender.sentOn(errand);
+    return errand;
+  }
+
+  /** For a thread that is waited for: it keeps its zone so long, though its request may be over. */
+  public void keepZoneFor(Duration wait) {
+    zoneUntilNanos = System.nanoTime() + wait.toNanos();
+  }
+
+  public static boolean keepsZone(@Nullable Errand errand) {
+    return errand != null && errand.zoneUntilNanos - System.nanoTime() > 0;
   }
 
   /** Whether it loses its zone, and can send no more, once the request is over. */
@@ -55,9 +87,15 @@ public final class Errand {
   }
 
   public static void end(@Nullable Errand errand) {
-    if (errand != null) {
+    if (errand != null && !errand.ended) {
+      errand.endedNanos = System.nanoTime();
       errand.ended = true;
     }
+  }
+
+  /** When it ended. Nobody tells that of a thread, a stage or a task that was cancelled. */
+  public OptionalLong endedNanos() {
+    return ended ? OptionalLong.of(endedNanos) : OptionalLong.empty();
   }
 
   /** For a task whose future is made only as it is handed in. If that fails, the task is over. */

@@ -225,9 +225,11 @@ public final class Futures implements Weaving {
       }
       if (executor instanceof ThreadPoolExecutor && Pools.isKnownByItsClass(listener)) {
         Runnable handIn = () -> executor.execute(listener);
-        return new Object[] {new Callback.Plain(handIn, future), MoreExecutors.directExecutor()};
+        return new Object[] {
+          new Callback.Plain(handIn, future).awaited(), MoreExecutors.directExecutor()
+        };
       }
-      return new Object[] {new Callback.Plain(listener, future), executor};
+      return new Object[] {new Callback.Plain(listener, future).awaited(), executor};
     }
   }
 

@@ -7,11 +7,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RunnableScheduledFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What the agent needs to know of a task's or callback's class, worked out once. */
 final class Profile {
   static final String ADAPTERS = "java.util.concurrent";
+
+  /** What Spring's scheduler puts around each task if there is a {@code TaskDecorator}. */
+  private static final String SPRINGS_DECORATED_TASK =
+      "org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler$DelegatingRunnableScheduledFuture";
 
   private static final ClassValue<Profile> ALL =
       new ClassValue<>() {
@@ -101,9 +106,13 @@ final class Profile {
     List<Field> fields = new ArrayList<>();
     boolean isStage = CompletableFuture.AsynchronousCompletionTask.class.isAssignableFrom(type);
     for (Class<?> above = type; above != null && !isStage; above = above.getSuperclass()) {
-      if (above.getPackageName().equals(ADAPTERS)) {
+      boolean decorates = above.getName().equals(SPRINGS_DECORATED_TASK);
+      if (decorates || above.getPackageName().equals(ADAPTERS)) {
         for (Field field : above.getDeclaredFields()) {
-          boolean isTask = field.getType() == Runnable.class || field.getType() == Callable.class;
+          boolean isTask =
+              decorates
+                  ? field.getType() == RunnableScheduledFuture.class
+                  : field.getType() == Runnable.class || field.getType() == Callable.class;
           if (isTask && !Modifier.isStatic(field.getModifiers())) {
             field.setAccessible(true);
             fields.add(field);

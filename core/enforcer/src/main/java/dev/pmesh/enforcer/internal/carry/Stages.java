@@ -11,7 +11,6 @@ import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
 import java.util.List;
@@ -90,7 +89,7 @@ public final class Stages implements Weaving {
       if (callback instanceof Callback wrapped) {
         Mark.assign(dependent, wrapped.outcome());
         // The stage ends whether or not its callback is called.
-        Errand unused = Errand.begin(Zone.find().orElse(null), dependent);
+        Errand.beginStage(dependent);
       }
     }
   }
@@ -178,7 +177,7 @@ public final class Stages implements Weaving {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.Enter @Nullable Object callback, @Advice.This Object future) {
       if (callback instanceof Callback) {
-        Errand unused = Errand.begin(Zone.find().orElse(null), future);
+        Errand.beginStage(future);
       }
     }
   }

@@ -104,7 +104,11 @@ public final class Threads implements Weaving {
     private static @Nullable Tenure tenure(Thread thread, Stream<StackFrame> stack) {
       boolean forOneTask = thread.getClass().getName().equals("java.lang.VirtualThread");
       for (Iterator<StackFrame> frames = stack.iterator(); frames.hasNext(); ) {
-        Class<?> caller = frames.next().getDeclaringClass();
+        StackFrame frame = frames.next();
+        Class<?> caller = frame.getDeclaringClass();
+        if (Author.isIn(caller, THREADS) && frame.getMethodName().equals("<clinit>")) {
+          return null; // The JDK starts a thread of its own along with the first virtual one.
+        }
         if (Author.isIn(caller, THREAD_PER_TASK)) {
           forOneTask = true;
         } else if (!Author.isIn(caller, THREADS) && !Author.isIn(caller, STARTERS)) {

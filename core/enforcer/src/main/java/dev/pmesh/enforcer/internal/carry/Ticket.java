@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.policy.Label;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param waiting how many runs of this one object are waiting
  */
 record Ticket(Custody custody, boolean periodic, int waiting) {
+  /** These only run tasks that have tickets of their own, and which may be other requests'. */
+  private static final List<String> RELAYS =
+      List.of(
+          "com.google.common.util.concurrent.ExecutionSequencer$",
+          "com.google.common.util.concurrent.SequentialExecutor$");
 
   /** The ticket for a task that this thread hands on now, or null if the task is plumbing. */
   static @Nullable Ticket issue(Object task, boolean periodic) {
@@ -63,7 +69,8 @@ record Ticket(Custody custody, boolean periodic, int waiting) {
 
   /** For a task that is in a pool's hands, and so will run. A callback may never be called. */
   Ticket handedOn(Object task) {
-    Custody counted = periodic ? custody : custody.forTask(task);
+    Custody counted =
+        periodic || Author.isIn(task.getClass(), RELAYS) ? custody : custody.forTask(task);
     return counted == custody ? this : new Ticket(counted, false, waiting);
   }
 
