@@ -11,7 +11,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.GuardedProcess.Step;
 import dev.pmesh.expected.ExpectedFailure;
@@ -227,13 +229,16 @@ class ReadBackTest {
 
   @Test
   void aCopyDoesNotRaiseItsOriginal() throws Exception {
-    Path original = dir.resolve("matches-original");
-    app.inPublic(() -> Files.writeString(original, "home"));
-    Files.createLink(dir.resolve("matches-link"), original);
+    Path original = dir.resolve("ads-cities");
+    try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK);
+        Scope request = app.enforcer.enter("nearby")) {
+      Files.writeString(original, "York");
+    }
     Files.copy(original, secret);
     app.withFaith(() -> Files.writeString(secret, FAITH));
-    assertThat(raises(() -> Files.readString(secret))).isTrue();
-    assertThat(raises(() -> Files.readString(original))).isFalse();
+    Path ads = dir.resolve("ads");
+    assertThatThrownBy(() -> Files.copy(secret, ads)).hasCauseInstanceOf(BlockedException.class);
+    assertThat(Files.copy(original, ads)).hasContent("York");
   }
 
   @Test
