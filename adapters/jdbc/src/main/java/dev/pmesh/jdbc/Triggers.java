@@ -1,6 +1,5 @@
 package dev.pmesh.jdbc;
 
-import com.google.common.collect.Lists;
 import dev.pmesh.jdbc.internal.store.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -18,6 +17,10 @@ final class Triggers {
       " FROM pmesh.tables JOIN pg_attribute ON attrelid = rel AND attname = 'pmesh_label'"
           + " WHERE NOT pmesh.is_watched(rel) ORDER BY id";
 
+  private static final String SKIPPED_BY_REPLICAS =
+      "SELECT 1 FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid"
+          + " WHERE pronamespace = 'pmesh'::regnamespace AND evtenabled = 'O'";
+
   private Triggers() {}
 
   /** Whether earlier guards are gone. */
@@ -33,14 +36,34 @@ final class Triggers {
   /** Gives them to each table that lacks one, if they are allowed. */
   static void complete(Connection operator) throws SQLException {
     if (areAllowed(operator)) {
-      for (List<String> some :
-          Lists.partition(
-              Queries.run(
-                  operator, "SELECT format('SELECT pmesh.watch(%s)', attrelid)" + UNWATCHED),
-              Enrolment.TABLES_PER_TRANSACTION)) {
-        Closing.impatiently(operator, String.join(";", some));
+      // One at a time, or a transaction that writes two of them could close a cycle of locks.
+      for (String table : Queries.run(operator, "SELECT attrelid" + UNWATCHED)) {
+        // Before, in case this is cut short, and after, for rows that came in between.
+        coverRows(operator, table);
+        Closing.impatiently(operator, "SELECT pmesh.watch(" + table + ")");
+        coverRows(operator, table);
       }
     }
+  }
+
+  /** Has the high-water label cover the rows that came past the guard while nothing watched. */
+  private static void coverRows(Connection operator, String oid) throws SQLException {
+    Queries.run(
+        operator,
+        """
+        DO $$
+        DECLARE
+          target regclass := %s;
+          held text;
+        BEGIN
+          EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM %%s', target) INTO held;
+          IF held IS NOT NULL
+            AND NOT (SELECT pmesh.covers(high_water || ',-', held) FROM pmesh.tables WHERE rel = target) THEN
+            PERFORM pmesh.new_epoch();
+            PERFORM pmesh.bring(target, held);
+          END IF;
+        END $$"""
+            .formatted(oid));
   }
 
   static Optional<String> problem(Connection operator) throws SQLException {
@@ -50,6 +73,11 @@ final class Triggers {
           "it is open to earlier guards and has no triggers"
               + harm
               + "upgrade every guard, and then run 'pmesh sql close'");
+    }
+    if (!Queries.run(operator, SKIPPED_BY_REPLICAS).isEmpty()) {
+      return Optional.of(
+          "its event triggers miss migrations under session_replication_role, so a renamed column"
+              + " can lose its sources: run 'pmesh sql enrol'");
     }
     List<String> tables = Queries.run(operator, "SELECT pmesh.name_of(rel)" + UNWATCHED);
     if (tables.isEmpty()) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.postgres.Binaries;
@@ -14,9 +15,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -348,6 +351,61 @@ class RestoredTablesTest extends OnDatabase {
     site.mesh.apply(SOURCES + "  members.city: []\n");
     assertBlocked(() -> site.ask("ads", "SELECT city FROM members WHERE id = 1"));
     assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+    assertThat(problems()).noneMatch(problem -> problem.contains("pmesh_bypass"));
+  }
+
+  @Test
+  void eventTriggersThatWereSwitchedOffAndOnAreNoticedAndCatchUp() throws Exception {
+    site.admin(
+        """
+        ALTER EVENT TRIGGER pmesh_ddl ENABLE; ALTER EVENT TRIGGER pmesh_drop ENABLE;
+        SET session_replication_role = replica;
+        ALTER TABLE members DROP city; ALTER TABLE members RENAME faith TO city""");
+    assertThat(problems()).anyMatch(problem -> problem.contains("session_replication_role"));
+    site.create("SELECT");
+    site.mesh.apply(SOURCES + "  members.city: []\n  members.id: []\n");
+    assertBlocked(() -> site.ask("ads", "SELECT city FROM members WHERE id = 1"));
+    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 2").rows()).hasSize(1);
+    assertThat(problems()).noneMatch(problem -> problem.contains("session_replication_role"));
+  }
+
+  @Test
+  void aTableThatGetsItsTriggersHasItsRowsLookedAt() throws Exception {
+    site.create("CREATE TABLE t_from (id int PRIMARY KEY); CREATE TABLE t_to (id int PRIMARY KEY)");
+    site.write("INSERT INTO t_from VALUES (1)", "religion");
+    site.write("INSERT INTO t_to VALUES (2)");
+    site.admin("DROP TRIGGER pmesh_bypass ON t_to; DROP TRIGGER pmesh_bypass_row ON t_to");
+    site.admin("INSERT INTO t_to TABLE t_from");
+    site.create("SELECT");
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM t_to"));
+    assertThat(site.ask("ads", "SELECT id FROM t_to WHERE id = 2").rows()).hasSize(1);
+  }
+
+  @Test
+  void aTransactionThatWritesTwoTablesDoesNotDeadlockWithTheirTriggers() throws Exception {
+    site.create("CREATE TABLE t_a (id int PRIMARY KEY)");
+    site.create("CREATE TABLE t_b (id int PRIMARY KEY)");
+    site.admin("DROP TRIGGER pmesh_bypass ON t_a; DROP TRIGGER pmesh_bypass ON t_b");
+    try (Connection writer = site.operator();
+        Connection operator = site.operator()) {
+      writer.setAutoCommit(false);
+      Site.run(writer, "LOCK t_b IN ROW EXCLUSIVE MODE");
+      FutureTask<Boolean> watching =
+          new FutureTask<>(
+              () -> {
+                Triggers.complete(operator);
+                return true;
+              });
+      new Thread(watching).start();
+      String waits = "SELECT 1 FROM pg_locks WHERE relation = 't_b'::regclass AND NOT granted";
+      await()
+          .pollInSameThread()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> !Site.run(writer, waits).isEmpty());
+      Site.run(writer, "LOCK t_a IN ROW EXCLUSIVE MODE NOWAIT");
+      writer.commit();
+      assertThat(watching.get()).isTrue();
+    }
     assertThat(problems()).noneMatch(problem -> problem.contains("pmesh_bypass"));
   }
 

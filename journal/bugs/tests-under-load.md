@@ -1,0 +1,12 @@
+# Tests that failed on an overloaded machine
+
+Several suites ran at once on 32 cores, at a load of 130 to 170.
+
+| Test | What happened | Done |
+| --- | --- | --- |
+| `ShortRunTest` | Flows to one service never began before the first faults, and stood still for 20.5 to 27.5 s unexcused, where 20 are allowed. The same test passed in another run at that time | Nothing. Its bounds stay |
+| `PrivacyAnswersTest` | Its 6 s of traffic made no affinity data | Nothing. That load is the cause is likely, and not proved |
+| `StoreFaultsTest` | Cold services had acknowledged no write by the first fault, at 7 s | It has a warm-up of 15 s. An independent tester (a model) found that the warm-up's label could mask the loss of the first one, so it writes a category of its own |
+| `EnrolledSampleTest` | Once, an extra label, just after another test had timed out | No cause was found in 14 forced timeouts |
+
+Three of the control plane's fault tests were given a term of 10 s so as to excuse no refusal. Two independent testers (models) judged that easier, and they have their terms of 3 and 5 s again.
