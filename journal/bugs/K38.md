@@ -11,4 +11,4 @@
 | C7, C13, C14 | Public data to unlisted exits, callers without a certificate, and bytes against characters | The sweeping sentence now names its exceptions |
 | C8 | "No unchecked mode" | `Enforcer.start` is for tests. Other roles' grants are the bug K53 |
 | C12 | The promise check asks for every text, and only 16 MB are kept | Its runs stay within that |
-| C1 | Not every withheld log event is durable first | That is the bug K60. The promises page points to it |
+| C1 | Not every withheld log event is durable first | That was the bug [K60](K60.md) |

@@ -14,4 +14,4 @@
 
 **Cost.** Two scans of each table at `sql close`. If a table lost a column unseen, all its columns count as renamed from that one, and must be listed in `sources`. Two columns that swapped names unseen leave no trace.
 
-**Test.** `RestoredTablesTest`: `aTableThatGetsItsTriggers...`, `aTransactionThatWritesTwoTables...` and `eventTriggersThatWereSwitched...`.
+**Test.** `RestoredTablesTest`: `aTableThatGetsItsTriggers...`, `aTransactionThatWritesTwoTables...` and `eventTriggersThatWereSwitched...`. Each failed without its fix. The finder's scripts were not run again.

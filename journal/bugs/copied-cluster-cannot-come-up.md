@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `UpDownTest.aClusterWhoseFolderWasCopiedStaysUpToBeResumed`.
+**Test.** `UpDownTest.aClusterWhoseFolderWasCopiedStaysUpToBeResumed`. That failed without the fix. The finder's script was not run again.

@@ -10,4 +10,4 @@
 
 **Cost.** None, as the repair waited for those nodes too.
 
-**Test.** `NewDisksTest`.
+**Test.** `NewDisksTest`. That failed without the fix. The finder's script was not run again.

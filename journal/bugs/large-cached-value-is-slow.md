@@ -11,4 +11,4 @@
 **Cost.** A change between two such looks counts as that of all who held the value in between. Where readers with and without a label take turns, each turn still costs a look:
 the leak was worse, so the fix of K13 stays.
 
-**Test.** `LargeAndMemoizedValuesTest.aLargeValueIsLookedAtOnlyWhenThatCouldRaiseTheReader`, which counts looks.
+**Test.** `LargeAndMemoizedValuesTest.aLargeValueIsLookedAtOnlyWhenThatCouldRaiseTheReader`, which counts looks. That failed without the fix. The finder's script was not run again.

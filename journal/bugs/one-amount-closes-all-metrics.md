@@ -10,4 +10,4 @@
 
 **Cost.** A whole Prometheus scrape does read the amount, so it is still blocked for such a caller. That is an upgrade step in the changelog.
 
-**Test.** `MetersTest.anAmountKeepsItsLabel`, where the listing used to be expected to raise, and `anAmountKeepsItsLabelInPrometheussCurrentClient`.
+**Test.** `MetersTest.anAmountKeepsItsLabel`, where the listing used to be expected to raise, and `anAmountKeepsItsLabelInPrometheussCurrentClient`. That failed without the fix. The finder's script was not run again.
