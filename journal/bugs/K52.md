@@ -14,6 +14,7 @@ read each refuse the statement. `pmesh doctor` lists the tables and views that t
 Looking the body's names up among the tables would miss one that is made later, as `CREATE TABLE` leaves the stamp alone.
 
 **Still trusted.** An immutable function in C. And a function that filled a column is judged as it is now, not as it was then.
+An independent tester (a model) showed that with a helper that the migration drops afterwards (dropped-filler-opens-column). Refusing a name that has no function was proposed, and is not tried.
 
 **Cost.** A few queries at a function's first use. A pure function is refused if it reads a constant table, is in another language, or has a variable
 named like one of those words. Two tests that named a function which reads a faith as pure, and expected its result, now expect the refusal and use a pure one.
