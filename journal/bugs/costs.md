@@ -11,3 +11,10 @@
 | Needless blocks | 0 | 0 |
 
 The later commit also has the speed work of 3a39c74, so this does not show the fixes' own cost. It lacks the third round trip of an auto-commit write, which is not timed.
+
+The same command at 74518fc1 and 4d5ea9ed, three runs each in turn. Both kept every promise, with no needless block. The waits were not recorded.
+
+| | 74518fc1 | 4d5ea9ed |
+| --- | --- | --- |
+| CPU of a whole run, s | 3,009; 2,889; 2,996 | 2,943; 2,973; 2,982 |
+| A whole run, start included, s | 150; 147; 146 | 153; 153; 153 |

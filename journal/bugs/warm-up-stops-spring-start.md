@@ -11,3 +11,6 @@
 **Cost.** What a library writes at the start with no bean's code on the stack is taken for public, as on any other thread, even if `main` passed it labelled data.
 
 **Test.** `StartTest`, which failed without the fix. It shows whose work a call is taken for. Only the finder's script starts a second server, and that was run with the fix alone.
+
+**The test failed in a full run, and passed alone.** `InZoneTest` starts its enforcer in a bean of the package `dev.pmesh`. The agent skips such frames when it looks for the application,
+and took Spring for it from then on. Each test class of the starter now has a JVM of its own. No assertion changed.
