@@ -1,4 +1,4 @@
-# kafka-task-gaps, backup-outvotes-a-copy, sessions-dropped-with-no-lease
+# kafka-task-gaps, backup-outvotes-a-copy
 
 Open bugs that those who fixed their neighbours, or an independent tester (a model), saw in the code. Nobody has run them, and none has a test yet.
 
@@ -6,4 +6,3 @@ Open bugs that those who fixed their neighbours, or an independent tester (a mod
 | --- | --- |
 | kafka-task-gaps | A record that Kafka can never take throws in the task and is not held against the input. One unwrapped task object that two calls queue at once is waited for once |
 | backup-outvotes-a-copy | Since [stale-copy-wins](stale-copy-wins.md), a copied folder with the current term and a longer log beats a copy with its own data when the third is empty. `RulesTest` holds that case as right |
-| sessions-dropped-with-no-lease | `Streams.admits` takes a refusal as it does a block, and the stop does not wait for a lease |

@@ -1,18 +1,22 @@
 package dev.pmesh.http;
 
 import com.google.common.collect.MapMaker;
+import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
 import jakarta.servlet.ServletContext;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.catalina.Context;
+import org.apache.catalina.Globals;
 import org.apache.catalina.connector.Request;
 import org.jspecify.annotations.Nullable;
 
 /** The filters at work on this process's Tomcats, for advice on what Tomcat does around them. */
 final class Filters {
   private static final Map<Object, MeshFilter> BY_CONTEXT = new ConcurrentHashMap<>();
-  private static final Map<Object, Gate> GATES = new MapMaker().weakKeys().makeMap();
+  private static final Map<Object, Last> LAST = new MapMaker().weakKeys().makeMap();
 
   private Filters() {}
 
@@ -27,12 +31,19 @@ final class Filters {
     }
   }
 
-  static void add(ServletContext application, MeshFilter filter, Gate gate) {
-    Context context = TomcatErrorPages.contextOf(application);
-    if (context != null) {
-      BY_CONTEXT.put(context, filter);
-      GATES.put(context, gate);
+  /** What a container does past the filter is guarded by advice on Tomcat's classes alone. */
+  static void requireTomcat(ServletContext application) {
+    if (application.getAttribute(Globals.RESOURCES_ATTR) == null || !canGuardTomcat()) {
+      throw new IllegalStateException(
+          "MeshFilter cannot guard the listeners, logs and saved sessions of %s. Run this service on Tomcat"
+              .formatted(application.getServerInfo()));
     }
+  }
+
+  static void add(ServletContext application, MeshFilter filter, Enforcer enforcer) {
+    Context context = TomcatErrorPages.contextOf(application);
+    BY_CONTEXT.put(context, filter);
+    LAST.put(context, new Last(enforcer, new AtomicBoolean()));
   }
 
   static void remove(MeshFilter filter) {
@@ -48,8 +59,29 @@ final class Filters {
   }
 
   /** It outlasts the filter, as Tomcat saves an application's sessions after it has ended that. */
-  static @Nullable Gate lastGateOf(Object context) {
-    return GATES.get(context);
+  record Last(Enforcer enforcer, AtomicBoolean hasWaited) {
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    Gate gate() {
+      return enforcer.gate();
+    }
+
+    /** Waits for a lease, and for none after one wait has been in vain. */
+    boolean awaitLease() {
+      try {
+        if (!hasWaited.get() && enforcer.awaitLease(PATIENCE)) {
+          return true;
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+      hasWaited.set(true);
+      return false;
+    }
+  }
+
+  static @Nullable Last lastOf(Object context) {
+    return LAST.get(context);
   }
 
   /** Whether any application has a filter on the server that took this request. */

@@ -8,7 +8,7 @@ import java.util.Enumeration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A session that keeps its {@link SessionLabels}, on a container that the agent does not know. */
+/** A session that keeps its {@link SessionLabels}, from a manager that the agent does not know. */
 record GuardedSession(HttpSession container, Gate gate) implements HttpSession {
   /** Code that locks a session must get the same object as all others that do. */
   private static final Map<HttpSession, HttpSession> IN_USE =

@@ -37,7 +37,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A servlet filter that checks each request against this service, runs the rest of the chain in the
  * request's zone, and checks the response against the caller. Callers are known by their client
- * certificates. It must come first in the chain, for every kind of dispatch.
+ * certificates. It must come first in the chain, for every kind of dispatch. It starts only on
+ * Tomcat.
  *
  * <p>A blocked caller gets 403 with an audit id in {@code Pmesh-Blocked}, and a refused one gets
  * 503 with the reason in {@code Pmesh-Refused}.
@@ -83,9 +84,10 @@ public final class MeshFilter extends HttpFilter {
 
   @Override
   public void init() {
+    Filters.requireTomcat(getServletContext());
     errorPages = TomcatErrorPages.of(getServletContext());
     leave = Accepted.filterServlets();
-    Filters.add(getServletContext(), this, enforcer.gate());
+    Filters.add(getServletContext(), this, enforcer);
   }
 
   @Override

@@ -4,7 +4,7 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
-import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Streams;
 import dev.pmesh.enforcer.internal.weave.Weaver;
@@ -12,9 +12,11 @@ import dev.pmesh.enforcer.internal.weave.Weaving;
 import dev.pmesh.http.TomcatSessions.Event;
 import dev.pmesh.http.TomcatSessions.Sessions;
 import dev.pmesh.policy.Label;
+import java.io.IOException;
 import java.io.ObjectOutputStream;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import net.bytebuddy.asm.Advice;
 import org.apache.catalina.session.StandardSession;
@@ -51,11 +53,10 @@ public final class SavedSessions implements Weaving {
     @Advice.OnMethodExit(inline = false)
     @Advice.AssignReturned.AsScalar
     @Advice.AssignReturned.ToReturned
-    static String[] exit(@Advice.This Object session, @Advice.Return String[] names) {
+    static String[] exit(@Advice.This Object session, @Advice.Return String[] names)
+        throws IOException {
       Saving saving = Saving.of(session);
-      return saving == null
-          ? names
-          : Arrays.stream(names).filter(saving::admits).toArray(String[]::new);
+      return saving == null ? names : saving.admitted(names);
     }
   }
 
@@ -80,16 +81,19 @@ public final class SavedSessions implements Weaving {
 
   /** Apart from the advice, whose methods the agent reads also where there is no Tomcat. */
   private record Saving(
-      Object session, ObjectOutputStream stream, Gate gate, Map<Label, Boolean> verdicts) {
+      Object session,
+      ObjectOutputStream stream,
+      Filters.Last filter,
+      Map<Label, Boolean> verdicts) {
     private static final ThreadLocal<@Nullable Saving> CURRENT = new ThreadLocal<>();
 
     static @Nullable Runnable begin(Object session, ObjectOutputStream stream) {
-      Gate gate = gateOf(session);
-      if (gate == null) {
+      Filters.Last filter = filterOf(session);
+      if (filter == null) {
         return null;
       }
-      Runnable leave = Sessions.apart(gate, Label.PUBLIC);
-      CURRENT.set(new Saving(session, stream, gate, new HashMap<>()));
+      Runnable leave = Sessions.apart(filter.gate(), Label.PUBLIC);
+      CURRENT.set(new Saving(session, stream, filter, new HashMap<>()));
       return () -> {
         CURRENT.remove();
         leave.run();
@@ -97,13 +101,13 @@ public final class SavedSessions implements Weaving {
     }
 
     static @Nullable Runnable whole(Object session) {
-      Gate gate = gateOf(session);
-      return gate == null ? null : Sessions.apart(gate, Sessions.ofAll(session));
+      Filters.Last filter = filterOf(session);
+      return filter == null ? null : Sessions.apart(filter.gate(), Sessions.ofAll(session));
     }
 
-    private static @Nullable Gate gateOf(Object anySession) {
+    private static Filters.@Nullable Last filterOf(Object anySession) {
       return anySession instanceof StandardSession session && session.getManager() != null
-          ? Filters.lastGateOf(session.getManager().getContext())
+          ? Filters.lastOf(session.getManager().getContext())
           : null;
     }
 
@@ -117,22 +121,46 @@ public final class SavedSessions implements Weaving {
       return Sessions.labels(session).ofValue(SessionLabels.subjectOf(name));
     }
 
-    boolean admits(String name) {
-      return verdicts.computeIfAbsent(
-          label(name),
-          label -> {
-            Zone probe = gate.open(label, SessionLabels.ORIGIN, null);
-            try {
-              boolean admitted = Streams.admits(stream, probe);
-              if (!admitted) {
-                LoggerFactory.getLogger(SavedSessions.class)
-                    .warn("A session is saved without attributes that were blocked or refused");
-              }
-              return admitted;
-            } finally {
-              probe.end();
-            }
-          });
+    String[] admitted(String[] names) throws IOException {
+      List<String> admitted = new ArrayList<>();
+      for (String name : names) {
+        Label label = label(name);
+        if (!verdicts.containsKey(label)) {
+          verdicts.put(label, admits(label));
+        }
+        if (verdicts.get(label)) {
+          admitted.add(name);
+        } else {
+          LoggerFactory.getLogger(SavedSessions.class)
+              .warn("A session is saved without an attribute that was blocked or refused");
+        }
+      }
+      return admitted.toArray(String[]::new);
+    }
+
+    /** After a refusal, a session stays in memory while there is any, and a stop waits a while. */
+    private boolean admits(Label label) throws IOException {
+      try {
+        return probe(label);
+      } catch (RefusedException refused) {
+        if (((StandardSession) session).getManager().getContext().getState().isAvailable()) {
+          throw new IOException(refused.getMessage(), refused);
+        }
+      }
+      try {
+        return filter.awaitLease() && probe(label);
+      } catch (RefusedException again) {
+        return false;
+      }
+    }
+
+    private boolean probe(Label label) {
+      Zone probe = filter.gate().open(label, SessionLabels.ORIGIN, null);
+      try {
+        return Streams.admits(stream, probe);
+      } finally {
+        probe.end();
+      }
     }
   }
 }

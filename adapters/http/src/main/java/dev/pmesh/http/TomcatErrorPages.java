@@ -16,14 +16,11 @@ record TomcatErrorPages(Context context) implements ErrorPage.Finder {
   private static final int ANY_STATUS = 0;
 
   static ErrorPage.Finder of(ServletContext application) {
-    Context context = contextOf(application);
-    return context == null ? NONE : new TomcatErrorPages(context);
+    return new TomcatErrorPages(contextOf(application));
   }
 
-  /** Null on another container. */
-  static @Nullable Context contextOf(ServletContext application) {
-    Object resources = application.getAttribute(Globals.RESOURCES_ATTR);
-    return resources == null ? null : ((WebResourceRoot) resources).getContext();
+  static Context contextOf(ServletContext application) {
+    return ((WebResourceRoot) application.getAttribute(Globals.RESOURCES_ATTR)).getContext();
   }
 
   @Override

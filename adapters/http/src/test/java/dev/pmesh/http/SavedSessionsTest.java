@@ -2,23 +2,32 @@ package dev.pmesh.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.TestMesh;
 import jakarta.servlet.http.HttpSession;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.apache.catalina.Context;
+import org.apache.catalina.Manager;
 import org.apache.catalina.Session;
 import org.apache.catalina.session.DataSourceStore;
+import org.apache.catalina.session.FileStore;
 import org.apache.catalina.session.StandardManager;
 import org.apache.catalina.startup.Tomcat;
 import org.junit.jupiter.api.AfterEach;
@@ -37,6 +46,7 @@ class SavedSessionsTest {
       destinations:
         web: {kind: service, carrier: true}
         "file:%s/matchmaking": {kind: sink, purposes: [matchmaking]}
+        "file:%<s/swapped/*": {kind: sink, purposes: [matchmaking]}
         "file:%<s/ads": {kind: sink, purposes: [ads]}
       sources:
         entry: []
@@ -106,6 +116,64 @@ class SavedSessionsTest {
       assertThat(loaded.getAttribute("theme")).isEqualTo("dark");
       assertThat(loaded.getAttribute("faith")).isEqualTo(allowed ? "quaker" : null);
       assertThat(Zone.current().label().covers(mesh.label("religion"))).isEqualTo(allowed);
+    }
+  }
+
+  private void loseTheLease() {
+    mesh.dropLeases();
+    await().until(() -> !web.awaitLease(Duration.ZERO));
+  }
+
+  private Object faithOf(Manager owner, String id) throws IOException {
+    try (Scope task = task();
+        Scope scope = web.enter("entry")) {
+      return owner.findSession(id).getSession().getAttribute("faith");
+    }
+  }
+
+  @Test
+  void aStopWithNoLeaseWaitsForOneAndSavesEverything() throws Exception {
+    String id = session.getId();
+    manager.setPathname(dir.resolve("matchmaking").toString());
+    loseTheLease();
+    FutureTask<Void> stop =
+        new FutureTask<>(
+            () -> {
+              context.stop();
+              return null;
+            });
+    Thread stopper = new Thread(stop);
+    stopper.start();
+    await()
+        .until(
+            () ->
+                stop.isDone()
+                    || Arrays.stream(stopper.getStackTrace())
+                        .anyMatch(frame -> frame.getMethodName().equals("awaitLease")));
+    mesh.restoreLeases();
+    stop.get();
+
+    context.start();
+    assertThat(faithOf(manager, id)).isEqualTo("quaker");
+  }
+
+  @Test
+  void anIdleSessionIsNotSwappedOutInPartForWantOfALease() throws Exception {
+    FileStore store = new FileStore();
+    store.setManager(manager);
+    store.setDirectory(dir.resolve("swapped").toString());
+    loseTheLease();
+    assertThatIOException()
+        .isThrownBy(() -> store.save(session))
+        .withCauseInstanceOf(RefusedException.class);
+
+    mesh.restoreLeases();
+    assertThat(web.awaitLease(Duration.ofMinutes(1))).isTrue();
+    store.save(session);
+    try (Scope task = task()) {
+      assertThat(dir.resolve("swapped/" + session.getId() + ".session"))
+          .content(ISO_8859_1)
+          .contains("quaker");
     }
   }
 

@@ -81,7 +81,7 @@ final class Lease implements Leaseholder {
 
   synchronized boolean awaitValid(Duration limit) throws InterruptedException {
     long end = System.nanoTime() + limit.toNanos();
-    while (!held.valid() && end - System.nanoTime() > 0) {
+    while (!held.valid() && !surrendered && end - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, end - System.nanoTime());
     }
     return held.valid();

@@ -1,5 +1,7 @@
 package dev.pmesh.enforcer.exits;
 
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -12,6 +14,8 @@ public final class Streams {
   /**
    * Checks a zone against the file under a stream, which stays open whatever the verdict. A block
    * is audited. The write itself is checked again, as is one that ends elsewhere than in a file.
+   *
+   * @throws RefusedException if there is no verdict for now
    */
   public static boolean admits(OutputStream stream, Zone zone) {
     if (Exits.isPublic(zone.label())
@@ -23,6 +27,9 @@ public final class Streams {
       LocalExit.behind(file.getFD(), Internals.path(file)).check(zone);
       return true;
     } catch (IOException denied) {
+      if (FlowException.behind(denied) instanceof RefusedException refused) {
+        throw refused;
+      }
       return false;
     }
   }
