@@ -1,8 +1,7 @@
-# kafka-task-gaps, backup-outvotes-a-copy
+# kafka-task-gaps
 
 Open bugs that those who fixed their neighbours, or an independent tester (a model), saw in the code. Nobody has run them, and none has a test yet.
 
 | Bug | What the code does |
 | --- | --- |
 | kafka-task-gaps | A record that Kafka can never take throws in the task and is not held against the input. One unwrapped task object that two calls queue at once is waited for once |
-| backup-outvotes-a-copy | Since [stale-copy-wins](stale-copy-wins.md), a copied folder with the current term and a longer log beats a copy with its own data when the third is empty. `RulesTest` holds that case as right |

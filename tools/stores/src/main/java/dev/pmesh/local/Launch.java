@@ -16,6 +16,11 @@ public record Launch(String name, List<String> command, Path dir) {
     return dir.resolve(name + ".log");
   }
 
+  /** The same node, with one more argument. */
+  public Launch with(String argument) {
+    return new Launch(name, Stream.concat(command.stream(), Stream.of(argument)).toList(), dir);
+  }
+
   /** The same node, started through a wrapper such as {@code env} that then becomes the node. */
   public Launch through(List<String> wrapper) {
     return new Launch(name, Stream.concat(wrapper.stream(), command.stream()).toList(), dir);

@@ -100,6 +100,7 @@ final class Server {
 
   void start(Map<String, String> role) throws IOException {
     killOrphans();
+    TermFile.voidIfRunAlone(node.data());
     Files.writeString(node.data().resolve("standby.signal"), "");
     Path altered = node.data().resolve("postgresql.auto.conf");
     List<String> lines = Files.readAllLines(altered);
@@ -111,7 +112,7 @@ final class Server {
       Files.write(altered, kept);
     }
     writeRole(role);
-    Child started = Child.start(node.launch());
+    Child started = Child.start(node.launch().with(TermFile.KEPT));
     // The keeper shuts it down in good order.
     started.detach();
     process = started;

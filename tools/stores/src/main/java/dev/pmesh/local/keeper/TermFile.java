@@ -1,5 +1,6 @@
 package dev.pmesh.local.keeper;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -19,7 +20,21 @@ import java.util.Objects;
 final class TermFile {
   private static final String NAME = "pmesh_term";
 
+  /** An argument that only a keeper starts the server with. */
+  static final String KEPT = "--pmesh.kept=on";
+
   private TermFile() {}
+
+  /**
+   * Call before each start, which overwrites the server's note of its last arguments. One that ran
+   * with no keeper has added records of no term, and nothing tells where they begin.
+   */
+  static void voidIfRunAlone(Path data) throws IOException {
+    Path lastStart = data.resolve("postmaster.opts");
+    if (Files.exists(lastStart) && !Files.readString(lastStart, ISO_8859_1).contains(KEPT)) {
+      write(data, 0);
+    }
+  }
 
   /** Gives 0 if it is absent or torn. */
   static long read(Path data) throws IOException {

@@ -277,6 +277,28 @@ class FailoverTest {
   }
 
   @Test
+  void backupThatWasTriedOutDoesNotOutvoteTheOnlyCopy() throws Exception {
+    Node first = primary(nodes);
+    PostgresNode trial = PostgresNode.of("x", dir.resolve("x"), "127.0.0.1", Ports.free(), store);
+    trial.copyFrom(first.server.address());
+    write(nodes);
+    try (Child running = trial.start();
+        Connection admin = trial.admin();
+        Statement statement = admin.createStatement()) {
+      for (int i = 0; i < 8; i++) {
+        statement.execute("INSERT INTO t VALUES (0); SELECT pg_switch_wal()");
+      }
+      running.stop();
+    }
+    nodes.parallelStream().forEach(node -> node.keeper.stop());
+    shell("rm -r %2$s; mv %1$s %2$s", trial.data(), without(first).get(0).server.data());
+    shell("mv %s %s", without(first).get(1).server.dir(), dir.resolve("lost"));
+    nodes.forEach(node -> node.keeper.start());
+    awaitServing(nodes);
+    write(nodes);
+  }
+
+  @Test
   void databaseCanBeClosedDroppedAndMadeAgain() throws Exception {
     Node first = primary(nodes);
     try (Connection admin = first.server.control();
