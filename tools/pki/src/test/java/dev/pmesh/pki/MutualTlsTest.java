@@ -2,10 +2,8 @@ package dev.pmesh.pki;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
@@ -14,6 +12,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -140,12 +139,25 @@ class MutualTlsTest {
   }
 
   @Test
-  void aCertificateThatWasReplacedNoLongerGetsIn() throws Exception {
+  void aChangeOfAuthorityShutsOutAStolenKeyWithNoRestart() throws Exception {
     Credentials stolen = Authority.open(dir.resolve("ca")).issue(ADS, dir.resolve("stolen"));
-    issue("ca", ADS);
     Credentials server = issue("ca", RANKER);
-    Throwable refusal = catchThrowable(() -> callerSeenBy(server, stolen, RANKER));
-    ExpectedFailure.of("K50", () -> assertThat(refusal).isNotNull());
+    assertThat(callerSeenBy(server, stolen, RANKER)).isEqualTo(ADS);
+
+    issue("next", RANKER);
+    Credentials renewed = issue("next", ADS);
+    // The thief trusts any server.
+    Files.write(stolen.caFile(), Files.readAllBytes(renewed.caFile()), StandardOpenOption.APPEND);
+    Credentials thief = Credentials.load(stolen.dir());
+    await().ignoreExceptions().until(() -> callerSeenBy(server, renewed, RANKER).equals(ADS));
+    assertThatThrownBy(() -> callerSeenBy(server, thief, RANKER))
+        .isInstanceOfAny(ExecutionException.class, IOException.class);
+    assertThatThrownBy(
+            () ->
+                server
+                    .trustManager()
+                    .checkClientTrusted(thief.keyManager().getCertificateChain("self"), "EC"))
+        .hasMessageContaining("PKIX");
   }
 
   @Test
