@@ -8,6 +8,6 @@ Found by an independent tester (a model).
 
 **Fix.** It accepts a purpose that was set aside too. No destination has that purpose.
 
-**Cost.** As with categories, the rest of such a label's fingerprint goes unchecked. An id that was given out twice still locks the database (backup-restored-twice): refusing only its rows needs a record of which tables held it first, since later rows use the same id for the new name.
+**Cost.** As with categories, the rest of such a label's fingerprint goes unchecked. For an id that was given out twice, see [backup-restored-twice](backup-restored-twice.md).
 
 **Test.** `RecoveryTest.aPurposeThatIsNewerThanTheBackupLeavesTheDatabaseOpen`.

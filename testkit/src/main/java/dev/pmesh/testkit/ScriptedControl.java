@@ -26,6 +26,7 @@ final class ScriptedControl implements AutoCloseable {
   private volatile Policy policy;
   private volatile boolean granting = true;
   private @Nullable Backup backup;
+  private Policy resumed = Policy.EMPTY;
 
   private record Backup(Policy policy, MemoryRegistry registry) {}
 
@@ -64,7 +65,16 @@ final class ScriptedControl implements AutoCloseable {
   synchronized void restore(String text) {
     Backup from = Objects.requireNonNull(backup, "no backup was taken");
     registry.goBackTo(from.registry);
-    policy = from.policy.skip(policy.version() + 1, IDS_SET_ASIDE, IDS_SET_ASIDE).rollBack(text);
+    policy =
+        from.policy
+            .skip(
+                policy.version() + 1,
+                resumed.rules().categories().names(),
+                resumed.rules().purposes().names(),
+                IDS_SET_ASIDE,
+                IDS_SET_ASIDE)
+            .rollBack(text);
+    resumed = policy;
     grant();
   }
 
@@ -72,6 +82,7 @@ final class ScriptedControl implements AutoCloseable {
   synchronized void foundAnew(String text) {
     registry.goBackTo(null);
     policy = Policy.EMPTY.skip(policy.version(), 0, 0).next(text);
+    resumed = Policy.EMPTY;
     grant();
   }
 

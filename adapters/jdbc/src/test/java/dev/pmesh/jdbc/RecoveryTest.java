@@ -2,7 +2,6 @@ package dev.pmesh.jdbc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
@@ -250,7 +249,7 @@ class RecoveryTest {
   }
 
   @Test
-  void aBackupThatIsRestoredTwiceLeavesOtherTablesOpen() throws Exception {
+  void aBackupThatIsRestoredTwiceKeepsTheLabelsWrittenBetween() throws Exception {
     start(false);
     site.mesh.backUpControl();
     String health = "  health: {owner: privacy, allow: [matchmaking]}\n";
@@ -259,8 +258,8 @@ class RecoveryTest {
     site.write(RAISE, "health");
     String both = health.replace("health", "age") + health;
     site.mesh.restoreControl(Site.POLICY.replace("opt_outs", both + "opt_outs"));
-    ExpectedFailure.of(
-        "backup-restored-twice", () -> assertThatCode(site::vouch).doesNotThrowAnyException());
+    site.vouch();
+    assertThat(site.labelOf("notes", 1)).containsExactly("health");
   }
 
   @Test

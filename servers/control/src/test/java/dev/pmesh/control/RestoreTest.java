@@ -12,6 +12,7 @@ import com.google.protobuf.Empty;
 import dev.pmesh.control.Policies.Outcome;
 import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.admin.CellRetirement;
@@ -29,6 +30,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -146,11 +149,7 @@ class RestoreTest {
       // With the added cell down, the others' disks tell of it.
       await().atMost(Plane.LONG).until(() -> remembersTheRetirement(plane.folder("c0")));
       added.forEach(warden -> plane.node(warden).kill());
-      for (String root : plane.roots) {
-        plane.node(root).kill();
-        Plane.wipe(plane.folder(root).resolve("root"));
-      }
-      startFrom(plane, restore);
+      restoreRoots(plane, restore);
       assertKnowsTheCells(plane);
       assertThat(plane.admin.cells()).extracting(Cell::name).containsOnly("cell0", "added");
     }
@@ -185,6 +184,48 @@ class RestoreTest {
     }
   }
 
+  @Test
+  void aBackupThatIsRestoredTwiceGivesNoIdToASecondName() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      plane.admin.apply(TIGHT);
+      List<String> restore = backUp(plane);
+      restoreRoots(plane, restore);
+      resume(plane, adding("health"));
+      plane.admin.apply(adding("health", "wealth"));
+      Policy between = plane.admin.policy();
+      await()
+          .atMost(Plane.LONG)
+          .until(() -> memoryIn(plane.folder("c0")).getResumedCategoriesCount() > 0);
+
+      restoreRoots(plane, restore);
+      await()
+          .atMost(Plane.LONG)
+          .until(() -> plane.admin.directory().getResumedCategoriesCount() > 0);
+      resume(plane, adding("age", "health", "wealth"));
+      Policy after = plane.admin.policy();
+      assertThat(after.keepsIdsOf(between)).isTrue();
+      assertThat(after.label(List.of("health"))).isEqualTo(between.label(List.of("health")));
+      assertThat(after.label(List.of("age")))
+          .isNotIn(between.label(List.of("health")), between.label(List.of("wealth")));
+    }
+  }
+
+  private static String adding(String... categories) {
+    return TIGHT.replace(
+        "categories:\n",
+        Stream.of(categories)
+            .map("  %s: {owner: privacy, allow: [matchmaking]}\n"::formatted)
+            .collect(Collectors.joining("", "categories:\n", "")));
+  }
+
+  private static void restoreRoots(Plane plane, List<String> restore) throws IOException {
+    for (String root : plane.roots) {
+      plane.node(root).kill();
+      Plane.wipe(plane.folder(root).resolve("root"));
+    }
+    startFrom(plane, restore);
+  }
+
   private static Directory discover(Plane plane, String node) {
     try (Channels channels = new Channels(plane.credentials(Role.ADMIN, "admin"))) {
       return LeasesGrpc.newBlockingStub(channels.to(plane.address(node)))
@@ -208,12 +249,16 @@ class RestoreTest {
   }
 
   private static boolean remembersTheRetirement(Path folder) throws IOException {
+    return memoryIn(folder).getCellsList().stream()
+        .anyMatch(cell -> cell.getState() == CellEntry.State.RETIRED);
+  }
+
+  private static Directory memoryIn(Path folder) throws IOException {
     try (var files = Files.newDirectoryStream(folder, "cells-*[0-9a-f]")) {
       for (Path file : files) {
-        return StateFile.read(file).getDirectory().getCellsList().stream()
-            .anyMatch(cell -> cell.getState() == CellEntry.State.RETIRED);
+        return StateFile.read(file).getDirectory();
       }
-      return false;
+      return Directory.getDefaultInstance();
     }
   }
 
@@ -236,7 +281,11 @@ class RestoreTest {
   }
 
   private static long resume(Plane plane) {
-    var resume = CommitRequest.newBuilder().setChange(AdminClient.change(TIGHT)).setResume(true);
+    return resume(plane, TIGHT);
+  }
+
+  private static long resume(Plane plane, String policy) {
+    var resume = CommitRequest.newBuilder().setChange(AdminClient.change(policy)).setResume(true);
     return plane.admin.apply(resume.build(), step -> {}).getVersion();
   }
 }

@@ -6,7 +6,7 @@ import io.grpc.Status;
 import java.util.List;
 
 /** Changes to the directory's list of cells. */
-public final class Cells {
+final class Cells {
   private Cells() {}
 
   /** Adds a cell or updates its wardens. A retired cell stays retired, however often it starts. */
@@ -24,7 +24,7 @@ public final class Cells {
    * Adds the cells and the steps of retirement that the directory lacks. Neither is ever undone, so
    * what is missing was lost in a restore.
    */
-  public static Directory recall(Directory directory, List<CellEntry> remembered) {
+  static Directory recall(Directory directory, List<CellEntry> remembered) {
     Directory.Builder whole = directory.toBuilder();
     for (CellEntry cell : remembered) {
       int index = indexOf(directory, cell.getName());

@@ -215,8 +215,7 @@ public final class Ledger {
         case ROSTER -> seat(command.getRoster());
         case CELL -> publish(Cells.register(view.directory, command.getCell()));
         case CELL_STATE -> publish(Cells.retire(view.directory, command.getCellState()));
-        case RECALLED ->
-            publish(Cells.recall(view.directory, command.getRecalled().getCellsList()));
+        case RECALLED -> publish(Memory.recall(view.directory, command.getRecalled()));
         case REGISTRY -> outcome.setRegistry(records.write(command.getRegistry()));
         case WITNESSED -> suspendIfBehind(command.getWitnessed(), command.getMillis());
         case WITNESSED_REVISION -> overtake(command.getWitnessedRevision());
@@ -243,13 +242,15 @@ public final class Ledger {
       throw Seeds.suspended();
     }
     Policy next = view.policy.applyDelta(version.getDelta().toByteArray());
+    Directory.Builder directory = view.directory.toBuilder().clearShadow();
     if (view.suspended) {
       records.doubtAll();
+      Memory.noteResume(directory, next);
     }
     history = history.with(version);
     approvals.clear();
     view = new View(view.lineage, next, view.directory, view.longestTermMillis, false);
-    publish(view.directory.toBuilder().clearShadow().build());
+    publish(directory.build());
     return CommitReply.newBuilder()
         .setVersion(next.version())
         .setReplaced(version.getReplaces())

@@ -78,7 +78,7 @@ final class PolicyDesk {
     // With no leases nobody can answer for the flows, and the look after the fence still follows.
     List<String> notes =
         grows && !view.suspended() ? copies.admit(request.getId(), ledger, proposal) : List.of();
-    Policy next = view.suspended() ? proposal.pastLostVersions() : proposal.next();
+    Policy next = view.suspended() ? proposal.pastLostVersions(view.directory()) : proposal.next();
     NewVersion.Builder version =
         NewVersion.newBuilder()
             .setReplaces(view.policy().version())

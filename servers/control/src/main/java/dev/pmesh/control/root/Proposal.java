@@ -10,6 +10,7 @@ import dev.pmesh.policy.PolicyException;
 import dev.pmesh.policy.internal.review.Approvals;
 import dev.pmesh.policy.internal.review.Growth;
 import dev.pmesh.protocol.wire.Change;
+import dev.pmesh.protocol.wire.Directory;
 import io.grpc.Status;
 import java.util.List;
 import java.util.Map;
@@ -75,9 +76,16 @@ record Proposal(Policy current, Policy next, String yaml) {
    * The next policy after a restore. Enforcers may hold lost versions, and stored labels may use
    * ids that those gave out, so neither the numbers nor the ids may be used again.
    */
-  Policy pastLostVersions() {
+  Policy pastLostVersions(Directory recalled) {
     long version = Seeds.pastAllLost(next.version());
-    return current.skip(version, LOST_CATEGORIES, LOST_PURPOSES).rollBack(yaml);
+    return current
+        .skip(
+            version,
+            recalled.getResumedCategoriesList(),
+            recalled.getResumedPurposesList(),
+            LOST_CATEGORIES,
+            LOST_PURPOSES)
+        .rollBack(yaml);
   }
 
   Growth growth() {
