@@ -1,12 +1,25 @@
-# K25, K26 (open)
+# K25
 
-**Found by** the developers, and listed as known. Neither is shown to be impossible, and no fix was built for what is left here.
+**Found by** the developers, and listed as known.
 
-**K25.** Data that a process holds keeps its label when its source gains a category. A zone's trail has only the reads that raised its label, so a read of a public source
-leaves nothing to find it by, and a label that went to another service says nothing of its source. Raising every zone and cache of each process that the flows
-reach would be safe, but blocks its public flows until a restart. An exact fix needs the sources, or the policy version, in each label.
+**How it showed.** A job read a public source, the source gained `religion`, and `apply` returned. The job then sent the data on as public. So could a cache, for days.
 
-**K26.** The roots now learn of a rename [from any use, or from enrolment](rename-then-insert-hides-copies.md). Before either, a renamed table and a table that was never used leave the same evidence. The database
-knows, so the fix belongs in its guard, which would have to report renames as they happen. Views, like-named tables and enforcers that live within an audit outage are unchanged.
+**Cause.** The roots held back the acknowledgement for copies in tables and topics, and only printed a note about those in memory.
 
-**Test.** `EarlierCopiesTest.dataThatAServiceHoldsWhenItsSourceGainsACategory` and `CopiesTest.copyOfATableThatWasRenamedAndNotUsedSince`, both expected to fail.
+**Fix.** A process is a copy like any other. After the fence, the roots withhold the acknowledgement while a service that the data may have reached has a process that
+held an older version. Each report now says which version its enforcer began with. An old process can refill a restarted one, so a new process
+counts too if it began before the end of such a process in a service that sends to it. A silent enforcer may be frozen, and counts until its gap is waived.
+The version is in force meanwhile. The category's owner can waive it with `--memory`, which the audit records.
+
+This goes by processes, so it covers fields and plain maps as well as the caches that the agent knows.
+
+**Not taken.** Raising old zones and cache entries in the enforcer. Labels name no sources, so it would have to raise all old data in every service downstream. That would
+block their public flows, and give the category for good to unrelated rows that they write. It would also miss a message that was on its way at the change.
+
+**Cost.** Giving a category to a source that running services have read now takes a restart or a waiver, and a second `apply` after a restart. Services that call each other
+must stop together, so a large fleet will mostly need the owner's waiver. The data then keeps its old label, as in a waived table. The order of a stop and a start is judged by
+two machines' clocks. A file that a process wrote for itself outlives it (K18).
+
+**Test.** `EarlierCopiesTest.dataThatAServiceHoldsWhenItsSourceGainsACategory` asked that the old job's label rise after the acknowledgement. It now asks that there be none while
+that job runs, and that there be one after a restart. Also `CopiesTest.processesThatMayHoldTheDataAreOpenUntilTheyHaveStopped`, `anOldProcessMayPassTheDataToOneThatHasRestarted` and
+`PrivacyStoryTest`. Five older cases had applied such a change past running services, and now waive first.

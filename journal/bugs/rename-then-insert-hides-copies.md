@@ -1,6 +1,6 @@
 # rename-then-insert-hides-copies
 
-**Found by** an independent tester (a model). It is a part of [K26](K25.md).
+**Found by** an independent tester (a model). It is a part of [K26](K26.md).
 
 **How it showed.** A table was copied, renamed, and then only inserted into. Giving the new name a category listed no earlier copy, and ads read the copy as public.
 

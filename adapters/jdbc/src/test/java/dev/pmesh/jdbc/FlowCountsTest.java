@@ -8,6 +8,7 @@ import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import dev.pmesh.protocol.audit.Tally;
+import dev.pmesh.protocol.internal.link.Traces;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,15 @@ class FlowCountsTest extends OnDatabase {
         .filteredOn(flow -> flow.source().equals("t_notes"))
         .flatExtracting(FlowCount::through)
         .containsOnly("notes", "notes.body", "t_notes.body", "v", "v.body");
+  }
+
+  @Test
+  void viewIsInTheRegistryOnceItCanBeRead() throws SQLException {
+    site.admin("CREATE VIEW v AS SELECT body FROM notes");
+    site.ask("app", "SELECT body FROM v");
+
+    assertThat(site.mesh.enforcer("app").gate().registry().labels(Traces.PREFIX))
+        .containsOnlyKeys(Traces.view("v"));
   }
 
   @Test

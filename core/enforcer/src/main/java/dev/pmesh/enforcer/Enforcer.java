@@ -82,11 +82,14 @@ public final class Enforcer implements AutoCloseable {
     enforcer.exits = Exits.guard(enforcer.gate);
     try {
       if (enforcer.awaitLease(FIRST_LEASE)) {
-        audit.awaitFirstCounts();
+        audit.signIn(link.registry(), FIRST_LEASE);
         return enforcer;
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } catch (RefusedException e) {
+      enforcer.close();
+      throw e;
     }
     enforcer.close();
     throw new RefusedException(RefusedException.Reason.NO_LEASE, link.lastProblem());

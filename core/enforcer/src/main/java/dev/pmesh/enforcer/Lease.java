@@ -19,6 +19,7 @@ final class Lease implements Leaseholder {
   private volatile LeasedPolicy held = LeasedPolicy.NOTHING;
   private volatile @Nullable Policy candidate;
   private volatile long rollCall = NO_ROLL_CALL;
+  private volatile long firstVersion;
   private LeasedPolicy longest = held;
   private boolean surrendered;
 
@@ -48,6 +49,9 @@ final class Lease implements Leaseholder {
     if (surrendered || policy.version() < held.policy().version()) {
       return;
     }
+    if (firstVersion == 0) {
+      firstVersion = policy.version();
+    }
     held = new LeasedPolicy(policy, deadlineNanos);
     if (deadlineNanos - longest.deadlineNanos() > 0) {
       longest = held;
@@ -65,6 +69,11 @@ final class Lease implements Leaseholder {
   @Override
   public void shadow(@Nullable Policy candidate) {
     this.candidate = candidate;
+  }
+
+  /** No data in this process was labelled by an older version, unless another one sent it. */
+  long firstVersion() {
+    return firstVersion;
   }
 
   long rollCall() {

@@ -67,7 +67,8 @@ final class Tallies {
               counts,
               uncounted,
               refused,
-              Math.max(0, rollCall)));
+              Math.max(0, rollCall),
+              lease.firstVersion()));
       answered = rollCall;
       fromMillis = now;
     }

@@ -20,12 +20,14 @@ import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import dev.pmesh.protocol.audit.Tally;
 import dev.pmesh.protocol.audit.wire.Reporter;
+import dev.pmesh.protocol.internal.link.Traces;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What recorded flows say of a change: the earlier copies, and the traffic that it touches. */
@@ -171,10 +173,21 @@ class CopiesTest {
             .build();
     Evidence noGap =
         new Evidence(
-            List.of(), Map.of(), List.of(), new Sightings(Set.of(), Set.of("app")), Map.of());
-    assertThat(weigh(whole, 0, 0, Map.of("w1", "down"))).isEqualTo(noGap);
+            List.of(),
+            Map.of(),
+            List.of(),
+            new Sightings(Set.of(), Set.of("app")),
+            Map.of(),
+            List.of());
+    assertThat(weigh(whole, 0, 0, Map.of("w1", "down")))
+        .usingRecursiveComparison()
+        .ignoringFields("lives")
+        .isEqualTo(noGap);
     Reporter stopped = whole.toBuilder().setRollCall(0).setSawLast(true).build();
-    assertThat(weigh(stopped, 0, 0, Map.of())).isEqualTo(noGap);
+    assertThat(weigh(stopped, 0, 0, Map.of()))
+        .usingRecursiveComparison()
+        .ignoringFields("lives")
+        .isEqualTo(noGap);
 
     for (Reporter.Builder flawed :
         List.of(
@@ -334,6 +347,93 @@ class CopiesTest {
     ExpectedFailure.of("K26", () -> assertThat(unused).contains("t_copy"));
   }
 
+  @Test
+  void processesThatMayHoldTheDataAreOpenUntilTheyHaveStopped() {
+    assertThat(toRestart(running("app", 1, 0), running("ads", 1, 0), running("other", 1, 0)))
+        .containsExactly("ads", "app");
+    assertThat(toRestart(running("app", 0, 0))).as("of an older release").containsExactly("app");
+    assertThat(toRestart(running("app", 1, 0).setRollCall(6))).as("silent").containsExactly("app");
+    assertThat(
+            toRestart(
+                stopped("app", 10),
+                running("app", 2, 5),
+                stopped("ads", 30),
+                running("ads", 2, 11)))
+        .isEmpty();
+  }
+
+  @Test
+  void anOldProcessMayPassTheDataToOneThatHasRestarted() {
+    assertThat(
+            toRestart(
+                stopped("ads", 10),
+                running("ads", 2, 11),
+                stopped("app", 20),
+                running("app", 2, 21)))
+        .containsExactly("ads");
+  }
+
+  @Test
+  void anEnforcerThatSignedInAndNeverReportedIsAGap() {
+    List<String> traces = List.of(Traces.unheard("app", -5), Traces.PREFIX + "unheard/nonsense");
+    assertThat(open(copies(ANSWER, evidence(List.of(), traces), POLICY))).contains("t_*");
+    Evidence heard = evidence(List.of(), traces, running("app", 2, 0).setIncarnation(-5));
+    assertThat(open(copies(ANSWER, heard, POLICY))).isEmpty();
+  }
+
+  @Test
+  void aViewMayHaveBeenReadInAGapThoughNoPolicyNamesIt() {
+    List<String> traces = List.of(Traces.view("replies"));
+    Evidence gap = evidence(List.of(), traces, running("app", 1, 0).setRollCall(6));
+    Evidence none = evidence(List.of(), traces, running("app", 1, 0));
+    for (String source : List.of("replies", "replies.text")) {
+      String text = TEXT + "  " + source + ": [religion]\n";
+      assertThat(open(copies(text, gap, POLICY))).contains("t_*");
+      assertThat(open(copies(text, none, POLICY))).isEmpty();
+    }
+    assertThat(open(copies(TEXT + "  route: [religion]\n", gap, POLICY))).isEmpty();
+  }
+
+  @Test
+  void aColumnThatOneTableLacksMayBeInItsNamesakeInAnotherDatabase() {
+    String text = TEXT + "  surveys.added: [religion]\n";
+    List<String> two = List.of("sql/eu/token", "sql/us/token", "sql/takeovers");
+    assertThat(open(copies(text, blind("app").withNames(two), POLICY))).contains("t_*");
+    assertThat(open(copies(text, blind("app").withNames(two.subList(1, 3)), POLICY))).isEmpty();
+    assertThat(open(copies(text, complete(List.of(LISTED)).withNames(two), POLICY))).isEmpty();
+  }
+
+  private static Reporter.Builder running(String service, long firstVersion, long began) {
+    return Reporter.newBuilder()
+        .setService(service)
+        .setFirstVersion(firstVersion)
+        .setSawFirst(true)
+        .setRollCall(7)
+        .addSpans(began)
+        .addSpans(99);
+  }
+
+  private static Reporter.Builder stopped(String service, long ended) {
+    return running(service, 1, 0).setSpans(1, ended).setSawLast(true);
+  }
+
+  private static List<String> toRestart(Reporter.Builder... reporters) {
+    Evidence evidence = evidence(List.of(READ, flow("app", "ads", "")), List.of(), reporters);
+    return copies(ANSWER, evidence, POLICY).toRestart();
+  }
+
+  private static Evidence evidence(
+      List<FlowCount> flows, List<String> traces, Reporter.Builder... reporters) {
+    var report =
+        new FlowReport(
+            new Tally(0, 1, 1, flows, 0, Map.of()),
+            Stream.of(reporters).map(Reporter.Builder::build).toList(),
+            List.of(),
+            0,
+            Completeness.FULL);
+    return Evidence.of(report, 7, 100, traces);
+  }
+
   private static Replay replay(String text, FlowCount... flows) {
     Tally tally = new Tally(0, 1, 1, List.of(flows), 0, Map.of());
     return Replay.of(
@@ -354,7 +454,8 @@ class CopiesTest {
     return Evidence.of(
         new FlowReport(tally, List.of(reporter), List.of(), keptFrom, new Completeness(unreached)),
         7,
-        100);
+        100,
+        List.of());
   }
 
   private static Evidence complete(List<FlowCount> flows) {
@@ -368,7 +469,7 @@ class CopiesTest {
   private static CopiesView copies(String text, Evidence evidence, Policy... versions) {
     Policy current = versions[versions.length - 1];
     Policy next = current.next(text);
-    List<Debt> debts = List.of(new Debt(Growth.between(current, next), List.of()));
+    List<Debt> debts = List.of(new Debt(next.version(), Growth.between(current, next), List.of()));
     return CopiesView.of(CopyFinder.find(debts, current, next, evidence, List.of(versions)));
   }
 

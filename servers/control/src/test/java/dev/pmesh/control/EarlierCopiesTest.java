@@ -15,6 +15,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
+import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.Child;
 import dev.pmesh.policy.Label;
@@ -64,6 +65,7 @@ class EarlierCopiesTest {
         answers: {kind: topic, carrier: true}
         relay: {kind: service, carrier: true}
         importer: {kind: service, carrier: true}
+        keeper: {kind: service, carrier: true}
         clerk: {kind: service, carrier: true}
       declassifiers:
         mistake: {by: [importer], remove: [religion], approved_by: [privacy]}
@@ -106,7 +108,7 @@ class EarlierCopiesTest {
               tuple(List.of("t_answers", "ranker", "events"), List.of("religion")),
               tuple(List.of("survey", "gateway", "t_answers"), List.of()));
 
-      apply("survey", "t_answers", "events");
+      applyOverMemory("survey", "t_answers", "events");
       apply("new_route", "t_never_used", "t_answers.never_read");
 
       Gate gate = gateway.gate();
@@ -165,7 +167,7 @@ class EarlierCopiesTest {
       assertThatThrownBy(() -> plane.admin.apply(back.build(), step -> {}))
           .hasMessageContaining("t_late");
 
-      apply("t_late");
+      applyOverMemory("t_late");
       assertThat(copies(with()).stores()).isEmpty();
     }
   }
@@ -184,7 +186,7 @@ class EarlierCopiesTest {
       store(mailer, "profile", "t_mailed");
 
       assertThat(open(with("bio"))).containsExactly("exports", "profiles", "t_mailed");
-      apply("bio", "exports", "profiles", "t_mailed");
+      applyOverMemory("bio", "exports", "profiles", "t_mailed");
     }
   }
 
@@ -207,7 +209,7 @@ class EarlierCopiesTest {
       importer.gate().record(event(AuditEvent.Kind.CORRECTION, religion, "t_notes", "mistake", ""));
 
       assertThat(open(with("essay"))).containsExactly("t_notes", "t_onward");
-      apply("essay", "t_notes", "t_onward");
+      applyOverMemory("essay", "t_notes", "t_onward");
     }
   }
 
@@ -280,12 +282,21 @@ class EarlierCopiesTest {
   @Test
   @Order(9)
   void dataThatAServiceHoldsWhenItsSourceGainsACategory() {
-    try (Enforcer gateway = plane.enforcer("gateway");
-        Scope job = gateway.enter("diary")) {
+    String text = with("diary");
+    try (Enforcer keeper = plane.enforcer("keeper");
+        Scope job = keeper.enter("diary")) {
+      assertThatThrownBy(() -> plane.admin.apply(text))
+          .hasMessageContainingAll("is in force", "keeper", "waive --memory");
+      assertThatThrownBy(() -> plane.admin.apply(text)).hasMessageContaining("keeper");
+      WaiveRequest request = waiver(text).setMemory(true).build();
+      assertThatThrownBy(() -> plane.client(Role.OWNER, "geo").waive(request))
+          .hasMessageContaining("that geo could waive");
+    }
+    try (Enforcer keeper = plane.enforcer("keeper");
+        Scope job = keeper.enter("diary")) {
       apply("diary");
-      Gate gate = gateway.gate();
-      Label sent = gate.send(gate.target("ranker"));
-      ExpectedFailure.of("K25", () -> assertThat(sent).isEqualTo(gateway.label("religion")));
+      Gate gate = keeper.gate();
+      assertThat(gate.send(gate.target("ranker"))).isEqualTo(keeper.label("religion"));
     }
   }
 
@@ -321,6 +332,17 @@ class EarlierCopiesTest {
     assertThat(copies(with() + "#".repeat(100_000)).open()).isZero();
   }
 
+  @Test
+  @Order(12)
+  void anEnforcerThatTheAuditNeverHeardOfIsAGap() {
+    try (var unheard = new AuditClient(plane.credentials(Role.SERVICE, "relay"), List::of)) {
+      assertThat(copies(with("idle")).gaps()).noneMatch(gap -> gap.startsWith("relay"));
+      unheard.signIn(new RemoteRegistry(plane.admin.registry()), Plane.LONG);
+    }
+    assertThat(copies(with("idle")).gaps())
+        .contains("relay: an enforcer started while the audit was down, and never reported");
+  }
+
   /** Makes a copy, and dies before it has reported that. */
   static final class ShortLived {
     private ShortLived() {}
@@ -349,6 +371,12 @@ class EarlierCopiesTest {
   private static void apply(String... religious) {
     plane.admin.apply(with(religious));
     List.of(religious).forEach(name -> sources.put(name, "religion"));
+  }
+
+  /** For services that the data has passed, and that still run. */
+  private static void applyOverMemory(String... religious) {
+    privacy.waive(waiver(with(religious)).setMemory(true).build());
+    apply(religious);
   }
 
   /** The policy in force, with religion added to some sources. */

@@ -42,6 +42,7 @@ public final class TallyCodec {
         .setToMillis(tally.toMillis())
         .setPolicyVersion(tally.policyVersion())
         .setRollCall(tally.rollCall())
+        .setFirstVersion(tally.firstVersion())
         .setUncounted(uncounted)
         .putAllRefusals(tally.refusals())
         .build();
@@ -73,7 +74,8 @@ public final class TallyCodec {
           flows,
           counts.getUncounted(),
           counts.getRefusalsMap(),
-          counts.getRollCall());
+          counts.getRollCall(),
+          counts.getFirstVersion());
     } catch (IndexOutOfBoundsException | LabelFormatException e) {
       throw new IllegalArgumentException("malformed tally: " + e.getMessage(), e);
     }

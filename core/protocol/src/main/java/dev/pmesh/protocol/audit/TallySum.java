@@ -18,6 +18,7 @@ public final class TallySum {
   private long policyVersion;
   private long uncounted;
   private long rollCall;
+  private long firstVersion;
 
   /** Keeps at most {@code maxFlows} distinct flows. */
   public TallySum(int maxFlows) {
@@ -30,6 +31,7 @@ public final class TallySum {
     toMillis = Math.max(toMillis, tally.toMillis());
     policyVersion = Math.max(policyVersion, tally.policyVersion());
     rollCall = Math.max(rollCall, tally.rollCall());
+    firstVersion = Math.max(firstVersion, tally.firstVersion());
     uncounted += tally.uncounted();
     tally.refusals().forEach((cause, count) -> refusals.merge(cause, count, Long::sum));
     for (FlowCount flow : tally.flows()) {
@@ -48,6 +50,7 @@ public final class TallySum {
         flows.entrySet().stream()
             .map(flow -> flow.getKey().with(flow.getKey().outcome(), flow.getValue()))
             .toList();
-    return new Tally(fromMillis, toMillis, policyVersion, counts, uncounted, refusals, rollCall);
+    return new Tally(
+        fromMillis, toMillis, policyVersion, counts, uncounted, refusals, rollCall, firstVersion);
   }
 }

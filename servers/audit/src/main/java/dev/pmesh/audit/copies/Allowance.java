@@ -42,6 +42,7 @@ final class Allowance {
 
   private final Set<String> gaps = new TreeSet<>();
   private final Set<String> stores = new TreeSet<>();
+  private final Set<String> services = new TreeSet<>();
   private final Set<String> destinations = new HashSet<>();
   private final Map<String, Kind> kinds = new HashMap<>();
   private final ListMultimap<Rule.Place, String> unreached = ArrayListMultimap.create();
@@ -52,7 +53,8 @@ final class Allowance {
     this.unread = new HashMap<>(gains);
     for (FlowCount flow : evidence.flows()) {
       destinations.add(flow.destination());
-      if (flow.outcome() == FlowCount.Outcome.LISTED) {
+      // Among several databases, the list may be of a namesake whose columns differ.
+      if (flow.outcome() == FlowCount.Outcome.LISTED && evidence.sightings().databases() <= 1) {
         openColumns.putAll(flow.source(), flow.through());
       }
     }
@@ -83,6 +85,11 @@ final class Allowance {
   /** The entries of the policy that could have got data of an exposed source. */
   Set<String> stores() {
     return stores;
+  }
+
+  /** The services that could have. */
+  Set<String> services() {
+    return services;
   }
 
   Set<String> gaps() {
@@ -127,6 +134,9 @@ final class Allowance {
                         openColumns.containsKey(table) && !openColumns.containsEntry(table, source))
                 .isPresent();
     Optional<Label> least = closed ? Optional.empty() : Growth.leastLabel(policy, source);
+    if (least.isEmpty() && evidence.sightings().isOfView(source)) {
+      least = Optional.of(Label.PUBLIC);
+    }
     least.filter(label -> !label.covers(gain)).ifPresent(label -> readable.put(label, source));
     return least.isPresent();
   }
@@ -159,6 +169,11 @@ final class Allowance {
       exposed.addAll(sources);
     }
     if (sources.stream().anyMatch(exposed::contains)) {
+      evidence.lives().stream()
+          .map(Life::service)
+          .distinct()
+          .filter(service -> admits(policy, service, label))
+          .forEach(services::add);
       for (Rule.Place place : List.copyOf(unreached.keySet())) {
         if (admits(policy, unreached.get(place).get(0), label)) {
           stores.addAll(unreached.removeAll(place));

@@ -31,6 +31,8 @@ public final class CopyFinder {
   private final Allowance allowance;
   private final Lineage lineage;
   private final Set<String> guarded;
+  private final List<Life> lives;
+  private final Map<String, Map<String, State>> memory = new TreeMap<>();
   private final Map<String, Map<String, State>> states = new TreeMap<>();
   private final Map<String, List<String>> paths = new HashMap<>();
   private final Set<String> services = new TreeSet<>();
@@ -60,6 +62,7 @@ public final class CopyFinder {
                     .of(List.of(table))
                     .forEach(name -> corrected.merge(name, label, Label::join)));
     this.lineage = new Lineage(evidence.flows(), next, allowance::kind, corrected);
+    this.lives = evidence.lives();
     this.guarded = evidence.sightings().services();
   }
 
@@ -74,7 +77,7 @@ public final class CopyFinder {
       List<Debt> debts, Policy current, Policy next, Evidence evidence, Iterable<Policy> versions) {
     var finder = new CopyFinder(debts, current, next, evidence, versions);
     for (Debt debt : debts) {
-      debt.growth().sources().forEach((part, names) -> finder.add(part, names, debt.waivers()));
+      debt.growth().sources().forEach((part, names) -> finder.add(part, names, debt));
     }
     return finder.result();
   }
@@ -88,10 +91,10 @@ public final class CopyFinder {
   }
 
   /** Narrower purposes are the concern of each owner of what the source holds. */
-  private void add(Label part, List<String> names, List<Waiver> waivers) {
+  private void add(Label part, List<String> names, Debt debt) {
     String category = category(next, part);
     if (next.purposes(part).isEmpty()) {
-      add(part, category, owner(category), names, waivers);
+      add(part, category, owner(category), names, debt);
       return;
     }
     Map<String, Set<String>> byOwner = new TreeMap<>();
@@ -104,45 +107,60 @@ public final class CopyFinder {
     byOwner.forEach(
         (owner, own) -> {
           String whose = owner.isEmpty() ? category : category + " of " + owner + "'s data";
-          add(part, whose, owner, List.copyOf(own), waivers);
+          add(part, whose, owner, List.copyOf(own), debt);
         });
   }
 
-  private void add(
-      Label part, String category, String owner, List<String> names, List<Waiver> waivers) {
+  private void add(Label part, String category, String owner, List<String> names, Debt debt) {
     List<String> sources = aliases.of(names);
     found.putOwners(category, owner);
     Set<String> waived = new HashSet<>();
     boolean gapsWaived = false;
-    for (Waiver waiver : waivers) {
+    boolean memoryWaived = false;
+    for (Waiver waiver : debt.waivers()) {
       if (waiver.getCategoriesList().contains(category)) {
         waived.addAll(waiver.getStoresList());
         gapsWaived |= waiver.getUnrecorded();
+        memoryWaived |= waiver.getMemory();
       }
     }
     Lineage.Spread spread = lineage.spread(part);
     spread.addSources(sources);
+    Set<String> passed = new HashSet<>();
     for (String place : spread.reached()) {
       if (allowance.kind(place).isStore()) {
         paths.computeIfAbsent(place, spread::pathTo);
         note(place, part, category, waived.contains(place));
       }
       if (!allowance.kind(place).isStore() || guarded.contains(place)) {
-        services.add(place);
+        passed.add(place);
       }
     }
+    services.addAll(passed);
     if (sources.stream().anyMatch(allowance::exposes)) {
       for (String entry : allowance.stores()) {
         note(entry, part, category, gapsWaived || waived.contains(entry));
       }
+      if (!gapsWaived) {
+        passed.addAll(allowance.services());
+      }
+    }
+    for (String service :
+        Memory.holders(lives, debt.version(), passed, spread.carriers(), gapsWaived)) {
+      note(memory, service, category, memoryWaived ? State.WAIVED : State.OPEN);
     }
   }
 
   private void note(String store, Label part, String category, boolean waived) {
     boolean labelled = next.source(store).filter(label -> label.covers(part)).isPresent();
     State state = labelled ? State.LABELLED : waived ? State.WAIVED : State.OPEN;
+    note(states, store, category, state);
+  }
+
+  private static void note(
+      Map<String, Map<String, State>> states, String place, String category, State state) {
     states
-        .computeIfAbsent(store, name -> new TreeMap<>())
+        .computeIfAbsent(place, name -> new TreeMap<>())
         .merge(category, state, (one, other) -> one.compareTo(other) <= 0 ? one : other);
   }
 
@@ -167,6 +185,10 @@ public final class CopyFinder {
           }
         });
     unrecorded.values().forEach(found::addStores);
+    Map<Map<String, State>, EarlierCopies.Stores.Builder> held = new LinkedHashMap<>();
+    memory.forEach(
+        (service, state) -> held.computeIfAbsent(state, CopyFinder::entry).addNames(service));
+    held.values().forEach(found::addMemory);
     return found.addAllGaps(allowance.gaps()).addAllServices(services).build();
   }
 

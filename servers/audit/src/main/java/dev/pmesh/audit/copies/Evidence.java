@@ -7,6 +7,7 @@ import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.audit.wire.Reporter;
 import dev.pmesh.protocol.internal.link.Adoption;
+import dev.pmesh.protocol.internal.link.Traces;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,18 +24,20 @@ import java.util.TreeMap;
  * @param blindServices those that may have carried other flows too, each with the cause
  * @param blindToAll causes for which any service may have
  * @param corrected for each table, all that its labels held before a correction lowered them
+ * @param lives those of all enforcers
  */
 public record Evidence(
     List<FlowCount> flows,
     Map<String, String> blindServices,
     List<String> blindToAll,
     Sightings sightings,
-    Map<String, Label> corrected) {
+    Map<String, Label> corrected,
+    List<Life> lives) {
 
   /** The evidence of counts alone. */
   public Evidence(
       List<FlowCount> flows, Map<String, String> blindServices, List<String> blindToAll) {
-    this(flows, blindServices, blindToAll, Sightings.of(flows, Set.of()), Map.of());
+    this(flows, blindServices, blindToAll, Sightings.of(flows, Set.of()), Map.of(), List.of());
   }
 
   /** No flows at all, for this cause. */
@@ -47,13 +50,24 @@ public record Evidence(
    *
    * @param rollCall the call that each enforcer must have answered, unless it stopped in order
    * @param foundedMillis when the first policy was committed
+   * @param traces the registry's keys under {@link Traces#PREFIX}
    */
-  public static Evidence of(FlowReport report, long rollCall, long foundedMillis) {
+  public static Evidence of(
+      FlowReport report, long rollCall, long foundedMillis, Collection<String> traces) {
+    Map<Long, String> unheard = Traces.unheard(traces);
+    List<Life> lives = new ArrayList<>();
     Map<String, String> blind = new TreeMap<>();
     long uncounted = report.total().uncounted();
     for (Reporter reporter : report.reporters()) {
       flaw(reporter, rollCall).ifPresent(cause -> blind.putIfAbsent(reporter.getService(), cause));
       uncounted -= reporter.getUncounted();
+      unheard.remove(reporter.getIncarnation());
+      lives.add(Life.of(reporter, rollCall));
+    }
+    for (String service : unheard.values()) {
+      blind.putIfAbsent(
+          service, "an enforcer started while the audit was down, and never reported");
+      lives.add(Life.unheard(service));
     }
     List<String> all = new ArrayList<>();
     if (uncounted > 0) {
@@ -62,7 +76,8 @@ public record Evidence(
     if (report.keptFromMillis() > foundedMillis) {
       all.add("the oldest counts are past retention");
     }
-    return new Evidence(report.total().flows(), blind, all, Sightings.of(report), Map.of())
+    Sightings sightings = Sightings.of(report).withViews(Traces.views(traces));
+    return new Evidence(report.total().flows(), blind, all, sightings, Map.of(), lives)
         .doubting(report.completeness());
   }
 
@@ -83,14 +98,15 @@ public record Evidence(
       }
     }
     return new Evidence(
-        more, blindServices, blindToAll, new Sightings(stores, sightings.services()), lowered);
+        more, blindServices, blindToAll, sightings.withStores(stores), lowered, lives);
   }
 
-  /** The same, with the renamings among these keys of the registry. Only reads count those. */
+  /** The same, with the databases and renamings among these keys of the registry. */
   public Evidence withNames(Collection<String> registryKeys) {
     List<FlowCount> more = new ArrayList<>(flows);
     more.addAll(RegisteredNames.asCounts(registryKeys));
-    return new Evidence(more, blindServices, blindToAll, sightings, corrected);
+    Sightings counted = sightings.withDatabases(RegisteredNames.databases(registryKeys));
+    return new Evidence(more, blindServices, blindToAll, counted, corrected, lives);
   }
 
   /** The same, with a doubt if an answer may lack something. Each record is on two wardens. */
@@ -102,7 +118,7 @@ public record Evidence(
   public Evidence doubting(String cause) {
     List<String> all = new ArrayList<>(blindToAll);
     all.add(cause);
-    return new Evidence(flows, blindServices, all, sightings, corrected);
+    return new Evidence(flows, blindServices, all, sightings, corrected, lives);
   }
 
   private static Optional<String> flaw(Reporter reporter, long rollCall) {

@@ -22,6 +22,8 @@ final class RegisteredNames {
   private static final Pattern KEY =
       Pattern.compile("sql/(.*)/names/" + PART + "/" + PART + "/" + PART);
 
+  private static final Pattern TOKEN = Pattern.compile("sql/[^/]*/token");
+
   private record Table(String database, String key) {}
 
   private record Column(Table table, String name) {}
@@ -59,6 +61,11 @@ final class RegisteredNames {
                             .flatMap(table -> names.stream().map(name -> table + "." + name))
                             .toList())));
     return counts;
+  }
+
+  /** No guard reads a database before the registry has its restore token. */
+  static int databases(Collection<String> keys) {
+    return (int) keys.stream().filter(TOKEN.asMatchPredicate()).count();
   }
 
   private static FlowCount renamed(List<String> names) {

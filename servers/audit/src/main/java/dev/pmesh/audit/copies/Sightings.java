@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.pmesh.audit.query.FlowReport;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.protocol.audit.FlowCount;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 
@@ -14,8 +15,16 @@ import java.util.Set;
  *
  * @param stores those that an adapter has used as a table or topic
  * @param services those under which an enforcer has reported
+ * @param views those that a guard has found to be a view's
+ * @param databases how many the registry knows, in each of which a table may have the same name
  */
-public record Sightings(Set<String> stores, Set<String> services) {
+public record Sightings(
+    Set<String> stores, Set<String> services, Set<String> views, int databases) {
+  /** With no word from the registry. */
+  public Sightings(Set<String> stores, Set<String> services) {
+    this(stores, services, Set.of(), 0);
+  }
+
   public static Sightings of(FlowReport report) {
     return of(
         report.total().flows(),
@@ -29,6 +38,24 @@ public record Sightings(Set<String> stores, Set<String> services) {
             .map(FlowCount::destination)
             .collect(toSet()),
         services);
+  }
+
+  Sightings withStores(Set<String> all) {
+    return new Sightings(all, services, views, databases);
+  }
+
+  Sightings withViews(Collection<String> all) {
+    return new Sightings(stores, services, Set.copyOf(all), databases);
+  }
+
+  Sightings withDatabases(int count) {
+    return new Sightings(stores, services, views, count);
+  }
+
+  /** Whether a source names a view, or a column of one. */
+  boolean isOfView(String source) {
+    int dot = source.lastIndexOf('.');
+    return views.contains(source) || (dot > 0 && views.contains(source.substring(0, dot)));
   }
 
   /** The kind to follow data by. A name that is both a store and a service counts as a store. */

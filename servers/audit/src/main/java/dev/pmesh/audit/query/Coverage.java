@@ -28,6 +28,7 @@ final class Coverage {
     boolean coarse;
     long rollCall;
     long uncounted;
+    long firstVersion;
 
     Seen(String service) {
       this.service = service;
@@ -46,6 +47,7 @@ final class Coverage {
             .addSpans(counts.getToMillis())
             .setSawFirst(batch.getFirstSequence() == 0)
             .setSawLast(counts.getLast())
+            .setFirstVersion(counts.getFirstVersion())
             .setUncounted(counts.getUncounted());
     if (counts.hasRollCall()) {
       reporter.setRollCall(counts.getRollCall());
@@ -63,6 +65,7 @@ final class Coverage {
     seen.last |= reporter.getSawLast();
     seen.coarse |= !reporter.hasRollCall();
     seen.rollCall = Math.max(seen.rollCall, reporter.getRollCall());
+    seen.firstVersion = Math.max(seen.firstVersion, reporter.getFirstVersion());
     seen.uncounted += reporter.getUncounted();
   }
 
@@ -76,6 +79,7 @@ final class Coverage {
                   .setIncarnation(incarnation)
                   .setSawFirst(seen.first)
                   .setSawLast(seen.last)
+                  .setFirstVersion(seen.firstVersion)
                   .setUncounted(seen.uncounted);
           if (!seen.coarse) {
             reporter.setRollCall(seen.rollCall);

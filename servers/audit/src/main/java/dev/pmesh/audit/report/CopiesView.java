@@ -10,13 +10,16 @@ import java.util.TreeMap;
  * {@link EarlierCopies} for people and for JSON, with the open stores first.
  *
  * @param open how many stores and entries are neither labelled nor waived
+ * @param services those that the data passed
+ * @param memory those with a process that may still hold some
  */
 public record CopiesView(
     long open,
     List<Stores> stores,
     Map<String, String> owners,
     List<String> gaps,
-    List<String> services) {
+    List<String> services,
+    List<Stores> memory) {
 
   /** With an empty path, no recorded flow leads there, but the policy allowed one during a gap. */
   public record Stores(
@@ -28,18 +31,7 @@ public record CopiesView(
 
   /** Takes them from the roots' answer. */
   public static CopiesView of(EarlierCopies copies) {
-    List<Stores> stores =
-        copies.getStoresList().stream()
-            .map(
-                s ->
-                    new Stores(
-                        s.getNamesList(),
-                        s.getPathList(),
-                        s.getOpenList(),
-                        s.getLabelledList(),
-                        s.getWaivedList()))
-            .sorted(Comparator.comparing(some -> some.open.isEmpty()))
-            .toList();
+    List<Stores> stores = openFirst(copies.getStoresList());
     return new CopiesView(
         stores.stream()
             .filter(some -> !some.open.isEmpty())
@@ -48,6 +40,29 @@ public record CopiesView(
         stores,
         new TreeMap<>(copies.getOwnersMap()),
         copies.getGapsList(),
-        copies.getServicesList());
+        copies.getServicesList(),
+        openFirst(copies.getMemoryList()));
+  }
+
+  /** The services that must restart, or be waived, before the change is acknowledged. */
+  public List<String> toRestart() {
+    return memory.stream()
+        .filter(some -> !some.open.isEmpty())
+        .flatMap(some -> some.names.stream())
+        .toList();
+  }
+
+  private static List<Stores> openFirst(List<EarlierCopies.Stores> entries) {
+    return entries.stream()
+        .map(
+            s ->
+                new Stores(
+                    s.getNamesList(),
+                    s.getPathList(),
+                    s.getOpenList(),
+                    s.getLabelledList(),
+                    s.getWaivedList()))
+        .sorted(Comparator.comparing(some -> some.open.isEmpty()))
+        .toList();
   }
 }

@@ -119,7 +119,7 @@ function traffic({ transfers, broken, opened, relabelled, downstream, exitsUnsee
   ];
 }
 
-function earlier({ open, stores, gaps }) {
+function earlier({ open, stores, gaps, memory }) {
   const some = (names) => (names.length > 20 ? [...names.slice(0, 20), `and ${number(names.length - 20)} more`] : names);
   return [
     open > 0 && h('p', { class: 'notice bad' },
@@ -132,6 +132,11 @@ function earlier({ open, stores, gaps }) {
       entry.path.join(' → ') || `Allowed during a gap: ${some(gaps).join('; ')}`,
     ]),
     stores.length > 200 && faint(`${number(stores.length - 200)} more; pmesh policy diff --json lists all.`),
+    part('Services that must restart under it, unless the owner waives their memory', ['Services', 'Open', 'Waived'], memory, (entry) => [
+      pills(some(entry.names)),
+      pills(entry.open, 'bad'),
+      pills(entry.waived),
+    ]),
   ];
 }
 

@@ -149,8 +149,8 @@ public final class Ledger {
     return records.read(request);
   }
 
-  public synchronized boolean hasValueUnder(String prefix) {
-    return records.hasValueUnder(prefix);
+  public synchronized List<String> valueKeys(String prefix) {
+    return records.valueKeys(prefix);
   }
 
   /** How a recent command with this id ended. */

@@ -9,6 +9,7 @@ import dev.pmesh.protocol.wire.RootState;
 import io.grpc.Status;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -48,8 +49,8 @@ final class Records {
     writtenSinceLoss.clear();
   }
 
-  boolean hasValueUnder(String prefix) {
-    return values.keySet().stream().anyMatch(key -> key.startsWith(prefix));
+  List<String> valueKeys(String prefix) {
+    return values.keySet().stream().filter(key -> key.startsWith(prefix)).toList();
   }
 
   RegistryReply read(RegistryRequest request) {

@@ -35,7 +35,8 @@ import java.util.stream.Collectors;
 /**
  * Sees that earlier copies are labelled or waived when a source gains a category: once before the
  * commit, and again after the fence, since copies are made until then. A version that fails the
- * second look stays unsettled, and no later one is acknowledged while its copies are open.
+ * second look stays unsettled, and no later one is acknowledged while its copies are open. Copies
+ * in memory count only in the second look, as a restart helps only once the version is in force.
  */
 final class CopyDesk implements Closeable {
   /** These two end before the caller gives up on this root. It asks again, and finds the search. */
@@ -47,6 +48,9 @@ final class CopyDesk implements Closeable {
   private static final String CURE =
       "Give each store the category in the policy's sources, or have its owner run 'pmesh policy"
           + " waive'. 'pmesh policy diff' lists them all.";
+  private static final String MEMORY_CURE =
+      "Stop them all and start them anew, or have the category's owner run 'pmesh policy"
+          + " waive --memory'. Then apply again. If one was killed, it needs a waiver.";
 
   private final Consensus consensus;
   private final RollCall rollCall;
@@ -78,12 +82,16 @@ final class CopyDesk implements Closeable {
         search(requestId + proposal.digest(), IN_COMMIT, () -> find(ledger, proposal))
             .orElseThrow(CopyDesk::unfinished);
     requireNoneOpen(copies, "a source gains a category, and earlier copies would not have it");
-    return copies.getServicesCount() == 0
+    List<String> waived =
+        copies.getMemoryList().stream()
+            .filter(some -> some.getOpenCount() == 0)
+            .flatMap(some -> some.getNamesList().stream())
+            .toList();
+    return waived.isEmpty()
         ? List.of()
         : List.of(
             "Data that these services still have in memory keeps its label until they restart: "
-                + Ascii.truncate(
-                    String.join(", ", copies.getServicesList()), MAX_LIST_CHARS, " ..."));
+                + listed(waived));
   }
 
   /** Call it once a version is fenced. False means that it is still looking, and throws if open. */
@@ -108,6 +116,14 @@ final class CopyDesk implements Closeable {
             + version
             + " is in force, but copies that were made before its sources' labels"
             + " took effect do not have them; settle these, and apply again");
+    List<String> holders = CopiesView.of(copies.get()).toRestart();
+    if (!holders.isEmpty()) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription(
+              "version %d is in force, but these services may still hold data that lacks what its source has gained: %s\n%s"
+                  .formatted(version, listed(holders), MEMORY_CURE))
+          .asRuntimeException();
+    }
     consensus.write(Ledger.command().setSettled(version));
     return true;
   }
@@ -119,7 +135,8 @@ final class CopyDesk implements Closeable {
 
   private EarlierCopies find(Ledger ledger, Proposal proposal) throws IOException {
     List<Waiver> waivers = ledger.waivers(proposal.digest());
-    List<Debt> own = new ArrayList<>(List.of(new Debt(proposal.growth(), waivers)));
+    List<Debt> own =
+        new ArrayList<>(List.of(new Debt(proposal.next().version(), proposal.growth(), waivers)));
     return find(ledger, proposal.current(), proposal.next(), waivers, own);
   }
 
@@ -134,7 +151,7 @@ final class CopyDesk implements Closeable {
       Policy after = before.applyDelta(unsettled.get(i).getDelta().toByteArray());
       List<Waiver> waivers = new ArrayList<>(pending);
       unsettled.stream().skip(i).forEach(later -> waivers.addAll(later.getInfo().getWaiversList()));
-      debts.add(new Debt(Growth.between(before, after), waivers));
+      debts.add(new Debt(after.version(), Growth.between(before, after), waivers));
       before = after;
     }
     return CopyFinder.find(
@@ -167,6 +184,10 @@ final class CopyDesk implements Closeable {
       Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
       throw new IOException(e.getCause().getMessage(), e);
     }
+  }
+
+  private static String listed(List<String> names) {
+    return Ascii.truncate(String.join(", ", names), MAX_LIST_CHARS, " ...");
   }
 
   private static IOException unfinished() {

@@ -12,6 +12,7 @@ import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.internal.link.Adoption;
 import dev.pmesh.protocol.internal.link.Directories;
+import dev.pmesh.protocol.internal.link.Traces;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.RegistryRequest;
@@ -28,6 +29,8 @@ import java.util.TreeSet;
 record RollCall(Consensus consensus, Credentials credentials) {
   /** Once answers have stopped coming for this long, the rest count as gaps. */
   private static final Duration SILENCE = Duration.ofSeconds(3);
+
+  private static final String DATABASES = "sql/";
 
   private static final Duration PAUSE = Duration.ofMillis(50);
 
@@ -46,9 +49,12 @@ record RollCall(Consensus consensus, Credentials credentials) {
     try (var audit = new AuditReader(credentials, () -> Directories.auditCells(directory))) {
       awaitAnswers(audit, directory.getRollCall());
       long founded = history.versions().get(0).getInfo().getCommittedMillis();
+      Set<String> traces = labelKeys(ledger, Traces.PREFIX);
+      Set<String> ofDatabases = new TreeSet<>(labelKeys(ledger, DATABASES));
+      ofDatabases.addAll(ledger.valueKeys(DATABASES));
       Evidence evidence =
-          Evidence.of(audit.flows(Instant.EPOCH, END), directory.getRollCall(), founded)
-              .withNames(keysOfDatabases(ledger));
+          Evidence.of(audit.flows(Instant.EPOCH, END), directory.getRollCall(), founded, traces)
+              .withNames(ofDatabases);
       for (Search search : uncounted(ledger)) {
         List<AuditEvent> records = new ArrayList<>();
         Completeness answer = audit.search(search, found -> records.add(found.event()));
@@ -62,8 +68,8 @@ record RollCall(Consensus consensus, Credentials credentials) {
     }
   }
 
-  private static Set<String> keysOfDatabases(Ledger ledger) {
-    var all = RegistryRequest.newBuilder().setKey("sql/").setLabels(Empty.getDefaultInstance());
+  private static Set<String> labelKeys(Ledger ledger, String prefix) {
+    var all = RegistryRequest.newBuilder().setKey(prefix).setLabels(Empty.getDefaultInstance());
     return ledger.read(all.build()).getLabelsMap().keySet();
   }
 
@@ -78,7 +84,7 @@ record RollCall(Consensus consensus, Credentials credentials) {
     declassifiers.forEach(
         name -> searches.add(Search.ALL.kind(AuditEvent.Kind.CORRECTION).destination(name)));
     // This one reads the whole audit.
-    if (ledger.hasValueUnder(Adoption.REGISTRY_PREFIX)) {
+    if (!ledger.valueKeys(Adoption.REGISTRY_PREFIX).isEmpty()) {
       searches.add(Search.ALL.kind(AuditEvent.Kind.DECISION));
     }
     return searches;

@@ -18,6 +18,9 @@ final class Waiving {
   /** In the audit, it stands for all stores that only gaps put on the list. */
   private static final String UNRECORDED = "*";
 
+  /** And this for what running services hold. No destination has a star but at its end. */
+  private static final String MEMORY = "*memory";
+
   private Waiving() {}
 
   static Waiver of(WaiveRequest request, String owner, EarlierCopies copies) {
@@ -26,10 +29,7 @@ final class Waiving {
     Set<String> categories = new TreeSet<>();
     boolean gaps = request.getAll() || request.getUnrecorded();
     for (EarlierCopies.Stores some : copies.getStoresList()) {
-      List<String> own =
-          some.getOpenList().stream()
-              .filter(category -> List.of("", owner).contains(copies.getOwnersOrThrow(category)))
-              .toList();
+      List<String> own = openFor(owner, some, copies);
       boolean recorded = some.getPathCount() > 0;
       List<String> chosen =
           some.getNamesList().stream()
@@ -39,6 +39,15 @@ final class Waiving {
         stores.addAll(chosen);
         categories.addAll(own);
       }
+    }
+    boolean memory = request.getAll() || request.getMemory();
+    List<String> held =
+        copies.getMemoryList().stream()
+            .flatMap(some -> openFor(owner, some, copies).stream())
+            .toList();
+    // Silent enforcers are on that list too, until their gaps are waived.
+    if (memory || (gaps && copies.getGapsCount() > 0)) {
+      categories.addAll(held);
     }
     named.removeAll(stores);
     if (!named.isEmpty() || categories.isEmpty()) {
@@ -50,8 +59,16 @@ final class Waiving {
         .addAllCategories(categories)
         .addAllStores(stores)
         .setUnrecorded(gaps && copies.getGapsCount() > 0)
+        .setMemory(memory && !held.isEmpty())
         .setReason(request.getReason())
         .build();
+  }
+
+  private static List<String> openFor(
+      String owner, EarlierCopies.Stores some, EarlierCopies copies) {
+    return some.getOpenList().stream()
+        .filter(category -> List.of("", owner).contains(copies.getOwnersOrThrow(category)))
+        .toList();
   }
 
   /**
@@ -72,6 +89,9 @@ final class Waiving {
     List<String> stores = new ArrayList<>(waiver.getStoresList());
     if (waiver.getUnrecorded()) {
       stores.add(UNRECORDED);
+    }
+    if (waiver.getMemory()) {
+      stores.add(MEMORY);
     }
     String digest = proposal.digest();
     return stores.stream()

@@ -21,6 +21,7 @@ public final class WaiveCommand extends OwnerCommand {
       List<String> categories,
       List<String> stores,
       boolean unrecorded,
+      boolean memory,
       String reason,
       String auditId) {
     Result(Waiver waiver) {
@@ -29,17 +30,19 @@ public final class WaiveCommand extends OwnerCommand {
           waiver.getCategoriesList(),
           waiver.getStoresList(),
           waiver.getUnrecorded(),
+          waiver.getMemory(),
           waiver.getReason(),
           waiver.getAuditId());
     }
 
     String text() {
-      return "%s waived %s in %d named stores%s: %s (audit record %s)"
+      return "%s waived %s in %d named stores%s%s: %s (audit record %s)"
           .formatted(
               owner,
               String.join(", ", categories),
               stores.size(),
               unrecorded ? " and wherever no flow was recorded" : "",
+              memory ? " and in the memory of running services" : "",
               reason,
               auditId);
     }
@@ -57,6 +60,9 @@ public final class WaiveCommand extends OwnerCommand {
         names = "--unrecorded",
         description = "All that are listed only because the recorded flows have gaps.")
     private boolean unrecorded;
+
+    @Option(names = "--memory", description = "What running services still hold.")
+    private boolean memory;
 
     @Option(names = "--all", description = "All that are open now.")
     private boolean all;
@@ -78,6 +84,7 @@ public final class WaiveCommand extends OwnerCommand {
             .setChange(change())
             .addAllStores(which.stores)
             .setUnrecorded(which.unrecorded)
+            .setMemory(which.memory)
             .setAll(which.all)
             .setReason(reason);
     if (replaces != null) {

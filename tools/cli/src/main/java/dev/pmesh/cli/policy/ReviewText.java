@@ -39,9 +39,14 @@ final class ReviewText {
     if (!copies.gaps().isEmpty()) {
       lines.add(section("Gaps in the recorded flows", copies.gaps(), Output::printable));
     }
-    if (!copies.services().isEmpty()) {
+    if (!copies.memory().isEmpty()) {
       lines.add(
-          "Services that may have some in memory: " + Output.printable(names(copies.services())));
+          section("Services that may have some in memory", copies.memory(), s -> state(s, copies)));
+    }
+    if (!copies.toRestart().isEmpty()) {
+      lines.add(
+          "It is acknowledged only once these have restarted under it, or the owner has run 'pmesh"
+              + " policy waive --memory'.");
     }
     if (copies.open() > 0) {
       lines.add(
@@ -52,7 +57,7 @@ final class ReviewText {
     return String.join("\n", lines);
   }
 
-  private static String stores(CopiesView.Stores stores, CopiesView copies) {
+  private static String state(CopiesView.Stores stores, CopiesView copies) {
     List<String> states = new ArrayList<>();
     for (String category : stores.open()) {
       String owner = copies.owners().getOrDefault(category, "");
@@ -61,13 +66,15 @@ final class ReviewText {
     }
     stores.labelled().forEach(category -> states.add("labelled " + category));
     stores.waived().forEach(category -> states.add("waived for " + category));
+    return Output.printable(names(stores.names()) + ": " + names(states));
+  }
+
+  private static String stores(CopiesView.Stores stores, CopiesView copies) {
     String why =
         stores.path().isEmpty()
             ? "no recorded flow, but the policy allowed one during a gap"
             : String.join(" -> ", stores.path());
-    return Output.printable(names(stores.names()) + ": " + names(states))
-        + "\n    "
-        + Output.printable(why);
+    return state(stores, copies) + "\n    " + Output.printable(why);
   }
 
   static String of(Reach reach) {

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.internal.link.Traces;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -40,6 +41,7 @@ public final class Database implements AutoCloseable {
   private final ChoiceLabels choices = new ChoiceLabels();
   private final ServerClock clock = new ServerClock();
   private final Set<Renamings.Alias> registeredAliases = ConcurrentHashMap.newKeySet();
+  private final Set<String> registeredViews = ConcurrentHashMap.newKeySet();
   private final Set<PGConnection> checked =
       Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
   private final ScheduledExecutorService timer =
@@ -274,6 +276,12 @@ public final class Database implements AutoCloseable {
           if (!registeredAliases.contains(alias)) {
             new Renamings(control.registry(), database).register(alias);
             registeredAliases.add(alias);
+          }
+        },
+        view -> {
+          if (!registeredViews.contains(view)) {
+            control.registry().raise(Traces.view(view), Label.PUBLIC);
+            registeredViews.add(view);
           }
         });
   }

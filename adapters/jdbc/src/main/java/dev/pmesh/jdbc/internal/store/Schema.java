@@ -38,16 +38,19 @@ public final class Schema {
   private final Dependencies dependencies;
   private final Purity purity;
   private final Consumer<Renamings.Alias> onAlias;
+  private final Consumer<String> onView;
   private final Cache<List<String>, Table> tables =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TABLES).build();
 
   /** For an operator's tools. */
   public Schema(String stamp, String database) {
-    this(stamp, database, alias -> {});
+    this(stamp, database, alias -> {}, view -> {});
   }
 
-  /** The last hears of a renamed table's names before any statement uses it. */
-  Schema(String stamp, String database, Consumer<Renamings.Alias> onAlias) {
+  /** The last two hear of a renamed table's names, and of a view's, before a statement uses it. */
+  Schema(
+      String stamp, String database, Consumer<Renamings.Alias> onAlias, Consumer<String> onView) {
+    this.onView = onView;
     this.onAlias = onAlias;
     this.stamp = stamp;
     this.database = database;
@@ -115,6 +118,9 @@ public final class Schema {
     dependencies.resolve(access, found.stream().filter(table -> !table.isPlain()).toList());
     for (Table table : found) {
       table.aliases().forEach(onAlias);
+      if (table.relation().definition() != null) {
+        onView.accept(table.name());
+      }
       // Enrolment does not change the stamp, so a table that waits for it must be asked for again.
       if (table.relation().unreadable() == null) {
         tables.put(List.of(schema, table.relation().name()), table);

@@ -2,14 +2,19 @@ package dev.pmesh.enforcer.internal.audit;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.link.WardenLink;
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.audit.AuditSink;
 import dev.pmesh.protocol.audit.Tally;
+import dev.pmesh.protocol.internal.link.Traces;
 import dev.pmesh.protocol.tls.Credentials;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -21,6 +26,7 @@ public final class AuditClient implements AuditSink {
 
   private final NetworkEnvironment environment;
   private final AuditWriter writer;
+  private final String service;
 
   /** The supplier is asked for every batch, so it must neither block nor throw. */
   public AuditClient(Credentials credentials, Supplier<List<Cell>> homeCellFirst) {
@@ -34,7 +40,8 @@ public final class AuditClient implements AuditSink {
 
   private AuditClient(Credentials credentials, NetworkEnvironment environment) {
     this.environment = environment;
-    writer = new AuditWriter(credentials.identity().name(), new SecureRandom(), environment);
+    service = credentials.identity().name();
+    writer = new AuditWriter(service, new SecureRandom(), environment);
   }
 
   /** The incarnation in the ids of all its records. */
@@ -43,11 +50,28 @@ public final class AuditClient implements AuditSink {
   }
 
   /**
-   * Waits until the first counts are stored, so that an early death shows as a gap in the flows. It
-   * gives up after two seconds, since transfers that need no record must not need the audit.
+   * Makes this enforcer known, so that an early death shows as a gap in the flows. Its first counts
+   * do that. Transfers that need no record must not need the audit, so after two seconds a key in
+   * the registry does as well.
+   *
+   * @throws RefusedException if neither was stored in time
    */
-  public void awaitFirstCounts() {
-    writer.firstCountsStored().completeOnTimeout(null, SIGN_IN_SECONDS, SECONDS).join();
+  public void signIn(Registry registry, Duration limit) {
+    long end = System.nanoTime() + limit.toNanos();
+    while (!writer
+        .firstCountsStored()
+        .thenApply(stored -> true)
+        .completeOnTimeout(false, SIGN_IN_SECONDS, SECONDS)
+        .join()) {
+      try {
+        registry.raise(Traces.unheard(service, incarnation()), Label.PUBLIC);
+        return;
+      } catch (RefusedException e) {
+        if (System.nanoTime() - end >= 0) {
+          throw e;
+        }
+      }
+    }
   }
 
   @Override

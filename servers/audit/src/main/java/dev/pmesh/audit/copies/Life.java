@@ -1,0 +1,37 @@
+package dev.pmesh.audit.copies;
+
+import dev.pmesh.protocol.audit.wire.Reporter;
+
+/**
+ * The life of one enforcer's process, as far as its reports tell.
+ *
+ * @param firstVersion the first policy that it held, or zero if that is not known
+ * @param heardMillis the end of its last report
+ */
+public record Life(
+    String service, long firstVersion, long beganMillis, long heardMillis, State state) {
+
+  /** What it did when the roots called the roll. */
+  public enum State {
+    RUNNING,
+    /** It stopped in order. */
+    STOPPED,
+    /** It is dead, frozen or cut off, and nothing tells which. */
+    SILENT
+  }
+
+  /** That of an enforcer which signed in at the registry, and has never reported. */
+  static Life unheard(String service) {
+    return new Life(service, 0, 0, 0, State.SILENT);
+  }
+
+  static Life of(Reporter reporter, long rollCall) {
+    State alive = reporter.getRollCall() >= rollCall ? State.RUNNING : State.SILENT;
+    return new Life(
+        reporter.getService(),
+        reporter.getFirstVersion(),
+        reporter.getSawFirst() ? reporter.getSpans(0) : 0,
+        reporter.getSpans(reporter.getSpansCount() - 1),
+        reporter.getSawLast() ? State.STOPPED : alive);
+  }
+}
