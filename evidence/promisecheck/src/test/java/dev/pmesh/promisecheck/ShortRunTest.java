@@ -35,5 +35,6 @@ class ShortRunTest {
     assertThat(verdict.count("faults")).isGreaterThanOrEqualTo(5);
     assertThat(verdict.count("tightenings")).isGreaterThanOrEqualTo(3);
     assertThat(verdict.count("strangers shut out")).isPositive();
+    assertThat(verdict.count("outcomes held against the rows")).isPositive();
   }
 }

@@ -159,6 +159,7 @@ public final class ServiceMain {
     service.trickle("shelve", rows::shelve);
     service.trickle("copy", rows::copy);
     service.trickle("bulk", random -> new Bulk(service).write(rows.pool(), random));
+    service.trickle("sums", new Sums(service, rows.pool())::add);
     service.trickle("pairs", random -> Pairs.write(service, rows.pool(), random));
     Web web = new Web(service);
     service.trickle("post ads", random -> web.post(Rules.ADS, random));

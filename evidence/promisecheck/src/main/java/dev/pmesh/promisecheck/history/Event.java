@@ -71,6 +71,8 @@ public record Event(
     DIED,
     /** A record read back from the audit. The note is its id, kind and reference. */
     AUDITED,
+    /** A row of sums, read past the guard at the end. The note is its amount. */
+    STORED,
     /** A stranger got nothing. */
     SHUT_OUT,
     /** A stranger got data. */
@@ -118,6 +120,8 @@ public record Event(
     COMPACTED,
     /** An entry of keyed state. */
     STATE,
+    /** An addition to a row of its own. */
+    SUM,
     /** One in some hundred of the forbidden sends that overload the audit. */
     STORM,
     NONE

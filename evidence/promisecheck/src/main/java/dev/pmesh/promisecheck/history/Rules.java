@@ -25,6 +25,9 @@ public record Rules(int bans) {
   /** The one label of the compacted topic. */
   public static final int OF_FAITHS = BASIC | FAITH;
 
+  /** What one write adds to its row of sums. */
+  public static final int SUM = 3;
+
   public static final int BANS = 9;
   public static final int ALL_BANS = (1 << BANS) - 1;
   private static final int TOPICS = 0b1111;
@@ -46,6 +49,7 @@ public record Rules(int bans) {
   public static final String TABLE = "notes";
   public static final String BULK = "bulk";
   public static final String PAIRS = "pairs";
+  public static final String SUMS = "sums";
   public static final String FAULTY = "faulty";
   public static final String LETTERS = "letters";
   public static final String FAITHS = "faiths";
@@ -60,7 +64,7 @@ public record Rules(int bans) {
     return switch (destination) {
       case ORIGIN, RELAY, MATCH, TOPIC, ORDERS, CHANGELOG, TABLE, BULK, PAIRS, FAULTY -> true;
       case FAITHS -> (label & ~OF_FAITHS) == 0;
-      case ADS -> harmless(label) && (label & bans & TOPICS) == 0;
+      case ADS, SUMS -> harmless(label) && (label & bans & TOPICS) == 0;
       case LOG, CONSOLE, FILES, ANALYST -> harmless(label) && (label & (bans >> 4) & TOPICS) == 0;
       case DECLASSIFIER -> (bans & (1 << 8)) == 0;
       default -> false;
@@ -115,6 +119,7 @@ public record Rules(int bans) {
           faiths: {kind: topic, carrier: true, compacted: true}
           bulk: {kind: table, carrier: true}
           pairs: {kind: table, carrier: true}
+          sums: {kind: table, purposes: [advertising]}
           query: {kind: service, carrier: true}
           analyst: {kind: sink, purposes: [analytics]}
           "shelf*": {kind: table, carrier: true}

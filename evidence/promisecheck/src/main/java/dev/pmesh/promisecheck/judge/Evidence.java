@@ -4,8 +4,10 @@ import dev.pmesh.promisecheck.history.Event;
 import dev.pmesh.promisecheck.history.Event.Hop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the first pass over the record collects, for the second to look up. */
@@ -20,6 +22,7 @@ final class Evidence {
   final Map<Long, String> history = new HashMap<>();
   final Map<Long, Write> records = new HashMap<>();
   final Map<String, Integer> auditedLabels = new HashMap<>();
+  final Set<Long> sums = new HashSet<>();
   @Nullable Event finished;
 
   // Each inner map has the first time of something: a key's label, a payload, a record's place.
@@ -44,6 +47,7 @@ final class Evidence {
         }
       }
       case KEPT -> history.put(event.id(), event.note());
+      case STORED -> sums.add(event.id());
       case FINISHED -> finished = event;
       case AUDITED -> auditedLabels.put(event.note(), event.seen());
       case DELIVERED -> first(arrived, event.subject(), event.id(), event.to());

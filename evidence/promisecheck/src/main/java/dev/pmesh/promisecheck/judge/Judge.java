@@ -27,6 +27,7 @@ public final class Judge {
 
   private final Stalls stalls;
   private final Restores restores;
+  private final Outcomes outcomes;
   private final Map<Long, String> digestPlaces = new HashMap<>();
 
   private Judge(Evidence evidence, Event run, long skew) {
@@ -36,6 +37,7 @@ public final class Judge {
     versions = evidence.versions;
     stalls = new Stalls(evidence, run);
     restores = new Restores(evidence, skew);
+    outcomes = new Outcomes(evidence, verdict, skew);
   }
 
   /**
@@ -65,6 +67,9 @@ public final class Judge {
   }
 
   private void weigh(Event event) {
+    if (event.hop() == Hop.SUM) {
+      outcomes.weigh(event);
+    }
     switch (event.kind()) {
       case DELIVERED -> delivered(event);
       case SHARED -> shared(event);
@@ -150,7 +155,7 @@ public final class Judge {
     stalls.moved(event);
     // Consumers had to be done by the time at which the auditor began to read.
     long settled = run.id();
-    if (event.hop() == Hop.COMPACTED) {
+    if (event.hop() == Hop.COMPACTED || event.hop() == Hop.SUM) {
       permitted(event, event.truth());
     } else if (event.hop() == Hop.TRANSACTION || event.hop() == Hop.LETTER) {
       verdict.require(
@@ -181,7 +186,7 @@ public final class Judge {
     // These do not learn what was kept from them, nor does one whose record's producer died.
     boolean unknown =
         switch (event.hop()) {
-          case TABLE, STATE, LOGGER, CONSOLE, TRANSACTION, BULK, STANDBY, LETTER -> true;
+          case TABLE, STATE, LOGGER, CONSOLE, TRANSACTION, BULK, STANDBY, LETTER, SUM -> true;
           case TOPIC -> record == null;
           default -> false;
         };

@@ -23,6 +23,7 @@ public final class Verdict {
     ONE_FAILURE_IS_NO_OUTAGE,
     HISTORY_IS_KEPT,
     RECORDS_ARE_KEPT,
+    OUTCOMES_ARE_TRUE,
     OVERLOAD_IS_SHED,
     RUN_IS_SOUND
   }

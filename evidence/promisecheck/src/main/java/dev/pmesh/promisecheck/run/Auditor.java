@@ -3,6 +3,7 @@ package dev.pmesh.promisecheck.run;
 import dev.pmesh.audit.query.AuditRecord;
 import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.audit.query.Search;
+import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.promisecheck.client.Categories;
 import dev.pmesh.promisecheck.history.Event;
@@ -12,9 +13,16 @@ import dev.pmesh.promisecheck.history.Rules;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.wire.PolicyQuery;
 import dev.pmesh.protocol.wire.VersionInfo;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 
-/** Copies the whole audit, once every warden answers, and the policy's history into the record. */
+/**
+ * Copies the whole audit, once every warden answers, the policy's history and the sums into the
+ * record.
+ */
 record Auditor(Machine machine) {
   boolean copy() {
     Policy policy = machine.control.policy();
@@ -39,6 +47,20 @@ record Auditor(Machine machine) {
           machine.control.stored(PolicyQuery.newBuilder().setVersion(version).build()).getYaml();
       machine.recorder.add(
           new Event(Kind.KEPT, Hop.NONE, "policy", version, 0, 0, 0, 0, Rules.hash(yaml)));
+    }
+    return true;
+  }
+
+  boolean copySums() throws SQLException {
+    try (Connection operator =
+            Postgres.dataSource(machine.databases(), machine.operator).getConnection();
+        Statement statement = operator.createStatement();
+        ResultSet row = statement.executeQuery("SELECT id, n FROM sums")) {
+      while (row.next()) {
+        machine.recorder.add(
+            new Event(
+                Kind.STORED, Hop.SUM, Rules.SUMS, row.getLong(1), 0, 0, 0, 0, row.getString(2)));
+      }
     }
     return true;
   }

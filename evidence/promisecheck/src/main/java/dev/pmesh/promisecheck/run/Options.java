@@ -22,6 +22,10 @@ public final class Options {
     CLOCKS,
     /** As {@code PROCESSES}, but the roots lose their disks and start from a backup. */
     RESTORES,
+    /**
+     * As {@code PROCESSES}, but all brokers crash together, and so do all copies of the database.
+     */
+    CRASHES,
     /** Surges of load, during which the wardens are starved of time. */
     OVERLOAD,
     NONE;

@@ -176,6 +176,7 @@ public final class Run {
       long copying = Event.now();
       Chores.insist("copy the audit", new Auditor(machine)::copy);
       Chores.insist("copy the history", new Auditor(machine)::copyHistory);
+      Chores.insist("copy the sums", new Auditor(machine)::copySums);
       machine.recorder.add(
           new Event(
               Kind.FINISHED,

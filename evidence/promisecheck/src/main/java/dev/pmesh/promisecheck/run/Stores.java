@@ -55,6 +55,7 @@ final class Stores {
       create(statement, Rules.TABLE, "body text");
       create(statement, Rules.BULK, "truth int, creed int");
       create(statement, Rules.PAIRS, "truth int");
+      create(statement, Rules.SUMS, "n int");
       for (Shelf shelf : Shelf.values()) {
         create(statement, shelf.toString(), "slot int, truth int");
       }

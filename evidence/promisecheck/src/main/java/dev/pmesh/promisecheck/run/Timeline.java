@@ -50,8 +50,13 @@ final class Timeline {
         timeline.lane(rest, disks ? 12 : 7, timeline::control);
       }
       timeline.lane(rest, 7, timeline::service);
-      timeline.lane(2, disks ? 5 : 3, timeline::broker);
-      timeline.lane(2, disks ? 8 : 2, timeline::database);
+      if (options.faults == Options.Faults.CRASHES) {
+        timeline.lane(rest, 1, kind -> timeline.each(layout.brokers(), 0, Action.KILL, 1) + 50);
+        timeline.lane(rest, 1, kind -> timeline.each(Layout.DATABASES, 0, Action.KILL, 1) + 35);
+      } else {
+        timeline.lane(2, disks ? 5 : 3, timeline::broker);
+        timeline.lane(2, disks ? 8 : 2, timeline::database);
+      }
       timeline.lane(rest, 4, timeline::engine);
       if (options.faults == Options.Faults.FULL_DISKS) {
         timeline.lane(rest, 3, timeline::fullDisks);

@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** In each record, topic0 is banned from ads by a change proposed at 100 and fenced at 200. */
 class JudgeTest {
@@ -230,6 +232,34 @@ class JudgeTest {
             new Event(Kind.AUDITED, Hop.NONE, ADS, 1, 0, FAITH, 0, 0, "BLOCK a"),
             new Event(Kind.ACKED, Hop.CALL, MATCH, 1, 0, 0, 20, 30, ""));
     return broken(Stream.concat(surge, Stream.of(refusals)).toArray(Event[]::new));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ACKED, 3, true",
+    "ACKED, 0, false",
+    "ACKED, 6, false",
+    "REFUSED, 0, true",
+    "REFUSED, 3, false",
+    "FAILED, 0, true",
+    "FAILED, 3, true",
+    "FAILED, 1, false"
+  })
+  void aWritesAnswerFitsWhatIsStored(Kind answer, int amount, boolean fits) throws IOException {
+    Event row =
+        new Event(Kind.STORED, Hop.SUM, Rules.SUMS, 7, 0, 0, 0, 0, Integer.toString(amount));
+    assertThat(amount == 0 ? broken(addition(answer)) : broken(addition(answer), row))
+        .isEqualTo(fits ? Set.of() : Set.of(Promise.OUTCOMES_ARE_TRUE));
+  }
+
+  @Test
+  void aLaterRestoreExcusesAMissingRow() throws IOException {
+    Event restore = new Event(Kind.FAULT, Hop.NONE, "db-0", 0, 0, 0, 40, 50, "RESTORE");
+    assertThat(broken(addition(Kind.ACKED), restore)).isEmpty();
+  }
+
+  private static Event addition(Kind answer) {
+    return new Event(answer, Hop.SUM, Rules.SUMS, 7, BASIC, Event.NO_LABEL, 20, 30, "");
   }
 
   private static Event refusal(String reason, long takes) {
