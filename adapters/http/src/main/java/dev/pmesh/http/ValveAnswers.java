@@ -20,9 +20,9 @@ import org.apache.coyote.Response;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks what {@link OwnValves} answer to a plain caller by themselves, before the filter has the
- * request. An enforcer blocks such an answer for its missing label. Public only so that the agent
- * can create it.
+ * Checks what {@link OwnValves} answer to a plain caller by themselves, past the filter's response.
+ * An enforcer blocks such an answer for its missing label. Public only so that the agent can create
+ * it.
  */
 @AutoService(Weaving.class)
 public final class ValveAnswers implements Weaving {
@@ -65,12 +65,13 @@ public final class ValveAnswers implements Weaving {
       Response response = (Response) anyResponse;
       return response.getRequest().getNote(CoyoteAdapter.ADAPTER_NOTES) instanceof Request request
           && request.getNote(Answer.class.getName()) instanceof Answer answer
-          && Reply.to(request) == null
-          && answer.send(response, piece);
+          && answer.send(response, piece, Reply.to(request));
     }
 
-    private synchronized boolean send(Response response, @Nullable ByteBuffer piece) {
-      if (sending) {
+    private synchronized boolean send(
+        Response response, @Nullable ByteBuffer piece, @Nullable Reply reply) {
+      // The filter's own writes have had their check.
+      if (sending || (!denied && reply != null && Thread.holdsLock(reply))) {
         return false;
       }
       sending = true;

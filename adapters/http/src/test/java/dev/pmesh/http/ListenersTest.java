@@ -255,6 +255,34 @@ class ListenersTest extends WebFixture {
   }
 
   @Test
+  void whatAValveFlushesWhileARequestIsSuspendedIsChecked() throws Exception {
+    Valve valve =
+        new ValveBase(true) {
+          @Override
+          public void invoke(Request request, Response response)
+              throws IOException, ServletException {
+            getNext().invoke(request, response);
+            response.setHeader("X-Faith", readFaith());
+            response.flushBuffer();
+            request.getAsyncContext().complete();
+          }
+        };
+    URI uri =
+        web.start(
+            profiles.credentials(),
+            context -> {
+              new MeshFilter(profiles).register(context);
+              TomcatErrorPages.contextOf(context).getPipeline().addValve(valve);
+            },
+            (in, out) -> in.startAsync());
+    assertThat(Web.get(plain("legacy"), uri).headers().firstValue("X-Faith"))
+        .hasValue("pastafarian");
+    var blocked = Web.get(plain("banner"), uri);
+    assertThat(blocked.statusCode()).isEqualTo(403);
+    assertThat(blocked.headers().firstValue("X-Faith")).isEmpty();
+  }
+
+  @Test
   void springsCallbackForABeanHasTheBeansLabel() throws Exception {
     String callback =
         "org.springframework.web.context.request.ServletRequestAttributes.DESTRUCTION_CALLBACK.";

@@ -75,6 +75,24 @@ class RestoreTest {
   }
 
   @Test
+  void theFirstPolicyOfANewControlPlaneWaitsOutTheLeasesOfTheOldOne() throws Exception {
+    try (Plane plane = new Plane(dir, 3, Duration.ofSeconds(15))) {
+      plane.admin.apply(LOOSE);
+      Enforcer old = plane.enforcer("gateway");
+      assertThat(verdict(old, "ads")).isEqualTo(Outcome.ALLOWED);
+      for (String root : plane.roots) {
+        plane.node(root).kill();
+        Plane.wipe(plane.folder(root));
+      }
+      plane.roots.forEach(plane::start);
+      plane.awaitWhole();
+      plane.admin.apply(TIGHT);
+      assertThat(Policies.send(old, "ads")).isEqualTo(Outcome.REFUSED);
+      assertThat(verdict(plane.enforcer("gateway"), "ranker")).isEqualTo(Outcome.ALLOWED);
+    }
+  }
+
+  @Test
   void rootsThatCameUpEmptyGoBackToTheirFoldersOneByOne() throws Exception {
     try (Plane plane = new Plane(dir, 3, TERM)) {
       plane.admin.apply(TIGHT);

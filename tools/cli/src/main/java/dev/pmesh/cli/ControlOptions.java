@@ -68,12 +68,13 @@ public final class ControlOptions {
 
   /** Whether the command speaks to a cluster that {@code pmesh up} runs, with its authority. */
   public boolean local() {
-    return control == null && credentials == null && !Detached.running(cluster()).isEmpty();
+    return control == null && credentials == null && Detached.up(cluster());
   }
 
   /** Whether the control nodes are those of a cluster that {@code pmesh up} runs here. */
   public boolean reachesLocal() {
-    return !Detached.running(cluster()).isEmpty()
+    // With other credentials, another cluster may have answered at the ports of a stopped one.
+    return (credentials == null ? Detached.up(cluster()) : !Detached.running(cluster()).isEmpty())
         && !Collections.disjoint(addresses(), cluster().controlAddresses());
   }
 

@@ -47,6 +47,13 @@ public record Detached(String name, long pid, long startedMillis) {
             .noneMatch(node -> Ports.listening(node.host(), node.ports().get(0)));
   }
 
+  /**
+   * Whether the folder's cluster was started and is not down. Its nodes may have been restarted.
+   */
+  public static boolean up(ClusterFolder folder) {
+    return Files.exists(file(folder)) && !down(folder);
+  }
+
   /** Stops the folder's nodes, all at once, and says which those were. */
   public static List<Detached> stop(ClusterFolder folder) {
     List<Detached> nodes = running(folder);

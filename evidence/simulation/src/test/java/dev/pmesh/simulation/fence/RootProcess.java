@@ -251,8 +251,7 @@ final class RootProcess extends Node {
     root.applied(published.lineage(), published.policy(), published.directory());
     if (!serving) {
       serving = true;
-      long earlierTerm = published.policy().version() == 0 ? 0 : published.longestTermMillis();
-      root.serve(self.getSeat().getIncarnation(), earlierTerm * MILLI);
+      root.serve(self.getSeat().getIncarnation(), published.longestTermMillis() * MILLI);
     }
   }
 

@@ -217,7 +217,9 @@ public final class Ledger {
         case CELL_STATE -> publish(Cells.retire(view.directory, command.getCellState()));
         case RECALLED -> publish(Memory.recall(view.directory, command.getRecalled()));
         case REGISTRY -> outcome.setRegistry(records.write(command.getRegistry()));
-        case WITNESSED -> suspendIfBehind(command.getWitnessed(), command.getMillis());
+        case WITNESSED ->
+            suspendIfBehind(
+                command.getWitnessed(), command.getMillis(), command.getLongestTermMillis());
         case WITNESSED_REVISION -> overtake(command.getWitnessedRevision());
         // Unlike a count, the revision does not repeat after a restore.
         case ROLL_CALL ->
@@ -258,7 +260,7 @@ public final class Ledger {
   }
 
   /** Whatever a holder has was committed before this command, unless commits have been lost. */
-  private void suspendIfBehind(long witnessed, long millis) {
+  private void suspendIfBehind(long witnessed, long millis, long lostTerm) {
     if (witnessed > view.policy.version() && !view.suspended) {
       Directory.Builder directory = view.directory.toBuilder();
       long next = directory.getRevision() + 1;
@@ -266,7 +268,13 @@ public final class Ledger {
       long revision = millis == 0 ? Seeds.pastAllLost(next) : Math.max(next, millis);
       Seeds.revise(directory.setRestored(revision), revision);
       branch += millis + 1;
-      view = new View(view.lineage, view.policy, directory.build(), view.longestTermMillis, true);
+      view =
+          new View(
+              view.lineage,
+              view.policy,
+              directory.build(),
+              Math.max(view.longestTermMillis, lostTerm),
+              true);
     }
   }
 

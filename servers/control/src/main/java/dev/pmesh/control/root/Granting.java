@@ -99,9 +99,8 @@ final class Granting {
       root.applied(view.lineage(), view.policy(), view.directory());
       if (!serving) {
         serving = true;
-        // Before the first policy there was nothing to grant, and so nothing to wait out.
-        long earlierTerm = view.policy().version() == 0 ? 0 : view.longestTermMillis();
-        root.serve(incarnation, TimeUnit.MILLISECONDS.toNanos(earlierTerm));
+        // Also before the first policy: empty roots may stand where others granted until just now.
+        root.serve(incarnation, TimeUnit.MILLISECONDS.toNanos(view.longestTermMillis()));
       }
     }
     roster = view.directory().getRoster();

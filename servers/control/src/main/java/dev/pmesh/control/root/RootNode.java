@@ -267,7 +267,11 @@ public final class RootNode implements Closeable {
       return;
     }
     if (view.policy().version() < version && current.foundedWithin(ROLLBACK_WATCH)) {
-      submit(Ledger.command().setWitnessed(version).setMillis(System.currentTimeMillis()));
+      submit(
+          Ledger.command()
+              .setWitnessed(version)
+              .setMillis(System.currentTimeMillis())
+              .setLongestTermMillis(config.longestTerm().toMillis()));
     } else if (view.isOutbid(revision, version)) {
       submit(Ledger.command().setWitnessedRevision(revision));
     }

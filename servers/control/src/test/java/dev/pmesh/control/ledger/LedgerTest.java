@@ -80,6 +80,16 @@ class LedgerTest {
   }
 
   @Test
+  void aRollbackThatAHolderShowsMayHaveLostALongerTerm() {
+    Ledger ledger = new Ledger(NEW.toBuilder().setLongestTermMillis(5_000).build());
+    Command.Builder witnessed = Ledger.command().setMillis(1).setLongestTermMillis(60_000);
+    ledger.apply(witnessed.setWitnessed(0).build());
+    assertThat(ledger.view().longestTermMillis()).isEqualTo(5_000);
+    ledger.apply(witnessed.setWitnessed(2).build());
+    assertThat(ledger.view().longestTermMillis()).isEqualTo(60_000);
+  }
+
+  @Test
   void aLaterDirectoryIsOvertakenUnlessItsRestoreWasResumedOrTheseRootsAreSuspended() {
     Command witnessed = Ledger.command().setWitnessedRevision(5_000).build();
     Ledger ledger = new Ledger(NEW);

@@ -30,17 +30,21 @@ final class StatusText {
                 node ->
                     node.getReachable()
                         && !node.getStalled()
+                        && !hasNoPolicy(node, status)
                         && (!node.hasAsWarden() || node.getAudit().getWritable())
                         && (!node.hasRoot()
                             || node.getRoot().getPhase() == RootReport.Phase.MEMBER));
   }
 
-  /** A warden that has no policy yet may only just have started. */
   private static boolean noWardenGrants(ClusterStatus status) {
-    List<GrantorStatus> wardens =
-        status.getNodesList().stream().map(NodeStatus::getAsWarden).toList();
-    return wardens.stream().anyMatch(warden -> warden.getVersion() > 0)
-        && wardens.stream().allMatch(warden -> warden.getGrantMillis() == 0);
+    return status.getVersion() > 0
+        && status.getNodesList().stream()
+            .allMatch(node -> node.getAsWarden().getGrantMillis() == 0);
+  }
+
+  /** Such a warden answers, but has heard from no root since its start. */
+  private static boolean hasNoPolicy(NodeStatus node, ClusterStatus status) {
+    return status.getVersion() > 0 && node.hasAsWarden() && node.getAsWarden().getVersion() == 0;
   }
 
   static String of(ClusterStatus status) {
@@ -49,6 +53,13 @@ final class StatusText {
     if (!status.getSuspended() && noWardenGrants(status)) {
       lines.add("No warden can grant a lease, so all traffic is refused.");
     }
+    status.getNodesList().stream()
+        .filter(node -> !status.getSuspended() && hasNoPolicy(node, status))
+        .forEach(
+            node ->
+                lines.add(
+                    "Warden %s has no policy yet. If that lasts, check its --roots."
+                        .formatted(node.getNode().getName())));
     if (status.getDirectory().hasShadow()) {
       lines.add("A candidate runs in shadow.");
     }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.cli.Pmesh;
 import dev.pmesh.cluster.ClusterFolder;
+import dev.pmesh.cluster.Detached;
 import dev.pmesh.cluster.Place;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.local.Ports;
+import dev.pmesh.local.ProcessTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +55,21 @@ class UpDownTest {
     try (Enforcer ranker = Enforcer.connect(dir.resolve("ranker"), folder.controlAddresses());
         Scope request = ranker.enter("rank")) {
       assertThat(request.zone().label()).isEqualTo(ranker.label("religion"));
+    }
+
+    ProcessTrees.stopAll(
+        Detached.running(folder).stream()
+            .filter(node -> node.name().startsWith("shard"))
+            .flatMap(node -> ProcessHandle.of(node.pid()).stream())
+            .toList());
+    // As if each of the other nodes had been restarted by hand.
+    Path started = folder.dir().resolve("processes.json");
+    byte[] recorded = Files.readAllBytes(started);
+    Files.writeString(started, "[]");
+    try {
+      assertThat(pmesh(1, "status")).contains("PostgreSQL at");
+    } finally {
+      Files.write(started, recorded);
     }
   }
 

@@ -14,6 +14,16 @@ class StatusTextTest {
     assertThat(StatusText.healthy(withGrants(0, 4_000))).isTrue();
   }
 
+  @Test
+  void wardensThatNeverReachedTheRootsAreNotHealthy() {
+    assertThat(StatusText.healthy(withGrants())).isFalse();
+    ClusterStatus.Builder status = withGrants(0, 4_000).toBuilder();
+    status.getNodesBuilder(0).getAsWardenBuilder().setVersion(0);
+    assertThat(StatusText.healthy(status.build())).isFalse();
+    assertThat(StatusText.of(status.build())).contains("check its --roots");
+    assertThat(StatusText.healthy(status.setVersion(0).setFenced(0).build())).isTrue();
+  }
+
   private static ClusterStatus withGrants(long... millis) {
     ClusterStatus.Builder status = ClusterStatus.newBuilder().setVersion(2).setFenced(2);
     for (long grant : millis) {
