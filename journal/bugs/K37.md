@@ -9,12 +9,16 @@
 **Fix.** They are one transaction: see [the former owner](former-owner-rolls-state-back.md). A commit that is still under way is
 waited for first, or it could move the offset back.
 
-A transaction that is made again under a higher label has other offsets than its futures gave. Once it has committed, they now give the new ones, unless it was over 32 MB.
-
-Still open: an offset that was taken before the commit, as by a callback. No fix keeps both promises. The offset is told before the label is known, and a stored record cannot
-change its label. Holding sends until the commit would hang each `send(...).get()`, and failing the commit would refuse an allowed flow.
+A transaction that is made again under a higher label has other offsets than its futures gave. Once it has committed, they now give the new ones.
+At first that left out those over 32 MB, which let go of their futures to save memory. They now hold them weakly.
 
 **Cost.** A transaction for each call that writes state.
 
 **Test.** `HandlerStateTest.withoutTransactionsAWriteIsCommittedWithItsInput` and `DecisionTest.afterItsCommitAFutureGivesTheOffsetThatReadersSee`.
 `OpenBugsTest.aTransactionThatIsMadeAgainHasOtherOffsetsThanItsFuturesGave` is expected to fail.
+The offsets in `DecisionTest.aTransactionTooLargeToCopyGetsTheLabelOfItsCommitToo` were wrong without the fix.
+
+## Given up
+
+An offset that was taken before the commit, as by a callback. No fix keeps both promises. The offset is told before the label is known, and a stored record cannot
+change its label. Holding sends until the commit would hang each `send(...).get()`, and failing the commit would refuse an allowed flow. Kafka shows every aborted record to `read_uncommitted`.

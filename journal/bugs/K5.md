@@ -11,9 +11,16 @@ and a marked last leader does not hand on a partition of which another copy is m
 
 The first version held only the brokers. The controllers would then have elected the node with old metadata, and written over what a disk that is found again holds.
 
-Still open: the records are gone if both disks are, and two folders restored from backups have no mark. Requiring three copies would stop writes whenever one broker is down.
-To notice two backups, the third node would have to know of writes that were made while it was away, and no disk that is left does.
+Two folders that were restored from backups had no mark. Now a folder has the roots' `Birthmark`, a file named after its own inode, and a copy is marked like an empty folder.
+If all folders are copies, the operator has moved or restored the cluster, and it starts. This made one test wrong, which stood for a disk that is found again by copying its folder. It now moves the folder.
 
-**Cost.** Two empty disks now need an operator, also if the third copy happens to be whole. A start asks each peer one more question.
+**Cost.** Two empty or copied folders now need an operator, also if the third copy happens to be whole or the copies are current. A start asks each peer two more questions.
 
 **Test.** `BrokerRecoveryTest.afterTwoLostDisksNoBrokerServesUntilOneIsFoundAgain`, whose first half was the expected failure, and the second half of `aLargerClusterComesBackWholeWithAnEmptyDisk`.
+`twoBackupsDoNotServeWithoutTheirDisksButAWholeCopiedClusterDoes` failed without the fix.
+
+## Given up
+
+- **The records are gone if both disks are.** Only a third copy could keep them. With three nodes, that stops all writes whenever one is down, which breaks the promise that one may fail.
+- **A disk that is rolled back in place,** as to a snapshot. Roll both back to a moment at which the third was already away. Every byte and inode of all three disks is then as after a power cut
+  at that moment, from which brokers must start by themselves. So no rule on the nodes can tell the two apart, and no test can show a right answer. A consumer that has committed past the loss and still runs does stop.

@@ -15,7 +15,7 @@ The finder's script wants five outputs, so for these two it says that its rig fa
 
 Waiting for every library's task was too much. Guava's sequencer leaves a relay in the pool after its task is cancelled, which an existing test caught. Guava's two relays are not waited for.
 
-Not covered: one task object that two calls have queued at once, unwrapped, in a pool that looks at its tasks. It has no zone and is not waited for. That was read, not run.
+One task object that two calls have queued at once was mended later, in [kafka-task-gaps](kafka-task-gaps.md).
 
 **Cost.** A handler whose task always sends in no zone now makes no progress, and repeats its other outputs, until its code is changed.
 A library's loop that a handler starts on a pool holds up a commit for 30 s, like any endless task.

@@ -10,7 +10,7 @@ A failure that `Future.get` had thrown counted as dealt with.
 
 **Fix.** Each of those tells the call. A thrown refusal counts on any thread. At first, the handler's thread counted only while the call had an unfinished task, which the second tester's `thenAccept` on a finished future
 need not have. That rule remains for `trySend` and `Future.get`. A record that Kafka will never take
-is still the sender's to deal with, or a task could not send a shorter one in its place.
+was left to its sender, until [kafka-task-gaps](kafka-task-gaps.md).
 
 **Cost.** A task that catches such a failure and tries again by itself has its input handed over again all the same. So has a handler that catches a refusal.
 

@@ -10,3 +10,6 @@ Several suites ran at once on 32 cores, at a load of 130 to 170.
 | `EnrolledSampleTest` | Once, an extra label, just after another test had timed out | No cause was found in 14 forced timeouts |
 
 Three of the control plane's fault tests were given a term of 10 s so as to excuse no refusal. Two independent testers (models) judged that easier, and they have their terms of 3 and 5 s again.
+
+Two Kafka tests had been judged a little easier than those that they replaced. `FailedRecordTest` again wants the exact transactional id in the fencing, and now its producer id and epoch too.
+For `BrokerRecoveryTest.awaitInSync`, see [kafka-mark-outlives-catch-up](kafka-mark-outlives-catch-up.md).

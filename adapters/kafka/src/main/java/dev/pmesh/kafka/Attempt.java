@@ -53,6 +53,11 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   /** The application's own transactions that hold outputs of the call, and have not ended. */
   private List<Uncommitted> open = List.of();
 
+  /** A record that Kafka can never take, and the task that has learnt so from its future. */
+  private record Unsendable(Output output, Object task) {}
+
+  private List<Unsendable> unsendable = List.of();
+
   private final Tasks tasks;
   private final Errands errands;
   private final Thread caller = Thread.currentThread();
@@ -132,6 +137,25 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   /** A full pool or a finished future runs a task on the handler's own thread. */
   synchronized boolean mayBeInTask() {
     return !caller.equals(Thread.currentThread()) || errands.anyUnfinished();
+  }
+
+  /** A future has told this thread that Kafka can never take its record. */
+  synchronized void toldUnsendable(Output output) {
+    Object task = errands.current();
+    if (task.equals(caller)) {
+      output.dealtWith();
+    } else {
+      unsendable = plus(unsendable, new Unsendable(output, task));
+    }
+  }
+
+  /** A task that sends again has caught what it was told. One that ends may have thrown it away. */
+  synchronized void sendsAgain() {
+    if (!unsendable.isEmpty()) {
+      Object task = errands.current();
+      unsendable.stream().filter(u -> u.task.equals(task)).forEach(u -> u.output.dealtWith());
+      unsendable.removeIf(u -> u.task.equals(task));
+    }
   }
 
   private synchronized void refused(RefusedException e) {
@@ -283,7 +307,8 @@ final class Attempt implements AutoCloseable, Errand.Sender {
     }
     for (Output output : failed) {
       Exception failure = output.unheardFailure();
-      if (failure != null) {
+      // A task may yet send another record in the place of one that Kafka can never take.
+      if (failure != null && !(Output.isUnsendable(failure) && hasTasks())) {
         return failure;
       }
     }

@@ -48,6 +48,15 @@ final class Errands {
     return !running.isEmpty();
   }
 
+  /** The innermost one that this thread is running, or else the thread itself. */
+  Object current() {
+    Object current = Thread.currentThread();
+    for (Tasks.Task task : running) {
+      current = task.runsHere() ? task : current;
+    }
+    return current;
+  }
+
   /** Whether one is a thread, which has its zone only while the call lasts. */
   boolean needTheirCall() {
     return running.stream().anyMatch(Tasks.Task::needsItsCall);

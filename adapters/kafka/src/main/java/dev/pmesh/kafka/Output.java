@@ -64,7 +64,11 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
   void send(
       Producer<byte[], byte[]> wire, ProducerRecord<byte[], byte[]> record, boolean inTransaction) {
     this.inTransaction = inTransaction;
-    attempt = inTransaction && callback == null ? null : Attempt.of(zone);
+    Attempt call = Attempt.of(zone);
+    if (call != null) {
+      call.sendsAgain();
+    }
+    attempt = inTransaction && callback == null ? null : call;
     if (attempt != null) {
       attempt.sending(hasCallback());
     }
@@ -118,12 +122,18 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
     return callback != null;
   }
 
-  /** A task's exception reaches nobody, so a failure that may pass still fails its call. */
+  /** A task's exception reaches nobody, so a failure that it takes still fails its call. */
   private void thrown(ExecutionException failure) {
     Attempt call = Attempt.of(zone);
-    if (call == null || isUnsendable(failure) || !call.mayBeInTask()) {
-      unheard = null;
+    if (call == null || !call.mayBeInTask()) {
+      dealtWith();
+    } else if (isUnsendable(failure)) {
+      call.toldUnsendable(this);
     }
+  }
+
+  void dealtWith() {
+    unheard = null;
   }
 
   /** Its transaction was made again, so the record has another offset. */

@@ -123,14 +123,23 @@ final class Parking implements AutoCloseable {
       for (Header header : raw.headers()) {
         sendInPieces(record, "header " + number++ + " " + header.key(), header.value());
       }
-      send(pointer(record), record, failure, failures, withOffset);
+      send(pointer(record, ""), record, failure, failures, withOffset);
     }
   }
 
-  /** No handler could take it for the record, so it passes the retry topic by. */
-  private ProducerRecord<byte[], byte[]> pointer(Fetched record) {
+  /**
+   * No handler could take it for the record, so it passes the retry topic by. A record's letters
+   * share a partition but not a key, or compaction would leave only the last.
+   */
+  private ProducerRecord<byte[], byte[]> pointer(Fetched record, String keySuffix) {
     byte[] place = record.reference().getBytes(UTF_8);
-    var pointer = new ProducerRecord<>(deadLetterTopic, place, new byte[0]);
+    int partitions = producer.partitionsFor(deadLetterTopic).size();
+    var pointer =
+        new ProducerRecord<>(
+            deadLetterTopic,
+            Math.floorMod(record.reference().hashCode(), partitions),
+            (record.reference() + keySuffix).getBytes(UTF_8),
+            new byte[0]);
     pointer.headers().add(OMITTED, place);
     return pointer;
   }
@@ -148,7 +157,7 @@ final class Parking implements AutoCloseable {
     int at = 0;
     while (true) {
       int end = at + Math.min(size, bytes.length - at);
-      var piece = pointer(record);
+      var piece = pointer(record, " " + at + " " + part);
       set(piece.headers(), PIECE_OF, at + " " + part);
       piece.headers().add(PIECE, Arrays.copyOfRange(bytes, at, end));
       try {

@@ -1,5 +1,6 @@
 package dev.pmesh.kafka;
 
+import com.google.common.collect.MapMaker;
 import dev.pmesh.kafka.admin.Calls;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -36,7 +37,16 @@ final class StoredRecords<T> {
   /** Each by its first offset. */
   private final Map<TopicPartition, NavigableMap<Long, Run<T>>> runs = new HashMap<>();
 
+  private record Place(TopicPartition partition, long offset) {}
+
+  /** Those that their senders still hold, and so may ask for an offset. */
+  private final Map<Place, Output> futures = new MapMaker().weakValues().makeMap();
+
   private @Nullable KafkaException failure;
+
+  interface Resend<T> {
+    Future<RecordMetadata> send(T note, ProducerRecord<byte[], byte[]> record);
+  }
 
   void add(T note, Output output) {
     unanswered.add(new Sent<>(note, output));
@@ -53,9 +63,9 @@ final class StoredRecords<T> {
       failure = e;
       return;
     }
-    var known =
-        runs.computeIfAbsent(
-            new TopicPartition(place.topic(), place.partition()), first -> new TreeMap<>());
+    var partition = new TopicPartition(place.topic(), place.partition());
+    futures.put(new Place(partition, place.offset()), sent.output);
+    var known = runs.computeIfAbsent(partition, first -> new TreeMap<>());
     var before = known.floorEntry(place.offset());
     boolean follows =
         before != null && before.getValue().equals(new Run<>(sent.note, place.offset()));
@@ -82,8 +92,7 @@ final class StoredRecords<T> {
   }
 
   /** Gives every record without its label, each partition's in order, or else throws. */
-  void readBack(
-      Clients clients, Duration limit, BiConsumer<T, ProducerRecord<byte[], byte[]>> taker) {
+  void readBack(Clients clients, Duration limit, Resend<T> taker) {
     if (runs.isEmpty()) {
       return;
     }
@@ -103,7 +112,7 @@ final class StoredRecords<T> {
       TopicPartition partition,
       NavigableMap<Long, Run<T>> wanted,
       long deadlineNanos,
-      BiConsumer<T, ProducerRecord<byte[], byte[]>> taker) {
+      Resend<T> taker) {
     reader.assign(List.of(partition));
     reader.seek(partition, wanted.firstKey());
     long missing =
@@ -120,15 +129,20 @@ final class StoredRecords<T> {
         Run<T> run = wanted.floorEntry(record.offset()).getValue();
         if (record.offset() < run.end) {
           missing--;
-          taker.accept(
-              run.note,
-              new ProducerRecord<>(
-                  record.topic(),
-                  record.partition(),
-                  record.timestamp(),
-                  record.key(),
-                  record.value(),
-                  record.headers().remove(LabelHeader.NAME)));
+          var again =
+              taker.send(
+                  run.note,
+                  new ProducerRecord<>(
+                      record.topic(),
+                      record.partition(),
+                      record.timestamp(),
+                      record.key(),
+                      record.value(),
+                      record.headers().remove(LabelHeader.NAME)));
+          Output held = futures.get(new Place(partition, record.offset()));
+          if (held != null) {
+            held.sentAgain(again);
+          }
         }
       }
     }

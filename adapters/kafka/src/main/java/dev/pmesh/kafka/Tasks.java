@@ -66,6 +66,10 @@ final class Tasks {
       return errand.isOver();
     }
 
+    boolean runsHere() {
+      return errand.runsHere();
+    }
+
     OptionalLong endedNanos() {
       return errand.endedNanos();
     }

@@ -13,8 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Future;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -173,7 +171,7 @@ final class Uncommitted {
     wire.beginTransaction();
     torn = true;
     // If one fails, so does the commit.
-    BiFunction<Write, ProducerRecord<byte[], byte[]>, Future<RecordMetadata>> resend =
+    StoredRecords.Resend<Write> resend =
         (write, again) -> {
           LabelHeader.add(again, write.topic, raised.getOrDefault(write, write.label), policy);
           return wire.send(again);
@@ -189,14 +187,9 @@ final class Uncommitted {
               first.key(),
               first.value(),
               new RecordHeaders(first.headers()));
-      copies.get(i).output.sentAgain(resend.apply(copies.get(i).write, again));
+      copies.get(i).output.sentAgain(resend.send(copies.get(i).write, again));
     }
-    stored.readBack(
-        clients,
-        timeout,
-        (write, again) -> {
-          var unused = resend.apply(write, again);
-        });
+    stored.readBack(clients, timeout, resend);
     offsets.forEach(send -> send.accept(wire));
   }
 }

@@ -16,6 +16,7 @@ import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -147,7 +148,7 @@ class BrokerRecoveryTest {
     write("pair");
     write("unknown-to-the-third");
     List.of(0, 1).forEach(node -> kafka.broker(node).kill());
-    copy(kafka.folder(1), dir.resolve("found"));
+    takeOut(1, dir.resolve("found"));
     wipe(0);
     wipe(1);
     IntStream.range(0, 3).forEach(i -> kafka.broker(i).start());
@@ -157,11 +158,54 @@ class BrokerRecoveryTest {
     assertNoneListens();
 
     kafka.broker(1).kill();
-    wipe(1);
-    copy(dir.resolve("found"), kafka.folder(1));
+    putBack(dir.resolve("found"), 1);
     kafka.broker(1).start();
     awaitBrokers(3);
     assertNothingLost();
+  }
+
+  @Test
+  void twoBackupsDoNotServeWithoutTheirDisksButAWholeCopiedClusterDoes() throws Exception {
+    write("pair");
+    awaitInSync();
+    kafka.broker(2).kill();
+    write("pair");
+    List.of(0, 1).forEach(node -> kafka.broker(node).pause());
+    for (int node : List.of(0, 1)) {
+      copy(kafka.folder(node), dir.resolve("backup-" + node));
+    }
+    List.of(0, 1).forEach(node -> kafka.broker(node).resume());
+    write("pair");
+    List.of(0, 1).forEach(node -> kafka.broker(node).kill());
+    for (int node : List.of(0, 1)) {
+      takeOut(node, dir.resolve("found-" + node));
+      copy(dir.resolve("backup-" + node), kafka.folder(node));
+    }
+    IntStream.range(0, 3).forEach(i -> kafka.broker(i).start());
+    for (int node : List.of(0, 1, 2)) {
+      Awaitility.await().atMost(LONG).until(() -> saysLost(node, "[0, 1]"));
+    }
+    assertNoneListens();
+
+    IntStream.range(0, 3).forEach(i -> kafka.broker(i).kill());
+    takeOut(2, dir.resolve("found-2"));
+    for (int node = 0; node < 3; node++) {
+      wipe(node);
+      copy(dir.resolve("found-" + node), kafka.folder(node));
+    }
+    startAll();
+    assertNothingLost();
+  }
+
+  /** As with a disk that is unmounted, its files remain the same ones. */
+  private void takeOut(int node, Path shelf) throws IOException {
+    Files.move(kafka.folder(node), shelf);
+    Files.createDirectory(kafka.folder(node));
+  }
+
+  private void putBack(Path shelf, int node) throws IOException {
+    wipe(node);
+    Files.move(shelf, kafka.folder(node), StandardCopyOption.REPLACE_EXISTING);
   }
 
   private boolean saysLost(int node, String nodes) throws IOException {
@@ -172,14 +216,20 @@ class BrokerRecoveryTest {
   @Test
   void anEmptyDiskDoesNotLeadAfterAllHaveCrashed() throws Exception {
     write("first");
+    long beforeItServed = 0;
     // Each node in turn, because Kafka's choice of the last leader depends on the nodes' order.
     for (int wiped = 0; wiped < 3; wiped++) {
       create("unused-" + wiped);
+      beforeItServed = wiped == 1 ? quorum().highWatermark() : beforeItServed;
       IntStream.range(0, 3).forEach(i -> kafka.broker(i).kill());
       if (wiped == 0) {
         // As after a power cut, only the journals have the records.
         emptySegments(1, "first");
         emptySegments(2, "first");
+      }
+      if (wiped == 2) {
+        // As if it had been killed the moment that it was in sync, with its mark still there.
+        Files.writeString(mark(1), "" + beforeItServed);
       }
       wipe(wiped);
       IntStream.range(0, 3).forEach(i -> kafka.broker(i).start());
@@ -510,9 +560,6 @@ class BrokerRecoveryTest {
                       .flatMap(topic -> topic.partitions().stream())
                       .allMatch(partition -> partition.isr().size() == 3));
     }
-    Awaitility.await()
-        .atMost(LONG)
-        .until(() -> IntStream.range(0, 3).noneMatch(node -> Files.exists(mark(node))));
   }
 
   private void create(String topic) {

@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -131,13 +134,14 @@ class DecisionTest extends KafkaScenario {
     String part = "x".repeat(1_000_000);
     var other = producer("worker");
     List<String> expected = new ArrayList<>();
+    List<Future<RecordMetadata>> sent = new ArrayList<>();
     for (boolean rises : List.of(true, false)) {
       try (Scope scope = zone("worker")) {
         producer.beginTransaction();
         for (int n = 0; n * part.length() <= Uncommitted.MAX_KEPT_BYTES; n++) {
           var record = new ProducerRecord<>(out, 0, 1000L + n, "key " + n, part);
           record.headers().add("trace", new byte[] {7});
-          var unused = producer.send(record);
+          sent.add(producer.send(record));
           expected.add("key %d %d 1 true %s".formatted(n, 1000 + n, rises ? "[religion]" : "[]"));
           if (n == 5 && rises) {
             // Another producer's record, which lies among the transaction's.
@@ -166,6 +170,9 @@ class DecisionTest extends KafkaScenario {
                                     r.headers().toArray().length,
                                     r.value().equals(part))))));
     expect(seen, expected.toArray(String[]::new));
+    assertThat(sent.stream().map(future -> Calls.await(future).offset()))
+        .containsExactlyElementsOf(
+            broker.readRaw(out).stream().skip(1).map(ConsumerRecord::offset).toList());
   }
 
   @Test

@@ -163,6 +163,9 @@ class FailedOutputTest extends KafkaScenario {
     assertThat(letters.subList(1, letters.size()))
         .allMatch(letter -> header(letter, Parking.OMITTED).equals(events + "-0@1"));
     assertThat(header(letters.get(letters.size() - 1), Parking.ERROR)).contains("cannot parse");
+    assertThat(letters.stream().map(ConsumerRecord::key))
+        .as("compaction keeps one letter for each key")
+        .doesNotHaveDuplicates();
   }
 
   private static String header(ConsumerRecord<String, String> record, String name) {

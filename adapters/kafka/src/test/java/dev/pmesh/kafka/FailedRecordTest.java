@@ -268,6 +268,7 @@ class FailedRecordTest extends KafkaScenario {
     Map<String, String> id = Map.of("transactional.id", events);
     var zombie = closing(kafka("worker").producer(WRITE, WRITE, id));
     zombie.initTransactions();
+    Fencing fenced = zombie.identity();
     closing(kafka("worker").producer(WRITE, WRITE, id)).initTransactions();
     emit("click");
     GuardedConsumer consumer =
@@ -275,9 +276,13 @@ class FailedRecordTest extends KafkaScenario {
     until(() -> consumer.ended().isCompletedExceptionally());
     assertThat(
             Throwables.getCausalChain(consumer.ended().handle((none, failure) -> failure).join()))
+        .filteredOn(ProducerFencedException.class::isInstance)
+        .map(Throwable::getMessage)
         .anyMatch(
-            cause ->
-                cause instanceof ProducerFencedException && cause.getMessage().contains(events));
+            said ->
+                said.contains(
+                    "transactionalId '%s' and (producerId=%d, epoch=%d)"
+                        .formatted(events, fenced.producerId(), fenced.epoch())));
     assertThat(broker.committed(group("worker", events), events)).isZero();
   }
 

@@ -16,6 +16,7 @@ import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.expected.ExpectedFailure;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultEventExecutorGroup;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -30,10 +31,12 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
@@ -344,6 +347,122 @@ class HandlerTasksTest extends KafkaScenario {
                 }));
     awaitCommitted(1);
     assertThat(values(broker.readRaw(out))).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"throws", "swallows", "another task sends", "sends a shorter one"})
+  void anInputIsParkedIfItsTaskLeftARecordThatIsTooLarge(String kind) {
+    var producer = producer("worker");
+    String dead = broker.topic("dead", 1);
+    boolean mends = kind.equals("sends a shorter one");
+    var shorter = new ProducerRecord<String, String>(out, "short");
+    free.complete(null);
+    emit("a");
+    closing(
+        consumer("worker", events)
+            .deadLetters(dead)
+            .start(
+                record -> {
+                  pool.submit(
+                      () -> {
+                        var sent = producer.send(new ProducerRecord<>(out, "x".repeat(2 << 20)));
+                        if (!mends) {
+                          return kind.equals("throws") ? sent.get() : catchThrowable(sent::get);
+                        }
+                        Thread.sleep(700); // The consumer sees the failure before the task does.
+                        assertThat(catchThrowable(sent::get)).isNotNull();
+                        return producer.send(shorter);
+                      });
+                  if (!mends) {
+                    // The task takes the failure before the consumer looks.
+                    pool.submit(() -> kind.startsWith("another") ? producer.send(shorter) : null)
+                        .get();
+                  }
+                }));
+    awaitCommitted(1);
+    if (mends) {
+      assertThat(broker.readRaw(dead)).isEmpty();
+      assertThat(values(broker.readRaw(out))).containsExactly("short");
+    } else {
+      assertThat(values(broker.readRaw(dead))).containsExactly("a");
+    }
+  }
+
+  /** Such a pool queues a task as it is, so nothing tells two runs of one object apart. */
+  private ThreadPoolExecutor lookingPool(int room) {
+    var looking =
+        new ThreadPoolExecutor(1, 1, 1, HOURS, new ArrayBlockingQueue<>(room)) {
+          @Override
+          protected void afterExecute(Runnable task, Throwable failure) {}
+        };
+    closing(looking::shutdownNow);
+    looking.execute(free::join);
+    return looking;
+  }
+
+  private record Job(Runnable work) implements Runnable {
+    @Override
+    public void run() {
+      work.run();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void eachRunOfOneTaskObjectIsWaitedFor(int callers) {
+    var looking = lookingPool(2);
+    var turns = new Semaphore(0);
+    var begun = new Semaphore(0);
+    Job job =
+        new Job(
+            () -> {
+              begun.release();
+              turns.acquireUninterruptibly();
+            });
+    var patient = new Tasks(Tasks.LIMIT, () -> false);
+    List<Attempt> calls = new ArrayList<>();
+    for (int i = 0; i <= callers; i++) {
+      try (Scope scope = zone("worker")) {
+        calls.add(new Attempt(scope.zone(), null, false, patient));
+        if (i == callers) {
+          assertThat(catchThrowable(() -> looking.execute(job))).isNotNull();
+        } else {
+          IntStream.range(0, 2 / callers).forEach(run -> looking.execute(job));
+        }
+      }
+    }
+    assertThat(calls.remove(callers).isConfirmed()).as("the call that was turned down").isTrue();
+    assertThat(calls).noneMatch(Attempt::isConfirmed);
+    free.complete(null);
+    turns.release();
+    begun.acquireUninterruptibly(2);
+    assertThat(calls.get(0).isConfirmed()).isEqualTo(callers == 2);
+    assertThat(calls.get(callers - 1).isConfirmed()).isFalse();
+    turns.release();
+    CompletableFuture.runAsync(() -> {}, looking).join();
+    assertThat(calls).allMatch(Attempt::isConfirmed);
+  }
+
+  @Test
+  void inputsComeAgainIfTheirCallsSharedATaskObjectAndSoItHadNoZone() {
+    var producer = producer("worker");
+    var looking = lookingPool(10);
+    Runnable send = () -> producer.send(new ProducerRecord<>(out, "sent"));
+    Job job = new Job(() -> new FutureTask<>(send, null).run());
+    emit("a");
+    emit("b");
+    closing(
+        consumer("worker", events)
+            .start(
+                record -> {
+                  looking.execute(job);
+                  seen.add(record.value());
+                }));
+    expect(seen, "a", "b");
+    free.complete(null);
+    awaitCommitted(2);
+    assertThat(broker.readRaw(out)).hasSizeGreaterThanOrEqualTo(2);
+    assertThat(seen.subList(2, seen.size())).contains("a", "b");
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,8 +36,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** One real broker for all the tests of a run, which keep apart by their topics' names. */
-final class SharedBroker implements AutoCloseable {
+/** One real broker for all the tests of a JVM, which keep apart by their topics' names. */
+final class SharedBroker {
   static final Policy ACLS =
       Policy.EMPTY.next(
           """
@@ -56,13 +57,15 @@ final class SharedBroker implements AutoCloseable {
   private final Map<Identity, Credentials> issued = new ConcurrentHashMap<>();
   private final AtomicInteger names = new AtomicInteger();
 
-  /** Starts the broker on first use, and has JUnit stop it after the last test. */
+  /**
+   * Starts the broker on first use, and stops it with the JVM. In a fork, JUnit's run is one class.
+   */
   static final class Starter implements BeforeAllCallback {
     @Override
     public void beforeAll(ExtensionContext context) throws IOException {
       if (instance == null) {
         instance = new SharedBroker();
-        context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).put("broker", instance);
+        Runtime.getRuntime().addShutdownHook(new Thread(instance::close));
       }
     }
   }
@@ -184,10 +187,13 @@ final class SharedBroker implements AutoCloseable {
     }
   }
 
-  @Override
-  public void close() throws IOException {
+  private void close() {
     brokers.close();
     kafka.close();
-    MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
+    try {
+      MoreFiles.deleteRecursively(dir, RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

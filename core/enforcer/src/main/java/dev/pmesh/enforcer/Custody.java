@@ -103,13 +103,23 @@ public final class Custody {
     return zone == null ? unzoned : zone.label();
   }
 
-  /** For work that may be either this one's or the other's. */
+  /** Whoever waits for the task that this is {@linkplain #forTask for}. */
+  public @Nullable Object awaitedBy() {
+    Zone served = errand == null ? null : served();
+    return served == null ? null : served.owner();
+  }
+
+  /** For one run of work that several have handed in. It answers to whoever waits for that run. */
+  public Custody forRunOf(Custody own) {
+    List<Sponsor> ownLast = Stream.concat(sponsors.stream(), own.sponsors.stream()).toList();
+    return new Custody(zone, unzoned, own.errand, zone == null ? ownLast : sponsors);
+  }
+
+  /** For work that may be either this one's or the other's. Nobody waits for it. */
   public Custody or(Custody other) {
-    Errand.end(other.errand);
     if (zone != null && zone == other.zone) {
-      return this;
+      return new Custody(zone, unzoned, null, sponsors);
     }
-    Errand.end(errand);
     List<Sponsor> both = Stream.concat(sponsors.stream(), other.sponsors.stream()).toList();
     return of(
         label().join(other.label()),

@@ -3,6 +3,7 @@ package dev.pmesh.control.raft;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.protocol.internal.link.Birthmark;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.Outcome;

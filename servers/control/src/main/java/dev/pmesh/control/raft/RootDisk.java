@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.protocol.internal.lease.ColdStart;
+import dev.pmesh.protocol.internal.link.Birthmark;
 import dev.pmesh.protocol.wire.DiskPosition;
 import dev.pmesh.protocol.wire.RootState;
 import java.io.IOException;

@@ -58,7 +58,7 @@ public final class BrokerMain {
   private static void run(KafkaCluster cluster, int index, Path logs, Credentials credentials)
       throws Exception {
     NewDisks disks = new NewDisks(cluster.brokers().size(), index, logs);
-    disks.markIfEmpty();
+    disks.markIfNew();
     format(cluster, index, logs);
     GroupCommit commit = GroupCommit.start(logs);
     MarkerHook.install();
@@ -71,7 +71,9 @@ public final class BrokerMain {
     Status own = status.own(StatusPort.METADATA);
     QuorumGate gate = new QuorumGate(cluster.brokers().size(), index, own);
     Condition mayVote =
-        peers -> disks.mayVote(own.end(), peers, status::hasNewDisk) && gate.mayVote(peers);
+        peers ->
+            disks.mayVote(own.end(), peers, status::hasNewDisk, status::hasCopiedDisk)
+                && gate.mayVote(peers);
 
     gate.election(await("its peers", status, mayVote))
         .write(logs.resolve(StatusPort.METADATA), cluster.ids());
@@ -95,6 +97,7 @@ public final class BrokerMain {
                       : first.mayServe(controller.image(), peers)));
     }
     DiskAge.release(logs);
+    disks.beginCatchUp(controller.image());
     node.broker().startup();
     status.reached(Stage.SERVING);
     if (cluster.brokers().size() > 1) {

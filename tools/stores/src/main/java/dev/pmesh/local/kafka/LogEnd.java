@@ -1,5 +1,6 @@
 package dev.pmesh.local.kafka;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.io.File;
 import java.io.IOException;
@@ -33,17 +34,7 @@ record LogEnd(int epoch, long offset) implements Comparable<LogEnd> {
 
   /** Reads the last whole batch in a partition's folder, or else where its records expired. */
   static LogEnd of(Path partition) throws IOException {
-    if (!Files.isDirectory(partition)) {
-      return EMPTY;
-    }
-    List<Path> newestFirst;
-    try (Stream<Path> files = Files.list(partition)) {
-      newestFirst =
-          files
-              .filter(f -> f.toString().endsWith(".log"))
-              .sorted(Comparator.reverseOrder())
-              .toList();
-    }
+    List<Path> newestFirst = Lists.reverse(segments(partition));
     for (Path segment : newestFirst) {
       LogEnd end = ofSegment(segment);
       if (!end.equals(EMPTY)) {
@@ -51,6 +42,16 @@ record LogEnd(int epoch, long offset) implements Comparable<LogEnd> {
       }
     }
     return newestFirst.isEmpty() ? EMPTY : ofExpired(newestFirst.get(newestFirst.size() - 1));
+  }
+
+  /** The oldest comes first. */
+  static List<Path> segments(Path partition) throws IOException {
+    if (!Files.isDirectory(partition)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(partition)) {
+      return files.filter(f -> f.toString().endsWith(".log")).sorted().toList();
+    }
   }
 
   /**

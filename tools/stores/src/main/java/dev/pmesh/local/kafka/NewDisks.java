@@ -1,11 +1,20 @@
 package dev.pmesh.local.kafka;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import dev.pmesh.local.kafka.MetadataLog.Partition;
 import dev.pmesh.local.kafka.StatusPort.Status;
+import dev.pmesh.protocol.internal.link.Birthmark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
@@ -27,12 +36,16 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps brokers from going on without records whose disks may all be gone. A record is acknowledged
  * on as few as two disks, and the copies that are left cannot tell what they missed. So a node that
- * starts with an empty folder marks it until it has caught up, and brokers do not start while too
- * many are marked. An operator accepts the loss by deleting the marks.
+ * starts with an empty folder, or with a copy, which may be of any age, marks it until it has
+ * caught up, and brokers do not start while too many are marked. An operator accepts the loss by
+ * deleting the marks.
+ *
+ * <p>A mark is empty, or says "copy". Once the broker starts, it holds the metadata's offset then.
  */
 final class NewDisks {
   private static final Logger LOG = LoggerFactory.getLogger(NewDisks.class);
   private static final String MARK = "new-disk";
+  private static final String COPY = "copy";
   private static final int FIRST_LOG_ROUND = 10;
   private static final int LOG_EVERY_ROUNDS = 100;
 
@@ -43,6 +56,11 @@ final class NewDisks {
   /** The nodes that had a mark when they last answered. */
   private final Set<Integer> marked = new TreeSet<>();
 
+  /** The partitions in which this disk has been in sync. */
+  private final Set<Partition> caughtUp = new HashSet<>();
+
+  private boolean recalled;
+  private boolean allAreCopies;
   private int heldRounds;
 
   interface Marks {
@@ -57,10 +75,27 @@ final class NewDisks {
   }
 
   /** Call before the folder is formatted. */
-  void markIfEmpty() throws IOException {
-    if (!Files.exists(logs.resolve("meta.properties"))) {
-      Files.write(Files.createDirectories(logs).resolve(MARK), new byte[0]);
+  void markIfNew() throws IOException {
+    boolean empty = !Files.exists(logs.resolve("meta.properties"));
+    if (empty || Birthmark.showsACopy(logs)) {
+      Path mark = Files.createDirectories(logs).resolve(MARK);
+      Files.writeString(mark, empty ? "" : COPY, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
       Utils.flushDir(logs);
+    }
+    Birthmark.put(logs);
+    Utils.flushDir(logs);
+  }
+
+  /** Whether the folder is a copy that has yet to serve. */
+  static boolean isCopy(Path logs) throws IOException {
+    return readMark(logs).equals(COPY);
+  }
+
+  private static String readMark(Path logs) throws IOException {
+    try {
+      return Files.readString(logs.resolve(MARK));
+    } catch (NoSuchFileException none) {
+      return "";
     }
   }
 
@@ -69,22 +104,29 @@ final class NewDisks {
   }
 
   /**
-   * A majority of empty disks would elect a node with old metadata, and a disk that is found again
-   * could then no longer join.
+   * A majority of empty or copied disks would elect a node with old metadata, and a disk that is
+   * found again could then no longer join.
    *
    * @param own where this node's KRaft log ends
    */
-  boolean mayVote(LogEnd own, Map<Integer, Status> peers, Marks marks) {
+  boolean mayVote(LogEnd own, Map<Integer, Status> peers, Marks marks, Marks copies) {
     Map<Integer, LogEnd> ends = new TreeMap<>(Maps.transformValues(peers, Status::end));
     ends.put(self, own);
     if (ends.values().stream().allMatch(LogEnd.EMPTY::equals)) {
       return true; // The cluster is new.
     }
+    List<Integer> copied = ends.keySet().stream().filter(id -> copies.of(id).orElse(true)).toList();
     List<Integer> lost =
         ends.keySet().stream()
-            .filter(id -> LogEnd.EMPTY.equals(ends.get(id)) && marks.of(id).orElse(true))
+            .filter(
+                id ->
+                    copied.contains(id)
+                        || (LogEnd.EMPTY.equals(ends.get(id)) && marks.of(id).orElse(true)))
             .toList();
-    return 2 * lost.size() <= size || hold(lost);
+    // The operator has moved or restored the whole cluster.
+    allAreCopies =
+        copied.size() == size && copied.stream().allMatch(id -> copies.of(id).orElse(false));
+    return allAreCopies || 2 * lost.size() <= size || hold(lost);
   }
 
   /**
@@ -100,8 +142,9 @@ final class NewDisks {
       note(peer, mark);
     }
     BrokerRegistration last = metadata.cluster().broker(self);
-    if (!metadata.isEmpty() && last == null) {
-      unmark(); // It has never served, so it has lost nothing.
+    // A node that has never served has lost nothing.
+    if (!metadata.isEmpty() && (last == null || allAreCopies || hadCaughtUp(metadata))) {
+      unmark();
     }
     note(self, isMarked(logs));
     if (marked.isEmpty()) {
@@ -128,13 +171,36 @@ final class NewDisks {
     return led.stream().flatMap(List::stream).allMatch(id -> id == self || peers.contains(id));
   }
 
+  /** The last process may have died between its catching up and its taking the mark away. */
+  private boolean hadCaughtUp(MetadataImage metadata) {
+    try {
+      Long began = Longs.tryParse(readMark(logs));
+      if (began == null || recalled) {
+        return false;
+      }
+      recalled = true;
+      caughtUp.addAll(new MetadataLog(logs.resolve(StatusPort.METADATA)).inSyncAfter(began, self));
+      return isInSync(metadata);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Call before the broker registers. From here on, it is this disk that the metadata tells of. */
+  void beginCatchUp(MetadataImage metadata) throws IOException {
+    if (isMarked(logs) && Longs.tryParse(readMark(logs)) == null) {
+      Files.writeString(
+          logs.resolve(MARK), "" + metadata.offset(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+    }
+  }
+
   /** Gives false. */
   private boolean hold(List<Integer> lost) {
     // Not at once, since in a new cluster the first leader's log is for a moment the only one.
     if (heldRounds++ % LOG_EVERY_ROUNDS == FIRST_LOG_ROUND) {
       LOG.error(
           "Not starting, because nodes {} have lost their disks, which may have held the only"
-              + " copies of acknowledged records. Stop those nodes and give one of them its disk"
+              + " copies of acknowledged records: their folders are empty, or were copied. Stop those nodes and give one of them its disk"
               + " back. To go on without those records, delete logs/{} in their folders",
           lost,
           MARK);
@@ -161,11 +227,10 @@ final class NewDisks {
    * @param epoch that of the running broker's registration
    */
   void awaitCatchUp(Supplier<MetadataImage> images, long epoch) throws InterruptedException {
-    Set<String> caughtUp = new HashSet<>();
     while (isMarked(logs)) {
       MetadataImage metadata = images.get();
       BrokerRegistration own = metadata.cluster().broker(self);
-      if (own != null && own.epoch() == epoch && isInSync(metadata, caughtUp)) {
+      if (own != null && own.epoch() == epoch && isInSync(metadata)) {
         unmark();
       } else {
         Thread.sleep(50);
@@ -173,11 +238,11 @@ final class NewDisks {
     }
   }
 
-  private boolean isInSync(MetadataImage metadata, Set<String> caughtUp) {
+  private boolean isInSync(MetadataImage metadata) {
     boolean all = true;
     for (var topic : metadata.topics().topicsById().values()) {
       for (var partition : topic.partitions().entrySet()) {
-        String name = topic.id() + "-" + partition.getKey();
+        Partition name = new Partition(topic.id(), partition.getKey());
         if (has(partition.getValue().isr, self)) {
           caughtUp.add(name);
         }

@@ -41,6 +41,8 @@ final class StatusPort {
   /** Asked for as a partition, so that a node of an earlier release answers too. */
   private static final String NEW_DISK = "__new_disk-0";
 
+  private static final String COPIED_DISK = "__copied_disk-0";
+
   private static final int ASK_STATUS = 1;
   private static final int ASK_FILES = 2;
   private static final int ASK_PULSES = 3;
@@ -106,9 +108,12 @@ final class StatusPort {
   /** This node's own answer. */
   Status own(String partition) throws IOException {
     LogEnd end =
-        partition.equals(NEW_DISK) && NewDisks.isMarked(logs)
-            ? LogEnd.MISSING
-            : LogEnd.of(folder(partition));
+        switch (partition) {
+          case NEW_DISK -> NewDisks.isMarked(logs) ? LogEnd.MISSING : LogEnd.EMPTY;
+          case COPIED_DISK -> NewDisks.isCopy(logs) ? LogEnd.MISSING : LogEnd.EMPTY;
+          case METADATA -> new MetadataLog(folder(partition)).end();
+          default -> LogEnd.of(folder(partition));
+        };
     return new Status(stage, end, age, Election.read(logs.resolve(METADATA)));
   }
 
@@ -215,7 +220,15 @@ final class StatusPort {
 
   /** Empty if the peer does not answer. See {@link NewDisks}. */
   Optional<Boolean> hasNewDisk(int peer) {
-    return statusOf(peer, NEW_DISK).map(status -> status.end().equals(LogEnd.MISSING));
+    return says(peer, NEW_DISK);
+  }
+
+  Optional<Boolean> hasCopiedDisk(int peer) {
+    return says(peer, COPIED_DISK);
+  }
+
+  private Optional<Boolean> says(int peer, String question) {
+    return statusOf(peer, question).map(status -> status.end().equals(LogEnd.MISSING));
   }
 
   /** Replaces this node's copy with a peer's, unless that one belongs to an earlier topic. */

@@ -21,7 +21,7 @@ class NewDisksTest {
   void anEmptyLastLeaderWaitsToHearWhetherItsPartitionsOtherDisksAreThere(@TempDir Path logs)
       throws IOException {
     NewDisks disks = new NewDisks(5, 4, logs);
-    disks.markIfEmpty();
+    disks.markIfNew();
     MetadataImage metadata = withAPartitionThatAwaitsNode4();
 
     assertThat(disks.mayServe(metadata, List.of(0, 1, 2), node -> Optional.of(false))).isFalse();

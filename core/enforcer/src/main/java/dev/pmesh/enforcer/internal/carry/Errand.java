@@ -16,7 +16,7 @@ public final class Errand {
   }
 
   private volatile @Nullable Future<?> result;
-  private volatile boolean started;
+  private volatile @Nullable Thread runner;
   private volatile boolean ended;
   private volatile long endedNanos;
   private volatile long zoneUntilNanos = System.nanoTime();
@@ -82,7 +82,7 @@ public final class Errand {
   /** From now on only {@link #end} ends it, as a task runs on after its future is cancelled. */
   public static void start(@Nullable Errand errand) {
     if (errand != null) {
-      errand.started = true;
+      errand.runner = Thread.currentThread();
     }
   }
 
@@ -91,6 +91,11 @@ public final class Errand {
       errand.endedNanos = System.nanoTime();
       errand.ended = true;
     }
+  }
+
+  /** Whether this thread is running it. */
+  public boolean runsHere() {
+    return !ended && Thread.currentThread().equals(thread == null ? runner : thread);
   }
 
   /** When it ended. Nobody tells that of a thread, a stage or a task that was cancelled. */
@@ -117,6 +122,6 @@ public final class Errand {
     Future<?> known = result;
     return ended
         || (thread != null && thread.getState() == Thread.State.TERMINATED)
-        || (known != null && known.isDone() && !started);
+        || (known != null && known.isDone() && runner == null);
   }
 }

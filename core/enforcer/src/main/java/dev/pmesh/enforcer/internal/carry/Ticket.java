@@ -11,13 +11,18 @@ import org.jspecify.annotations.Nullable;
  * What a waiting task will run under.
  *
  * @param waiting how many runs of this one object are waiting
+ * @param turns null unless several have been
  */
-record Ticket(Custody custody, boolean periodic, int waiting) {
+record Ticket(Custody custody, boolean periodic, int waiting, @Nullable Turns turns) {
   /** These only run tasks that have tickets of their own, and which may be other requests'. */
   private static final List<String> RELAYS =
       List.of(
           "com.google.common.util.concurrent.ExecutionSequencer$",
           "com.google.common.util.concurrent.SequentialExecutor$");
+
+  Ticket(Custody custody, boolean periodic, int waiting) {
+    this(custody, periodic, waiting, null);
+  }
 
   /** The ticket for a task that this thread hands on now, or null if the task is plumbing. */
   static @Nullable Ticket issue(Object task, boolean periodic) {
@@ -42,11 +47,13 @@ record Ticket(Custody custody, boolean periodic, int waiting) {
     return mark == null ? null : mark.dequeue();
   }
 
-  /** Ends the wait for a task that was turned down or cancelled, unless another run of it waits. */
+  /** Ends the wait for a task that was turned down or cancelled. */
   static void giveUp(Object task) {
     Mark mark = Mark.find(task);
     Ticket ticket = mark == null ? null : mark.ticket();
-    if (ticket != null && ticket.waiting == 1) {
+    if (ticket != null && ticket.turns != null) {
+      ticket.turns.giveUp();
+    } else if (ticket != null) {
       ticket.custody.dropTask();
     }
   }
@@ -75,12 +82,20 @@ record Ticket(Custody custody, boolean periodic, int waiting) {
   }
 
   Scope open() {
-    return custody.resume(periodic ? Tenure.REQUEST : Tenure.TASK);
+    Custody own = turns == null ? null : turns.begin(waiting);
+    return (own == null ? custody : custody.forRunOf(own))
+        .resume(periodic ? Tenure.REQUEST : Tenure.TASK);
   }
 
   /** Nothing tells two runs of one object apart, so they share a ticket. */
   Ticket and(Ticket other) {
-    return new Ticket(custody.or(other.custody), periodic || other.periodic, waiting + 1);
+    Turns all = turns;
+    if (all == null) {
+      all = new Turns();
+      all.add(custody, 0);
+    }
+    all.add(other.custody, waiting);
+    return new Ticket(custody.or(other.custody), periodic || other.periodic, waiting + 1, all);
   }
 
   /** What is left after one run. */
@@ -88,6 +103,6 @@ record Ticket(Custody custody, boolean periodic, int waiting) {
     if (periodic) {
       return this;
     }
-    return waiting == 1 ? null : new Ticket(custody, false, waiting - 1);
+    return waiting == 1 ? null : new Ticket(custody, false, waiting - 1, turns);
   }
 }
