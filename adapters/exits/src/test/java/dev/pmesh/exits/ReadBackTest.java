@@ -3,6 +3,7 @@ package dev.pmesh.exits;
 import static dev.pmesh.exits.GuardedProcess.FAITH;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -16,16 +17,17 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.GuardedProcess.Step;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserDefinedFileAttributeView;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -270,10 +272,86 @@ class ReadBackTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
   void aPublicFileThatIsMovedOverOneWithALabel() throws Exception {
+    Path first = dir.resolve("matches-first");
+    app.withFaith(() -> Files.writeString(first, FAITH));
+    Files.move(first, secret);
+    try (var early = new FileInputStream(secret.toFile())) {
+      Files.move(Files.writeString(dir.resolve("next"), "home"), secret, REPLACE_EXISTING);
+      assertThat(raises(() -> assertThat(Files.readString(secret)).isEqualTo("home"))).isFalse();
+      assertThat(raises(() -> assertThat(early.read()).isEqualTo('q'))).isTrue();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void whatAnotherServiceOrAnEarlierRunWrote() throws Exception {
+    Path folder = Files.createDirectory(dir.resolve("matches-folder"));
+    Path shared = folder.resolve("shared");
+    Path visits = dir.resolve("visits");
+    Path ads = dir.resolve("ads");
+    try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK);
+        Scope request = app.enforcer.enter("nearby")) {
+      Files.writeString(shared, "Y");
+    }
+    try (var tail = new FileInputStream(shared.toFile())) {
+      app.inPublic(() -> Files.write(ads, tail.readAllBytes()));
+      ProcessBuilder other = GuardedProcess.jvm(EarlierRun.class, dir.toString());
+      app.inPublic(() -> assertThat(other.start().waitFor()).isZero());
+      app.inPublic(
+          () -> {
+            assertThat(tail.read()).isEqualTo('q');
+            assertThat(app.mesh.policy().categories(Zone.current().label()))
+                .containsExactlyInAnyOrder("city", "religion");
+          });
+    }
+    for (String name : List.of("matches-open", "matches", "matches-copy", "visits")) {
+      for (Step read : waysToRead(dir.resolve(name))) {
+        assertThat(raises(read)).as(name).isEqualTo(!name.equals("matches-open"));
+      }
+    }
+    for (Step leak :
+        List.<Step>of(
+            () -> Files.writeString(ads, Files.readString(secret)),
+            () -> Files.copy(secret, ads, REPLACE_EXISTING),
+            () -> Files.move(folder, dir.resolve("ads-folder")))) {
+      assertThatThrownBy(() -> app.inPublic(leak)).hasRootCauseInstanceOf(BlockedException.class);
+    }
+    assertThat(ads).hasContent("Y");
+    Path rolled = Files.move(visits, dir.resolve("visits.1"));
+    assertThat(raises(() -> Files.readString(rolled))).isTrue();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aDamagedLabelIsNotTakenForNone() throws Exception {
     app.withFaith(() -> Files.writeString(secret, FAITH));
-    Files.move(Files.writeString(dir.resolve("next"), "home"), secret, REPLACE_EXISTING);
-    boolean raised = raises(() -> assertThat(Files.readString(secret)).isEqualTo("home"));
-    ExpectedFailure.of("replaced-file-keeps-label", () -> assertThat(raised).isFalse());
+    var attributes = Files.getFileAttributeView(secret, UserDefinedFileAttributeView.class);
+    assertThat(attributes.list()).hasSize(1);
+    attributes.write(attributes.list().get(0), ByteBuffer.wrap(new byte[] {-1}));
+    assertThatThrownBy(() -> app.inPublic(() -> Files.readString(secret)))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("damaged");
+  }
+
+  /** Leaves files in a folder, and ends. */
+  static final class EarlierRun {
+    public static void main(String[] arguments) throws Exception {
+      Path dir = Path.of(arguments[0]);
+      try (GuardedProcess app =
+              new GuardedProcess(
+                  "file:" + dir + "/matches*", "matchmaking", "export", "matchmaking");
+          FileSink sink = FileSink.open(app.enforcer, "export", dir.resolve("visits"))) {
+        Files.writeString(dir.resolve("matches-open"), "home");
+        app.withFaith(
+            () -> {
+              sink.writeLine(FAITH);
+              Files.writeString(dir.resolve("matches"), FAITH);
+              Files.writeString(dir.resolve("matches-folder/shared"), FAITH, APPEND);
+            });
+        Files.copy(dir.resolve("matches"), dir.resolve("matches-copy"));
+      }
+    }
   }
 }

@@ -6,8 +6,11 @@ import dev.pmesh.policy.Label;
 import java.io.File;
 import java.io.FileDescriptor;
 import java.io.IOException;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -19,11 +22,11 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The label of what this process has written to one file, for code that reads it back. Open streams
- * keep it when the file is renamed or deleted.
+ * The label of what this process has written to one file that can have no {@link StoredLabel}, for
+ * code that reads it back. Open streams keep it when the file is renamed or deleted.
  */
 final class Contents {
-  static final String ORIGIN = "a file that this process wrote";
+  static final String ORIGIN = "a file";
   private static final int FIRST_SWEEP = 1024;
   private static final String DESCRIPTORS = "/proc/self/fd";
   private static final boolean HAS_DESCRIPTORS = new File(DESCRIPTORS).isDirectory();
@@ -43,6 +46,11 @@ final class Contents {
   private volatile @Nullable String sink;
 
   private Contents() {}
+
+  /** Whether any file can have a label. */
+  static boolean anyLabel() {
+    return any() || StoredLabel.isAvailable();
+  }
 
   static boolean any() {
     return !ALL.isEmpty();
@@ -109,21 +117,47 @@ final class Contents {
     }
   }
 
+  /** The label of a file, or of all that this process has noted in a folder. */
+  static Label labelOf(String path) throws IOException {
+    return (any() ? under(key(path)) : Map.<String, Contents>of())
+        .values().stream().map(contents -> contents.label).reduce(stored(path), Label::join);
+  }
+
+  private static Label stored(String path) throws IOException {
+    return Objects.requireNonNullElse(StoredLabel.of(path).find(), Label.PUBLIC);
+  }
+
   /** The label of a file, or of all in a folder. */
-  static Label labelUnder(String path) {
-    return under(key(path)).values().stream()
-        .map(contents -> contents.label)
-        .reduce(Label.PUBLIC, Label::join);
+  static Label labelUnder(String path) throws IOException {
+    Label[] all = {labelOf(path)};
+    if (StoredLabel.isAvailable() && new File(path).isDirectory()) {
+      Files.walkFileTree(
+          Path.of(path),
+          new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes kind)
+                throws IOException {
+              all[0] = kind.isRegularFile() ? all[0].join(stored(file.toString())) : all[0];
+              return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path goneOrClosedToUs, IOException e) {
+              return FileVisitResult.CONTINUE;
+            }
+          });
+    }
+    return all[0];
   }
 
   /** The adapter's name for a file, if the file stays in its folder. */
-  static @Nullable String sinkAfterMove(String from, String to) {
+  static @Nullable String sinkAfterMove(String from, String to) throws IOException {
     String source = key(from);
+    if (!Objects.equals(new File(source).getParent(), new File(key(to)).getParent())) {
+      return null;
+    }
     Contents contents = find(source);
-    return contents != null
-            && Objects.equals(new File(source).getParent(), new File(key(to)).getParent())
-        ? contents.sink
-        : null;
+    return contents != null && contents.sink != null ? contents.sink : StoredLabel.of(from).sink();
   }
 
   /** A file or folder is about to be moved or linked. */
@@ -143,11 +177,22 @@ final class Contents {
     alias(existing, link);
   }
 
-  /** Call it before a copy, and after it for what the original gained meanwhile. */
-  static void copy(String from, String to) {
-    Contents original = any() ? find(key(from)) : null;
-    if (original != null) {
-      of(key(to)).add(original.label, null);
+  /** A file is about to be made under this name, maybe as a copy, from one with this label. */
+  static void expect(String path, Label label) {
+    if (!Exits.isPublic(label)) {
+      of(key(path)).add(label, null);
+    }
+  }
+
+  /** The file that was expected is there. If it can store its label, none need be noted here. */
+  static void arrived(String path) throws IOException {
+    Contents noted = any() ? find(key(path)) : null;
+    if (noted != null && new File(path).isFile()) {
+      synchronized (noted) {
+        if (StoredLabel.of(path).add(noted.label, noted.sink)) {
+          ALL.remove(key(path), noted);
+        }
+      }
     }
   }
 
@@ -174,9 +219,16 @@ final class Contents {
 
   /** Call it once this thread has read, so that it has the label of all that it can have seen. */
   void read() {
-    Label now = label;
-    if (!Custody.covers(now) && !Custody.gain(now, ORIGIN) && Callers.includeTheApplication()) {
-      Custody.gainOrKeep(now, ORIGIN);
+    gain(label);
+  }
+
+  static void gain(@Nullable Label read) {
+    if (read != null
+        && !Exits.isPublic(read)
+        && !Custody.covers(read)
+        && !Custody.gain(read, ORIGIN)
+        && Callers.includeTheApplication()) {
+      Custody.gainOrKeep(read, ORIGIN);
     }
   }
 }

@@ -57,6 +57,7 @@ public final class Exits implements AutoCloseable {
   public static synchronized Exits guard(Gate gate) {
     // Loading a class makes exceptions, whose advice looks for the zone.
     Custody unused = Custody.current();
+    StoredLabel.load();
     GUARDED.add(gate);
     open = ImmutableList.<Gate>builder().addAll(open).add(gate).build();
     everOpened = true;

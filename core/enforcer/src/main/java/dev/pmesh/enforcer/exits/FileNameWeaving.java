@@ -63,9 +63,8 @@ public final class FileNameWeaving implements Weaving {
   }
 
   /** What a file holds goes with it to its new name, whoever gives it that. */
-  private static void checkNewName(Object source, Object target, @Nullable String sink)
+  private static void checkNewName(Label held, Object target, @Nullable String sink)
       throws IOException {
-    Label held = Contents.any() ? Contents.labelUnder(source.toString()) : Label.PUBLIC;
     Zone zone = Exits.uncheckedWriter();
     if (Exits.isPublic(held)) {
       check(target, zone, null);
@@ -78,11 +77,14 @@ public final class FileNameWeaving implements Weaving {
   }
 
   /** A sink's file that is rolled within its folder is still that sink. */
-  private static void move(String source, String target) throws IOException {
-    checkNewName(source, target, Contents.any() ? Contents.sinkAfterMove(source, target) : null);
+  private static Label move(String source, String target) throws IOException {
+    Label held = Contents.labelUnder(source);
+    checkNewName(
+        held, target, Exits.isPublic(held) ? null : Contents.sinkAfterMove(source, target));
     if (Contents.any()) {
       Contents.alias(source, target);
     }
+    return held;
   }
 
   private static void checkFolder(File folder) throws IOException {
@@ -171,23 +173,25 @@ public final class FileNameWeaving implements Weaving {
         throws IOException {
       switch (method) {
         case "createLink" -> {
-          checkNewName(second, first, null);
+          checkNewName(Contents.labelOf(second.toString()), first, null);
           if (Exits.everGuarded()) {
             Contents.link(second.toString(), first.toString());
           }
         }
         case "createSymbolicLink" -> {
           Path existing = first.resolveSibling(second);
-          checkNewName(existing, first, null);
+          checkNewName(Contents.labelUnder(existing.toString()), first, null);
           if (Contents.any()) {
             Contents.alias(existing.toString(), first.toString());
           }
         }
         case "copy" -> {
-          checkNewName(first, second, null);
-          Contents.copy(first.toString(), second.toString());
+          Label held = Contents.labelOf(first.toString());
+          checkNewName(held, second, null);
+          expect(first, second, held);
         }
-        default -> move(first.toString(), second.toString());
+        // To another file system, a move is a copy.
+        default -> expect(first, second, move(first.toString(), second.toString()));
       }
     }
 
@@ -195,9 +199,20 @@ public final class FileNameWeaving implements Weaving {
     static void exit(
         @Advice.Origin("#m") String method,
         @Advice.Argument(0) Path first,
-        @Advice.Argument(1) Path second) {
+        @Advice.Argument(1) Path second)
+        throws IOException {
       if (method.equals("copy")) {
-        Contents.copy(first.toString(), second.toString());
+        // The original may have gained more meanwhile.
+        expect(first, second, Contents.labelOf(first.toString()));
+      }
+      if (!method.startsWith("create")) {
+        Contents.arrived(second.toString());
+      }
+    }
+
+    private static void expect(Path original, Path copy, Label held) {
+      if (!new File(original.toString()).isDirectory()) {
+        Contents.expect(copy.toString(), held);
       }
     }
   }

@@ -34,7 +34,7 @@ public final class FileWeaving implements Weaving {
   @Override
   public void declare(Weaver weaver) {
     // Loading a class reads a file, so this advice must have its classes beforehand.
-    Read.exit(FileDescriptor.in, null);
+    boolean unused = Contents.anyLabel() || Read.holdsClasses("");
     for (String reader :
         List.of(
             "java.io.FileInputStream", "java.io.RandomAccessFile", "sun.nio.ch.FileChannelImpl")) {
@@ -60,14 +60,20 @@ public final class FileWeaving implements Weaving {
     @Advice.OnMethodExit(inline = false)
     static void exit(
         @Advice.FieldValue("fd") FileDescriptor descriptor,
-        @Advice.FieldValue("path") @Nullable String path) {
-      if (!Contents.any()) {
+        @Advice.FieldValue("path") @Nullable String path)
+        throws IOException {
+      if (!Contents.anyLabel() || (path != null && holdsClasses(path))) {
         return;
       }
-      if (path == null) {
+      // A copy's label is noted first and stored later, so it is looked for in that order.
+      if (Contents.any() && path == null) {
         Contents.readIfAny(Contents.keyNow(descriptor));
-      } else if (!holdsClasses(path)) {
+      } else if (Contents.any()) {
         LocalExit.behind(descriptor, path).wasRead(descriptor);
+      }
+      Contents.gain(StoredLabel.of(descriptor).find());
+      if (!descriptor.valid() && path != null) {
+        Contents.gain(StoredLabel.of(path).find());
       }
     }
 
@@ -80,10 +86,8 @@ public final class FileWeaving implements Weaving {
   /** An asynchronous channel does not keep its path, so it is read when it is opened. */
   static final class AsyncRead {
     @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.Argument(0) Path path) {
-      if (Contents.any()) {
-        Contents.readIfAny(Contents.key(path.toString()));
-      }
+    static void enter(@Advice.Argument(0) Path path) throws IOException {
+      Contents.gain(Contents.labelOf(path.toString()));
     }
   }
 
@@ -182,7 +186,12 @@ public final class FileWeaving implements Weaving {
       if (handOver == null) {
         return null;
       }
-      exit.willHold(descriptor, handOver.label(), null);
+      try {
+        exit.willHold(descriptor, handOver.label(), null);
+      } catch (IOException unlabelled) {
+        handOver.close();
+        throw unlabelled;
+      }
       return (Runnable) handOver::close;
     }
 
@@ -207,7 +216,7 @@ public final class FileWeaving implements Weaving {
       if (!(source instanceof FileChannel from) || from.size() == 0) {
         return null;
       }
-      if (Contents.any()) {
+      if (Contents.anyLabel()) {
         from.read(Bulk.NOTHING, 0);
       }
       return Write.enter(file, descriptor, path);

@@ -38,6 +38,9 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
 
   private volatile @Nullable Contents contents;
 
+  /** What has been stored with the open file through this descriptor. */
+  private volatile Label stored = Label.PUBLIC;
+
   private LocalExit(String name) {
     this(name, name.substring(0, name.indexOf(':') + 1) + "(unlisted)");
   }
@@ -100,15 +103,22 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
    *
    * @param sink the name that an adapter gives the file
    */
-  void willHold(FileDescriptor descriptor, Label label, @Nullable String sink) {
-    if (!name.startsWith("file:") || name.equals(NAMELESS) || Exits.isPublic(label)) {
+  void willHold(FileDescriptor descriptor, Label label, @Nullable String sink) throws IOException {
+    Contents known = contents;
+    if (!name.startsWith("file:") || stored.covers(label)) {
       return;
     }
-    Contents known = contents;
+    if (known != null && known.has(label, sink)) {
+      return;
+    }
+    if (StoredLabel.of(descriptor).add(label, sink)) {
+      stored = stored.join(label);
+      return;
+    }
+    if (name.equals(NAMELESS)) {
+      return;
+    }
     if (known != null) {
-      if (known.has(label, sink)) {
-        return;
-      }
       known.add(label, sink);
     }
     String now = keyNow(descriptor);
