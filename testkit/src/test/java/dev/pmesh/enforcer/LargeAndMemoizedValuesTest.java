@@ -2,19 +2,27 @@ package dev.pmesh.enforcer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.SettableFuture;
 import dev.pmesh.testkit.contract.TransferContract.Step;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.springframework.util.StopWatch;
 
 /** Changes in place that only a look at all of a value, or at a memoized one, can find. */
 @Timeout(60)
@@ -91,6 +99,66 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
     assertThat(looks).hasValue(atFirst);
     assertRaises(read);
     assertThat(looks).hasValue(atFirst + 1);
+  }
+
+  @Test
+  void aFieldFarDownInALongList() throws Exception {
+    record Order(List<String> notes) {}
+    record Member(Map<String, List<Order>> orders) {}
+    List<Member> members = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      members.add(new Member(Map.of("open", List.of(new Order(new ArrayList<>())))));
+    }
+    onlyAChangeRaises(
+        cached(members),
+        all -> all.get(999).orders().get("open").get(0).notes().add(readReligion()));
+  }
+
+  @Test
+  void aLibrarysObjectWithNoHashCode() throws Exception {
+    onlyAChangeRaises(cached(new StopWatch()), watch -> watch.start(readReligion()));
+  }
+
+  @Test
+  void aValueInAFutureThatIsDone() throws Exception {
+    FutureTask<List<String>> task = new FutureTask<>(ArrayList::new);
+    task.run();
+    for (Future<List<String>> future :
+        List.<Future<List<String>>>of(
+            CompletableFuture.completedFuture(new ArrayList<>()),
+            Futures.immediateFuture(new ArrayList<>()),
+            task)) {
+      onlyAChangeRaises(cached(future), it -> Futures.getUnchecked(it).add(readReligion()));
+    }
+  }
+
+  @Test
+  void waitingForAFutureIsNoChangeButWhatTheWaiterThenDoesIs() throws Exception {
+    for (boolean changes : List.of(false, true)) {
+      AsyncCache<String, List<String>> carts = Caffeine.newBuilder().buildAsync();
+      CompletableFuture<List<String>> load = new CompletableFuture<>();
+      SettableFuture<List<String>> other = SettableFuture.create();
+      Supplier<Future<List<String>>> others = cached(other);
+      request(() -> carts.put("ann", load));
+      request(
+          () -> {
+            List<Future<List<String>>> both = List.of(carts.getIfPresent("ann"), others.get());
+            onForeignThread(() -> load.complete(new ArrayList<>()));
+            onForeignThread(() -> other.set(new ArrayList<>()));
+            String faith = readReligion();
+            for (Future<List<String>> cart : both) {
+              cart.get().addAll(changes ? List.of(faith) : List.of());
+            }
+          });
+      for (Step read :
+          List.<Step>of(() -> carts.getIfPresent("ann").get(), () -> others.get().get())) {
+        if (changes) {
+          assertRaises(read);
+        } else {
+          assertDoesNotRaise(read);
+        }
+      }
+    }
   }
 
   @Test

@@ -53,15 +53,25 @@ class OpenBugsTest extends MeshFixture {
   }
 
   @Test
-  void aChangeInsideAFutureInACache() throws Exception {
-    Cache<String, CompletableFuture<List<String>>> cache = Caffeine.newBuilder().build();
-    request(() -> cache.put("ann", CompletableFuture.completedFuture(new ArrayList<>())));
-    request(() -> cache.getIfPresent("ann").join().add(readReligion()));
-    shouldRaise("K13", () -> assertThat(cache.getIfPresent("ann").join()).contains(FAITH));
+  void aChangeAfterTheReaderHasTakenTheValue() throws Exception {
+    Cache<String, List<String>> cache = Caffeine.newBuilder().build();
+    request(() -> cache.put("ann", new ArrayList<>()));
+    shouldRaise(
+        "K13",
+        () -> {
+          List<String> cart = cache.getIfPresent("ann");
+          onForeignThread(
+              () -> {
+                try (Scope other = enforcer.enter("home")) {
+                  cache.getIfPresent("ann").add(readReligion());
+                }
+              });
+          assertThat(cart).contains(FAITH);
+        });
   }
 
   @Test
-  void aFutureThatAThreadInNoZoneCompletes() throws Exception {
+  void aFutureThatIsMadeAndCompletedInNoZone() throws Exception {
     CompletableFuture<String> reply = new CompletableFuture<>();
     request(
         () -> {

@@ -46,6 +46,11 @@ public final class Custody {
     return new Custody(zone, Label.PUBLIC, null, List.of(own));
   }
 
+  /** As {@link #current}, where the thread reads no data. See {@link #wasConsulted}. */
+  public static Custody peek() {
+    return Scope.unnoticed(Custody::current);
+  }
+
   private static Custody of(Label label, List<Sponsor> sponsors) {
     if (sponsors.isEmpty()) {
       return of(label);
@@ -96,6 +101,11 @@ public final class Custody {
 
   public boolean hasZone() {
     return zone != null;
+  }
+
+  /** Whether the work is a request's, with or without its zone. */
+  public boolean servesARequest() {
+    return zone != null || !sponsors.isEmpty();
   }
 
   /** The label of all that the code may hold. */

@@ -8,6 +8,7 @@ import dev.pmesh.policy.Label;
 import io.grpc.Context;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +122,17 @@ public final class Scope implements AutoCloseable {
       carried.join(scope.unzoned, Zone.ANOTHER_REQUEST);
     }
     return carried;
+  }
+
+  /** For a look that reads no data, and so should not show in {@link #wasConsulted}. */
+  static <T> T unnoticed(Supplier<T> look) {
+    Scope scope = INNERMOST.get();
+    boolean before = scope != null && scope.consulted;
+    T seen = look.get();
+    if (scope != null) {
+      scope.consulted = before;
+    }
+    return seen;
   }
 
   static Scope resume(@Nullable Zone zone, Label unzoned, Tenure tenure, List<Sponsor> sponsors) {

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
@@ -27,15 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A number that changes when a value is changed in place. It looks into the application's objects
- * and the JDK's containers, nearest parts first. A library's value gives its own hash code.
+ * and the JDK's containers, to any depth. A library's value gives its own hash code, or is opened
+ * if it is plain data.
  */
 final class Fingerprint {
-  /** Past this many parts only shallow ones are opened, or a bean would lead to all the others. */
-  private static final int NEAREST_PARTS = 512;
-
-  /** Such as a collection in an item of a list. */
-  private static final int SHALLOW = 2;
-
   private static final int MANY_PARTS = 10_000;
   private static final int PRIMITIVES_A_PART = 16;
 
@@ -60,6 +56,15 @@ final class Fingerprint {
           StringJoiner.class,
           StringWriter.class);
 
+  /** The field for the value in each class of future. Guava has moved its own. */
+  private static final Map<String, String> FUTURES =
+      Map.of(
+          "java.util.concurrent.CompletableFuture", "result",
+          "java.util.concurrent.FutureTask", "outcome",
+          "com.google.common.util.concurrent.AbstractFuture", "value",
+          "com.google.common.util.concurrent.AbstractFutureState", "valueField",
+          "com.google.common.util.concurrent.ImmediateFuture", "value");
+
   private enum Kind {
     SCALAR,
     TEXT,
@@ -70,6 +75,7 @@ final class Fingerprint {
     COLLECTION,
     MAP,
     BOX,
+    FUTURE,
     BEAN,
     OPAQUE
   }
@@ -81,6 +87,9 @@ final class Fingerprint {
         @Override
         protected Shape computeValue(Class<?> type) {
           Kind kind = kindOf(type);
+          if (kind == Kind.FUTURE) {
+            return new Shape(kind, outcomeFields(type), true);
+          }
           if (kind != Kind.BEAN) {
             return new Shape(kind, List.of(), kind != Kind.SCALAR && kind != Kind.OPAQUE);
           }
@@ -99,7 +108,6 @@ final class Fingerprint {
   private final Queue<Object> pending = new ArrayDeque<>();
   private int parts;
   private long primitives;
-  private int depth;
   private @Nullable Set<Object> seen;
   private long hash;
 
@@ -119,14 +127,35 @@ final class Fingerprint {
 
   static Look of(Object value) {
     Fingerprint print = new Fingerprint();
-    try {
-      for (print.pending.add(value); !print.pending.isEmpty(); ) {
-        print.depth++;
-        for (int left = print.pending.size(); left > 0; left--) {
-          print.open(print.pending.remove());
-        }
+    print.pending.add(value);
+    return print.finish();
+  }
+
+  /** What {@link #of} gives for a future once it has this value. */
+  static Look ofOutcome(Object value) {
+    Fingerprint print = new Fingerprint();
+    print.addOutcome(value);
+    return print.finish();
+  }
+
+  /** A future's value, read without taking it. Null if it has none. */
+  static @Nullable Object outcome(Object future) {
+    for (Field field : SHAPES.get(future.getClass()).fields) {
+      Object value = Profile.read(field, future);
+      // The futures keep a failure, and the like, in classes of their own.
+      if (value != null && !FUTURES.containsKey(value.getClass().getNestHost().getName())) {
+        return value;
       }
-      return new Look(print.hash, print.parts + print.primitives / PRIMITIVES_A_PART > MANY_PARTS);
+    }
+    return null;
+  }
+
+  private Look finish() {
+    try {
+      while (!pending.isEmpty()) {
+        open(pending.remove());
+      }
+      return new Look(hash, parts + primitives / PRIMITIVES_A_PART > MANY_PARTS);
     } catch (RuntimeException | StackOverflowError changedMeanwhileOrCyclic) {
       return new Look(System.nanoTime(), false);
     }
@@ -143,11 +172,11 @@ final class Fingerprint {
         mix(Arrays.deepHashCode(new Object[] {value}));
       }
       case ARRAY -> {
-        Object[] items = (Object[]) value;
-        for (int i = 0; i < items.length && isInReach(); i++) {
-          add(items[i]);
+        for (Object item : (Object[]) value) {
+          add(item);
         }
       }
+      case FUTURE -> addOutcome(outcome(value));
       case COLLECTION -> addAll((Collection<?>) value);
       case MAP -> addAll((Map<?, ?>) value);
       case BOX ->
@@ -173,8 +202,8 @@ final class Fingerprint {
 
   private void addAll(Collection<?> items) {
     mix(items.size());
-    for (var each = items.iterator(); isInReach() && each.hasNext(); ) {
-      add(each.next());
+    for (Object item : items) {
+      add(item);
     }
   }
 
@@ -191,18 +220,18 @@ final class Fingerprint {
     }
   }
 
-  private boolean isInReach() {
-    return parts < NEAREST_PARTS || depth <= SHALLOW + 1;
+  /** To get a value that cannot change is no change. That value has the future's own label. */
+  private void addOutcome(@Nullable Object value) {
+    if (value != null && canChange(value.getClass())) {
+      add(value);
+    }
   }
 
   private boolean isWorthOpening(Object part) {
-    if (parts <= NEAREST_PARTS) {
-      return true;
-    }
     if (seen == null) {
       seen = Sets.newIdentityHashSet();
     }
-    return depth <= SHALLOW && seen.add(part);
+    return seen.add(part);
   }
 
   private void mix(long more) {
@@ -245,9 +274,45 @@ final class Fingerprint {
     }
   }
 
+  /**
+   * Whether a library's object is a holder of data, such as a document or a row. One that is closed
+   * after use, or has parts that are made for many threads, is machinery that changes by itself.
+   */
+  private static boolean isPlainData(Class<?> type) {
+    try {
+      List<Field> fields = Members.instanceFields(type);
+      return !AutoCloseable.class.isAssignableFrom(type)
+          && !type.isHidden()
+          && !NOT_HASHED.matcher(type.getName()).matches()
+          && fields.stream().noneMatch(Fingerprint::isOfMachinery);
+    } catch (LinkageError namesAnAbsentClass) {
+      return false;
+    }
+  }
+
+  private static boolean isOfMachinery(Field field) {
+    Class<?> type = field.getType();
+    return Modifier.isVolatile(field.getModifiers())
+        || type.getPackageName().startsWith("java.util.concurrent")
+        || AutoCloseable.class.isAssignableFrom(type)
+        || Thread.class.isAssignableFrom(type)
+        || ThreadLocal.class.isAssignableFrom(type)
+        || ClassLoader.class.isAssignableFrom(type);
+  }
+
+  private static List<Field> outcomeFields(Class<?> future) {
+    return Members.instanceFields(future).stream()
+        .filter(field -> field.getName().equals(FUTURES.get(field.getDeclaringClass().getName())))
+        .filter(Field::trySetAccessible)
+        .toList();
+  }
+
   private static Kind kindOf(Class<?> type) {
     if (isScalar(type)) {
       return Kind.SCALAR;
+    }
+    if (Future.class.isAssignableFrom(type) && !outcomeFields(type).isEmpty()) {
+      return Kind.FUTURE;
     }
     if (type.isArray()) {
       return type.getComponentType().isPrimitive() ? Kind.PRIMITIVES : Kind.ARRAY;
@@ -259,7 +324,10 @@ final class Fingerprint {
           if (type.getName().endsWith("Builder")) {
             yield Kind.BEAN;
           }
-          yield isALibrarysValue(type) ? Kind.HASHED : Kind.OPAQUE;
+          if (isALibrarysValue(type)) {
+            yield Kind.HASHED;
+          }
+          yield isPlainData(type) ? Kind.BEAN : Kind.OPAQUE;
         }
         case PLUMBING -> Kind.OPAQUE;
       };
@@ -279,6 +347,10 @@ final class Fingerprint {
     }
     if (type.getName().startsWith(VIEW)) {
       return Kind.BEAN;
+    }
+    // It has a label of its own, which a walk through it would give to the reader.
+    if (Queue.class.isAssignableFrom(type) && type.getPackageName().equals(Profile.ADAPTERS)) {
+      return Kind.OPAQUE;
     }
     if (Map.class.isAssignableFrom(type)) {
       return Kind.MAP;

@@ -4,6 +4,7 @@ import static net.bytebuddy.implementation.bytecode.assign.Assigner.Typing.DYNAM
 import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.takesNoArguments;
 
 import com.google.auto.service.AutoService;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -35,12 +36,16 @@ public final class Futures implements Weaving {
     String future = Stages.FUTURE;
     weaver.advise(
         future, namedOneOf("complete", "completeExceptionally", "cancel"), Complete.class);
+    weaver.advise(future, isConstructor().and(takesNoArguments()), Make.class);
+    weaver.advise(GUAVA + "SettableFuture", isConstructor(), Make.class);
+    weaver.advise(future, named("completeValue"), Fill.class);
     weaver.advise(future, namedOneOf("obtrudeValue", "obtrudeException"), Give.class);
     weaver.advise(future, named("completedFuture"), Completed.class);
     weaver.advise(future, namedOneOf("completedStage", "failedStage"), Made.class);
     weaver.advise(future, named("failedFuture"), Failed.class);
     weaver.advise(future, namedOneOf("getNow", "toString"), TakeIfDone.class);
     weaver.advise(FUTURE_TASK, namedOneOf("set", "setException", "cancel"), FinishTask.class);
+    weaver.advise(FUTURE_TASK, named("set"), Fill.class);
     weaver.advise(FUTURE_TASK, named("toString"), TakeIfFutureDone.class);
     weaver.advise(
         FORK_JOIN, namedOneOf("setDone", "trySetThrown", "trySetCancelled"), Finish.class);
@@ -83,11 +88,26 @@ public final class Futures implements Weaving {
     }
   }
 
+  static final class Make {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object future) {
+      Mark.made(future);
+    }
+  }
+
+  static final class Fill {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Future<?> future, @Advice.Argument(0) @Nullable Object value) {
+      SharedValue.fill(future, value);
+    }
+  }
+
   static final class Complete {
     @Advice.OnMethodEnter(inline = false)
     static void enter(
         @Advice.This Object future, @Advice.FieldValue("result") @Nullable Object result) {
       if (result == null) {
+        Mark.answer(future);
         Mark.give(future);
       }
     }
@@ -97,6 +117,7 @@ public final class Futures implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This Future<?> future) {
       if (!future.isDone()) {
+        Mark.answer(future);
         Mark.give(future);
       }
     }
@@ -108,6 +129,7 @@ public final class Futures implements Weaving {
     static void enter(@Advice.This Future<?> future, @Advice.Argument(0) @Nullable Object value) {
       if (value == null || Profile.isBare(value)) {
         GiveIfPending.enter(future);
+        SharedValue.fill(future, value);
       }
     }
   }

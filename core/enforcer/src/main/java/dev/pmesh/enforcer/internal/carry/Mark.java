@@ -29,6 +29,9 @@ final class Mark {
 
   private volatile @Nullable Custody owner;
 
+  /** The code that made the future. */
+  private volatile @Nullable Custody maker;
+
   /** If the holder is a task that waits in a pool. */
   private @Nullable Ticket ticket;
 
@@ -58,6 +61,7 @@ final class Mark {
   static void assign(Object holder, Mark mark) {
     Mark known = MarkTable.putIfAbsent(holder, mark);
     if (known != null) {
+      known.maker = null;
       known.follow(mark);
     }
   }
@@ -67,6 +71,32 @@ final class Mark {
     Label label = Custody.ofResults();
     if (!Label.PUBLIC.covers(label)) {
       of(holder).join(label);
+    }
+  }
+
+  /** This thread has made a future that has no outcome yet. */
+  static void made(Object future) {
+    Custody custody = Custody.peek();
+    if (custody.servesARequest() && !Callers.isInitialisingAClass()) {
+      of(future).maker = custody;
+    }
+  }
+
+  /**
+   * This thread is about to complete the future. If it is a callback of the application's in no
+   * zone, it answers what the maker asked, and may have been given any of that one's data. A
+   * library's own futures, such as a connection's, serve later requests too.
+   */
+  static void answer(Object future) {
+    Mark mark = find(future);
+    Custody asker = mark == null ? null : mark.maker;
+    if (mark == null || asker == null) {
+      return;
+    }
+    if (!Custody.peek().hasZone()
+        && !mark.label.covers(asker.label())
+        && Callers.isApplicationCalling(future)) {
+      mark.join(asker.label());
     }
   }
 

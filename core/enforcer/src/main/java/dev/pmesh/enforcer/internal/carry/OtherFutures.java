@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer.internal.carry;
 
 import static net.bytebuddy.matcher.ElementMatchers.isBridge;
+import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.isStatic;
 import static net.bytebuddy.matcher.ElementMatchers.nameMatches;
 import static net.bytebuddy.matcher.ElementMatchers.named;
@@ -41,6 +42,7 @@ public final class OtherFutures implements Weaving {
             Pattern.compile(String.join("|", GIVES, TAKES, LISTENS, "run")).asMatchPredicate());
     var own = not(isStatic()).and(not(isBridge()));
     weaver.advise(kind, own.and(nameMatches(GIVES)).and(takesArguments(1)), Give.class);
+    weaver.advise(kind, isConstructor(), Futures.Make.class);
     weaver.advise(kind, own.and(nameMatches(TAKES)), Take.class);
     weaver.advise(kind, own.and(nameMatches(LISTENS)).and(not(takesNoArguments())), Listen.class);
     weaver.advise(kind, own.and(named("run")), Run.class);
@@ -52,6 +54,7 @@ public final class OtherFutures implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This Object future, @Advice.Argument(0) @Nullable Object outcome) {
       if (Profile.isBare(outcome)) {
+        Mark.answer(future);
         ReactiveStreams.Signal.enter(future);
       }
     }

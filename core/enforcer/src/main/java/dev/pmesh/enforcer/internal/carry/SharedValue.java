@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ public final class SharedValue {
   private static final int MAX_HOLDERS = 256;
 
   private static final ConcurrentMap<Object, SharedValue> ALL = new MapMaker().weakKeys().makeMap();
+
+  /** Until then, completing a future costs no look-up. */
+  private static volatile boolean anyFuture;
 
   private final Set<Level> holders = new LinkedHashSet<>();
   private Label crowdedOut = Label.PUBLIC;
@@ -35,6 +39,9 @@ public final class SharedValue {
   /** A value that is as it was first found, such as an emptied buffer, has no changes left. */
   private @Nullable Long original;
 
+  /** The same for a future that was first found empty, once it has its value. */
+  private @Nullable Long filled;
+
   private SharedValue() {}
 
   /**
@@ -46,6 +53,9 @@ public final class SharedValue {
     if (value == null || !Fingerprint.canChange(value.getClass())) {
       return Label.PUBLIC;
     }
+    if (!anyFuture && value instanceof Future) {
+      anyFuture = true;
+    }
     SharedValue shared = ALL.computeIfAbsent(value, first -> new SharedValue());
     Label spared = shared.withoutALook(Level.current());
     if (spared != null) {
@@ -54,6 +64,23 @@ public final class SharedValue {
     // Only a request that was over before the look cannot have changed the value after it.
     Before before = shared.before();
     return shared.update(Fingerprint.of(value), before, Level.current());
+  }
+
+  /**
+   * A future is about to get its value. That is no change by those who wait for it, so the value is
+   * taken as the one that was first found.
+   */
+  static void fill(Object future, @Nullable Object value) {
+    SharedValue shared = anyFuture && value != null ? ALL.get(future) : null;
+    if (shared != null && value != null && Fingerprint.outcome(future) == null) {
+      shared.expect(Fingerprint.ofOutcome(value).hash());
+    }
+  }
+
+  private synchronized void expect(long first) {
+    if (filled == null) {
+      filled = first;
+    }
   }
 
   /** What was known when a look began. */
@@ -91,10 +118,16 @@ public final class SharedValue {
   private synchronized Label update(Fingerprint.Look look, Before before, @Nullable Level holder) {
     long now = look.hash();
     costly = look.costly();
-    if (original == null || original == now) {
+    if (original == null) {
       original = now;
+    }
+    // A future's look may be older than its value, and must not clear what was found since.
+    if (now == (filled == null ? original : filled)) {
       fingerprint = now;
       label = Label.PUBLIC;
+    } else if (filled != null && now == original) {
+      add(holder);
+      return label;
     } else if (now != fingerprint) {
       fingerprint = now;
       label = ifChanged();

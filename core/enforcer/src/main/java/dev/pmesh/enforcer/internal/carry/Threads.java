@@ -14,13 +14,14 @@ import dev.pmesh.enforcer.internal.weave.Weaving;
 import java.lang.StackWalker.StackFrame;
 import java.util.Iterator;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a new thread the zone of the application code that starts it. A thread that a pool or a
- * library starts gets nothing, since it goes on to serve other requests.
+ * Gives a new thread the zone of the application code that starts it. One that a library starts for
+ * a call may go on to serve other requests, so it gets only the label. A pool's gets nothing.
  */
 @AutoService(Weaving.class)
 public final class Threads implements Weaving {
@@ -56,6 +57,10 @@ public final class Threads implements Weaving {
           "com.google.common.util.concurrent.MoreExecutors",
           "com.google.common.util.concurrent.ServiceManager",
           "kotlin.concurrent.ThreadsKt");
+
+  /** Classes whose threads wait for work, which brings its own label. */
+  private static final Pattern POOLS =
+      Pattern.compile("Executor|Pool|EventLoop|Scheduler|Timer|Watchdog");
 
   @Override
   public void declare(Weaver weaver) {
@@ -98,7 +103,31 @@ public final class Threads implements Weaving {
       Tenure tenure = Callers.walk(frames -> tenure(thread, frames));
       if (tenure != null) {
         custody.bequeath(thread, tenure);
+      } else if (custody.servesARequest() && Callers.walk(Start::isForACall)) {
+        custody.withoutZone().bequeath(thread, Tenure.TASK);
       }
+    }
+
+    /** Whether a library starts the thread for what it was asked, and not as a part of itself. */
+    private static boolean isForACall(Stream<StackFrame> stack) {
+      return stack
+          .filter(frame -> !Author.isIn(frame.getDeclaringClass(), THREADS) || builds(frame))
+          .takeWhile(frame -> Callers.author(frame) != Author.APPLICATION)
+          .noneMatch(
+              frame ->
+                  builds(frame)
+                      || Callers.author(frame) == Author.PLUMBING
+                      || isOfTheJdk(frame)
+                      || POOLS.matcher(frame.getClassName()).find());
+    }
+
+    private static boolean builds(StackFrame frame) {
+      return frame.getMethodName().endsWith("init>");
+    }
+
+    private static boolean isOfTheJdk(StackFrame frame) {
+      ClassLoader loader = frame.getDeclaringClass().getClassLoader();
+      return loader == null || loader == ClassLoader.getPlatformClassLoader();
     }
 
     private static @Nullable Tenure tenure(Thread thread, Stream<StackFrame> stack) {

@@ -1,0 +1,99 @@
+package dev.pmesh.enforcer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.SettableFuture;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.netty.util.concurrent.Promise;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
+import org.h2.util.Task;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The application's callbacks on a library's thread, which has no zone. */
+@Timeout(60)
+class LibraryCallbacksTest extends MeshFixture {
+  /** The request makes its futures before it reads, as one that joins others' calls does. */
+  private List<Future<String>> answersTo(Supplier<String> question) throws Exception {
+    List<Future<String>> answers = new ArrayList<>();
+    List<Runnable> callbacks = new ArrayList<>();
+    request(
+        () -> {
+          CompletableFuture<String> plain = new CompletableFuture<>();
+          SettableFuture<String> guava = SettableFuture.create();
+          Promise<String> netty = ImmediateEventExecutor.INSTANCE.newPromise();
+          answers.addAll(List.of(plain, plain.thenApply(String::trim), guava, netty));
+          String asked = question.get();
+          callbacks.add(() -> plain.complete(asked));
+          callbacks.add(() -> guava.set(asked));
+          callbacks.add(() -> netty.setSuccess(asked));
+        });
+    onForeignThread(() -> callbacks.forEach(Runnable::run));
+    return answers;
+  }
+
+  @Test
+  void aFutureHasTheLabelOfTheRequestThatMadeIt() throws Exception {
+    for (Future<String> answer : answersTo(this::readReligion)) {
+      assertRaises(answer::get);
+    }
+    for (Future<String> answer : answersTo(() -> "weather")) {
+      assertDoesNotRaise(answer::get);
+    }
+  }
+
+  @Test
+  void aFutureThatAZoneCompletesHasOnlyThatZonesLabel() throws Exception {
+    List<CompletableFuture<String>> made = new ArrayList<>();
+    request(
+        () -> {
+          readReligion();
+          made.add(new CompletableFuture<>());
+        });
+    request(() -> made.get(0).complete("weather"));
+    assertDoesNotRaise(made.get(0)::get);
+  }
+
+  /** H2's task starts a thread of its own for each call. */
+  private void callBack(Runnable read, Runnable callback) throws Exception {
+    FutureTask<?> outcome = new FutureTask<>(callback, null);
+    Task task =
+        new Task() {
+          @Override
+          public void call() {
+            outcome.run();
+          }
+        };
+    request(
+        () -> {
+          read.run();
+          task.execute();
+        });
+    request(outcome::get);
+  }
+
+  @Test
+  void aThreadThatALibraryStartsForACallHasTheCallersLabel() throws Exception {
+    callBack(
+        this::readReligion,
+        () -> {
+          assertHasNoZone();
+          assertThat(Custody.current().label().covers(religion)).isTrue();
+          try (Scope job = enforcer.enter("home")) {
+            assertHoldsReligion();
+          }
+        });
+    callBack(
+        () -> {},
+        () -> {
+          try (Scope job = enforcer.enter("home")) {
+            assertHoldsOnlyBasics();
+          }
+        });
+  }
+}
