@@ -125,7 +125,9 @@ class AgentStartTest {
           .execute(
               LauncherDiscoveryRequestBuilder.request()
                   .selectors(
-                      selectClass(SharedFuturesTest.class), selectClass(StockThreadsTest.class))
+                      selectClass(LibraryCallbacksTest.class),
+                      selectClass(SharedFuturesTest.class),
+                      selectClass(StockThreadsTest.class))
                   .build(),
               summary);
       summary.getSummary().printFailuresTo(new PrintWriter(System.out, true, UTF_8));

@@ -2,9 +2,17 @@ package dev.pmesh.enforcer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import jakarta.persistence.Entity;
+import jakarta.persistence.FetchType;
 import jakarta.persistence.Id;
+import jakarta.persistence.ManyToOne;
+import jakarta.persistence.OneToMany;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import org.hibernate.Hibernate;
 import org.hibernate.Session;
 import org.hibernate.SessionFactory;
 import org.hibernate.cfg.Configuration;
@@ -22,15 +30,33 @@ class HibernateSessionsTest extends MeshFixture {
     String faith = "a faith";
   }
 
+  @Entity(name = "club")
+  static class Club {
+    @Id String name = "chess";
+
+    @ManyToOne(fetch = FetchType.LAZY)
+    Member chair;
+
+    @OneToMany List<Member> members = new ArrayList<>();
+  }
+
   @BeforeAll
   static void open() {
     factory =
         new Configuration()
             .addAnnotatedClass(Member.class)
+            .addAnnotatedClass(Club.class)
             .setProperty("hibernate.connection.url", "jdbc:h2:mem:members")
             .setProperty("hibernate.hbm2ddl.auto", "create")
             .buildSessionFactory();
-    factory.inTransaction(session -> session.persist(new Member()));
+    factory.inTransaction(
+        session -> {
+          Club club = new Club();
+          club.chair = new Member();
+          club.members.add(club.chair);
+          session.persist(club.chair);
+          session.persist(club);
+        });
   }
 
   @AfterAll
@@ -54,6 +80,30 @@ class HibernateSessionsTest extends MeshFixture {
                   assertThat(session.find(Member.class, "ann").faith).isEqualTo("a faith");
                 }));
     assertDoesNotRaise(() -> factory.inTransaction(session -> session.find(Member.class, "ann")));
+  }
+
+  @Test
+  void whatACachedEntityLoadsLaterHasItsLabel() throws Exception {
+    for (Function<Club, Object> part :
+        List.<Function<Club, Object>>of(club -> club.chair, club -> club.members)) {
+      for (boolean loads : List.of(false, true)) {
+        Cache<String, Club> clubs = Caffeine.newBuilder().build();
+        request(
+            () ->
+                factory.inSession(
+                    session -> {
+                      Club club = clubs.get("chess", name -> session.find(Club.class, name));
+                      readReligion();
+                      assertThat(Hibernate.isInitialized(part.apply(club))).isFalse();
+                      Hibernate.initialize(loads ? part.apply(club) : null);
+                    }));
+        if (loads) {
+          assertRaises(() -> assertThat(clubs.getIfPresent("chess")).isNotNull());
+        } else {
+          assertDoesNotRaise(() -> assertThat(clubs.getIfPresent("chess")).isNotNull());
+        }
+      }
+    }
   }
 
   @Test

@@ -3,8 +3,10 @@ package dev.pmesh.enforcer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.SettableFuture;
+import dev.pmesh.policy.Label;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.netty.util.concurrent.Promise;
+import java.lang.ref.Cleaner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +59,28 @@ class LibraryCallbacksTest extends MeshFixture {
         });
     request(() -> made.get(0).complete("weather"));
     assertDoesNotRaise(made.get(0)::get);
+  }
+
+  @Test
+  void aShutdownHookAndACleanerKeepTheLabel() throws Exception {
+    for (boolean reads : List.of(false, true)) {
+      FutureTask<Label> atExit = new FutureTask<>(() -> Custody.current().label());
+      Thread hook = new Thread(atExit);
+      List<Label> seen = new ArrayList<>();
+      List<Cleaner.Cleanable> cleaning = new ArrayList<>();
+      request(
+          () -> {
+            String unused = reads ? readReligion() : "";
+            Runtime.getRuntime().addShutdownHook(hook);
+            cleaning.add(
+                Cleaner.create().register(this, () -> seen.add(Custody.current().label())));
+          });
+      assertThat(Runtime.getRuntime().removeShutdownHook(hook)).isTrue();
+      onForeignThread(hook::start);
+      onForeignThread(cleaning.get(0)::clean);
+      request(() -> seen.add(atExit.get()));
+      assertThat(seen).map(label -> label.covers(religion)).containsExactly(reads, reads);
+    }
   }
 
   /** H2's task starts a thread of its own for each call. */

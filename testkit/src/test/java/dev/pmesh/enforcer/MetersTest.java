@@ -8,16 +8,20 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.observation.DefaultMeterObservationHandler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.observation.ObservationRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.prometheus.client.Counter;
 import io.prometheus.client.Gauge;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
+import org.springframework.scheduling.support.ScheduledMethodRunnable;
 
 /** Meters that one request makes, and another request or a publisher reads. */
 class MetersTest extends MeshFixture {
@@ -78,8 +82,56 @@ class MetersTest extends MeshFixture {
     assertDoesNotRaise(() -> assertThat(simple.find("believers").meters()).hasSize(1));
     assertRaises(() -> simple.get("believers").meter().measure().forEach(Measurement::getValue));
     assertRaises(() -> assertThat(prometheus.scrape()).contains("believers_total 7"));
-    assertRefused(RefusedException.Reason.NO_ZONE, prometheus::scrape);
+    assertThat(prometheus.scrape())
+        .contains("started_total 7")
+        .doesNotContain("believers", "lengths");
     assertDoesNotRaise(both.counter("open")::count);
+  }
+
+  @Test
+  void aScrapeLeavesOutTheAmountsThatItsCallerMayNotHave() throws Exception {
+    var age =
+        io.prometheus.metrics.core.metrics.Gauge.builder()
+            .name("age")
+            .withoutExemplars()
+            .register(prometheus.getPrometheusRegistry());
+    request(() -> both.counter("open").increment(7));
+    request(
+        () -> {
+          both.counter("believers").increment(faith().length());
+          both.summary("lengths").record(7);
+          age.set(7);
+        });
+    assertDoesNotRaise(
+        () -> {
+          Zone.current().repliesTo(gate.target("ads"));
+          assertThat(prometheus.scrape())
+              .contains("open_total 7")
+              .doesNotContain("believers", "lengths", "age");
+        });
+    assertRaises(
+        () -> {
+          Zone.current().repliesTo(gate.target("ranker"));
+          assertThat(prometheus.scrape()).contains("open_total 7", "believers_total 7", "age 7");
+        });
+    var believers = prometheus.counter("believers");
+    prometheus.gauge("copy", believers, counter -> counter.count());
+    assertRaises(
+        () -> {
+          Zone.current().repliesTo(gate.target("ads"));
+          assertThat(prometheus.scrape()).contains("copy 7");
+        });
+  }
+
+  @Test
+  void springsOwnTimerOfAScheduledJobHasNoLabel() throws Exception {
+    ObservationRegistry observations = ObservationRegistry.create();
+    observations
+        .observationConfig()
+        .observationHandler(DefaultMeterObservationHandler.builder(both).build());
+    Method job = MeshFixture.class.getDeclaredMethod("readReligion");
+    request(new ScheduledMethodRunnable(this, job, null, () -> observations)::run);
+    assertDoesNotRaise(() -> assertThat(prometheus.scrape()).contains("tasks_scheduled"));
   }
 
   @Test

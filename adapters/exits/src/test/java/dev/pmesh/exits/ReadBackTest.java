@@ -18,6 +18,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.GuardedProcess.Step;
 import dev.pmesh.policy.Label;
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -52,6 +53,8 @@ class ReadBackTest {
             "file:" + dir + "/matches*",
             "matchmaking",
             "export",
+            "matchmaking",
+            "process:cat",
             "matchmaking",
             "file:" + dir + "/ads*",
             "ads");
@@ -285,6 +288,71 @@ class ReadBackTest {
   }
 
   @Test
+  void aFileThatIsMovedOverALink() throws Exception {
+    Path old = Files.writeString(dir.resolve("matches-old"), "home");
+    Path latest = Files.createSymbolicLink(dir.resolve("matches-latest"), old);
+    app.withFaith(() -> Files.move(Files.writeString(secret, FAITH), latest, REPLACE_EXISTING));
+    assertThat(raises(() -> Files.readString(old))).isFalse();
+    assertThat(raises(() -> Files.readString(latest))).isTrue();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void anAsynchronousReaderThatWasOpenBeforeTheWrite() throws Exception {
+    try (var in = AsynchronousFileChannel.open(Files.writeString(secret, "home"))) {
+      assertThat(raises(() -> in.read(ByteBuffer.allocate(8), 0).get())).isFalse();
+      app.withFaith(() -> Files.writeString(secret, FAITH));
+      assertThat(raises(() -> in.read(ByteBuffer.allocate(8), 0).get())).isTrue();
+    }
+  }
+
+  @Test
+  void aListedNameDoesNotLeadIntoAPlaceForLess() throws Exception {
+    Path ads = Files.createDirectory(dir.resolve("ads"));
+    Path disk = Files.createDirectory(dir.resolve("disk"));
+    Path toAds = Files.createSymbolicLink(dir.resolve("matches-out"), ads);
+    Path toDisk = Files.createSymbolicLink(dir.resolve("matches-kept"), disk);
+    assertThatThrownBy(() -> app.withFaith(() -> Files.writeString(toAds.resolve("f"), FAITH)))
+        .hasCauseInstanceOf(BlockedException.class);
+    assertThat(ads).isEmptyDirectory();
+    app.withFaith(() -> Files.writeString(toDisk.resolve("f"), FAITH));
+    assertThat(GuardedProcess.contentOf(disk.resolve("f"))).isEqualTo(FAITH);
+  }
+
+  @Test
+  void aChildThatIsGivenFiles() throws Exception {
+    File ads = dir.resolve("ads").toFile();
+    File copy = dir.resolve("matches-copy").toFile();
+    File fed = dir.resolve("matches-fed").toFile();
+    Process toAds = new ProcessBuilder("cat").redirectOutput(ads).start();
+    Process toMatches = new ProcessBuilder("cat").redirectOutput(fed).start();
+    app.withFaith(() -> Files.writeString(secret, FAITH));
+    ProcessBuilder cat = new ProcessBuilder("cat").redirectInput(secret.toFile());
+    for (Step leak :
+        List.<Step>of(
+            () -> app.inPublic(new ProcessBuilder("tac").redirectInput(secret.toFile())::start),
+            () -> app.inPublic(cat.redirectOutput(ads)::start),
+            () -> app.withFaith(() -> feed(toAds)))) {
+      assertThatThrownBy(leak::run).hasRootCauseInstanceOf(BlockedException.class);
+    }
+    assertThat(toAds.waitFor()).isZero();
+    assertThat(ads).isEmpty();
+    app.withFaith(() -> feed(toMatches));
+    assertThat(raises(() -> cat.redirectOutput(copy).start().waitFor())).isTrue();
+    for (File file : List.of(fed, copy)) {
+      assertThat(raises(() -> assertThat(Files.readString(file.toPath())).isEqualTo(FAITH)))
+          .isTrue();
+    }
+  }
+
+  private static void feed(Process child) throws Exception {
+    try (var input = child.getOutputStream()) {
+      input.write(FAITH.getBytes(UTF_8));
+    }
+    assertThat(child.waitFor()).isZero();
+  }
+
+  @Test
   @EnabledOnOs(OS.LINUX)
   void whatAnotherServiceOrAnEarlierRunWrote() throws Exception {
     Path folder = Files.createDirectory(dir.resolve("matches-folder"));
@@ -298,7 +366,12 @@ class ReadBackTest {
     try (var tail = new FileInputStream(shared.toFile())) {
       app.inPublic(() -> Files.write(ads, tail.readAllBytes()));
       ProcessBuilder other = GuardedProcess.jvm(EarlierRun.class, dir.toString());
-      app.inPublic(() -> assertThat(other.start().waitFor()).isZero());
+      app.inPublic(
+          () -> {
+            Process run = other.redirectErrorStream(true).start();
+            String output = new String(run.getInputStream().readAllBytes(), UTF_8);
+            assertThat(run.waitFor()).as(output).isZero();
+          });
       app.inPublic(
           () -> {
             assertThat(tail.read()).isEqualTo('q');

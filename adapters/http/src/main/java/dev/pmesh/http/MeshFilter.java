@@ -148,6 +148,7 @@ public final class MeshFilter extends HttpFilter {
         new MeshHeaders(
             caller.name(), enforcer.service(), request.getMethod(), request.getRequestURI());
     Zone zone = enforcer.gate().open(Label.PUBLIC, caller.name(), null);
+    zone.repliesTo(enforcer.gate().target(caller.name()));
     String frames = caller.plain() ? null : request.getHeader(MeshHeaders.FRAMES);
     // The audit gets the method only. A path may hold data.
     Denial denial =

@@ -14,18 +14,20 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * ours.
  */
 public final class Bridge {
-  private static final List<MethodHandle> ADVICE = new CopyOnWriteArrayList<>();
+  /** Made beforehand, since making one calls {@code Cleaner.register}, which has advice too. */
+  private static final List<CallSite> ADVICE = new CopyOnWriteArrayList<>();
 
   private Bridge() {}
 
   /** Gives the number by which {@link #link} finds the advice. */
   public static synchronized int register(MethodHandle advice) {
-    ADVICE.add(advice);
+    ADVICE.add(new ConstantCallSite(advice));
     return ADVICE.size() - 1;
   }
 
   /** The bootstrap method of each {@code invokedynamic} that calls advice. */
   public static CallSite link(MethodHandles.Lookup caller, String name, MethodType type, int id) {
-    return new ConstantCallSite(ADVICE.get(id).asType(type));
+    CallSite site = ADVICE.get(id);
+    return site.type().equals(type) ? site : new ConstantCallSite(site.getTarget().asType(type));
   }
 }

@@ -38,6 +38,7 @@ public final class Zone {
   private Label released = Label.PUBLIC;
 
   private volatile @Nullable Object owner;
+  private volatile @Nullable Target caller;
   private volatile @Nullable Level level;
 
   /** While this inner zone follows its outer one: the outer's last rise that it has taken in. */
@@ -339,6 +340,19 @@ public final class Zone {
       found = guest.owner();
     }
     return found == null && outer != null ? outer.owner() : found;
+  }
+
+  /** For the adapter that opened the zone: where the reply will go. */
+  public void repliesTo(Target caller) {
+    this.caller = caller;
+  }
+
+  /** Whether the reply is known to be blocked if it has this label. It is no check. */
+  public boolean mayNotReply(Label label) {
+    Target to = caller;
+    return to == null
+        ? outer != null && outer.mayNotReply(label)
+        : !gate.allows(gate.lease().held().policy(), label, to);
   }
 
   /** The label after one more input, with the inputs before it. */

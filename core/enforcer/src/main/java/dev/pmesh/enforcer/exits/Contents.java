@@ -66,6 +66,14 @@ final class Contents {
     }
   }
 
+  /** The key of what will be under this name, in place of any link that has it now. */
+  private static String keyOfNew(String path) {
+    File file = new File(path).getAbsoluteFile();
+    return file.getParent() == null
+        ? key(path)
+        : new File(key(file.getParent()), file.getName()).getPath();
+  }
+
   static @Nullable Contents find(String key) {
     return ALL.get(key);
   }
@@ -153,7 +161,7 @@ final class Contents {
   /** The adapter's name for a file, if the file stays in its folder. */
   static @Nullable String sinkAfterMove(String from, String to) throws IOException {
     String source = key(from);
-    if (!Objects.equals(new File(source).getParent(), new File(key(to)).getParent())) {
+    if (!Objects.equals(new File(source).getParent(), new File(keyOfNew(to)).getParent())) {
       return null;
     }
     Contents contents = find(source);
@@ -163,7 +171,7 @@ final class Contents {
   /** A file or folder is about to be moved or linked. */
   static void alias(String from, String to) {
     String source = key(from);
-    String target = key(to);
+    String target = keyOfNew(to);
     under(source)
         .forEach(
             (key, contents) ->
@@ -180,6 +188,13 @@ final class Contents {
   /** A file is about to be made under this name, maybe as a copy, from one with this label. */
   static void expect(String path, Label label) {
     if (!Exits.isPublic(label)) {
+      of(keyOfNew(path)).add(label, null);
+    }
+  }
+
+  /** Another process is about to write data with this label to a file. */
+  static void give(String path, Label label) throws IOException {
+    if (new File(path).isFile() && !StoredLabel.of(path).add(label, null)) {
       of(key(path)).add(label, null);
     }
   }

@@ -146,6 +146,14 @@ public final class Exits implements AutoCloseable {
     return everOpened && Pass.current() == null ? writer() : null;
   }
 
+  /** As {@link #uncheckedWriter()}, for a thread that also passes on a file with this label. */
+  static @Nullable Zone uncheckedWriter(Label held) {
+    Zone zone = uncheckedWriter();
+    return isPublic(held)
+        ? zone
+        : standIn(zone == null ? held : held.join(zone.label()), Contents.ORIGIN);
+  }
+
   /** As {@link #holder}, unless an adapter has checked what the thread writes. */
   static @Nullable Zone unchecked() {
     Zone zone = holder();

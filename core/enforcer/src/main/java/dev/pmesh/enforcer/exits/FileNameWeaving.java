@@ -65,15 +65,7 @@ public final class FileNameWeaving implements Weaving {
   /** What a file holds goes with it to its new name, whoever gives it that. */
   private static void checkNewName(Label held, Object target, @Nullable String sink)
       throws IOException {
-    Zone zone = Exits.uncheckedWriter();
-    if (Exits.isPublic(held)) {
-      check(target, zone, null);
-    } else {
-      check(
-          target,
-          Exits.standIn(zone == null ? held : held.join(zone.label()), Contents.ORIGIN),
-          sink);
-    }
+    check(target, Exits.uncheckedWriter(held), sink);
   }
 
   /** A sink's file that is rolled within its folder is still that sink. */

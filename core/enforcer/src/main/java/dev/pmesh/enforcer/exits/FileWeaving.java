@@ -11,7 +11,9 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
+import dev.pmesh.policy.Label;
 import java.io.Closeable;
+import java.io.File;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -52,6 +54,8 @@ public final class FileWeaving implements Weaving {
         namedOneOf("write", "writeBytes", "writeChars").and(isPublic()),
         Write.class);
     weaver.advise("sun.nio.ch.SimpleAsynchronousFileChannelImpl", named("implWrite"), Async.class);
+    weaver.advise(
+        "sun.nio.ch.SimpleAsynchronousFileChannelImpl", named("implRead"), AsyncReadOn.class);
     weaver.advise("java.util.prefs.AbstractPreferences", named("put"), Async.class);
     weaver.advise("java.lang.ProcessBuilder", named("start").and(isPrivate()), Start.class);
   }
@@ -83,7 +87,14 @@ public final class FileWeaving implements Weaving {
     }
   }
 
-  /** An asynchronous channel does not keep its path, so it is read when it is opened. */
+  static final class AsyncReadOn {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("fdObj") FileDescriptor descriptor) throws IOException {
+      Read.exit(descriptor, null);
+    }
+  }
+
+  /** An asynchronous channel does not keep its path, so it is also read when it is opened. */
   static final class AsyncRead {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.Argument(0) Path path) throws IOException {
@@ -280,11 +291,15 @@ public final class FileWeaving implements Weaving {
   static final class Start {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This ProcessBuilder builder) throws IOException {
-      Zone zone = Exits.uncheckedWriter();
       if (builder.command().isEmpty()) {
         return;
       }
-      LocalExit exit = LocalExit.process(builder.command().get(0));
+      File input = builder.redirectInput().file();
+      Zone zone =
+          Exits.uncheckedWriter(input == null ? Label.PUBLIC : Contents.labelOf(input.getPath()));
+      // The child's output may come back to this thread.
+      Contents.gain(zone == null || input == null ? null : zone.label());
+      LocalExit exit = LocalExit.process(builder);
       if (zone != null) {
         exit.check(zone);
       } else {
@@ -296,7 +311,7 @@ public final class FileWeaving implements Weaving {
     static void exit(@Advice.This ProcessBuilder builder, @Advice.Return Process child)
         throws IOException {
       if (Internals.bottom(child.getOutputStream()) instanceof FileOutputStream input) {
-        LocalExit.process(builder.command().get(0)).isBehind(input.getFD());
+        LocalExit.process(builder).isBehind(input.getFD());
       }
     }
   }

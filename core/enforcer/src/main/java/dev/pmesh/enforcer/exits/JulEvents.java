@@ -20,6 +20,9 @@ final class JulEvents {
     Logger logger = (Logger) anyLogger;
     LogRecord event = (LogRecord) anyEvent;
     Logs.read(event.getThrown());
+    if (Exits.zone() != null && logger.isLoggable(event.getLevel())) {
+      render(event);
+    }
     Zone holder = Logs.author();
     if (holder == null || !logger.isLoggable(event.getLevel())) {
       return false;
@@ -33,6 +36,18 @@ final class JulEvents {
     String unused = event.getSourceClassName();
     Logs.deliver(holder, direct, () -> logger.log(event), why -> logger.log(bare(event, why)));
     return true;
+  }
+
+  /** Runs the values' {@code toString} before the check, since that may read labelled data. */
+  private static void render(LogRecord event) {
+    Object[] values = event.getParameters();
+    for (Object value : values == null ? new Object[0] : values) {
+      try {
+        String unused = String.valueOf(value);
+      } catch (RuntimeException leftToTheFormatter) {
+        // A logger does not throw.
+      }
+    }
   }
 
   private static List<Handler> handlers(Logger logger) {

@@ -13,9 +13,12 @@ import java.io.File;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +41,14 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
 
   private volatile @Nullable Contents contents;
 
-  /** What has been stored with the open file through this descriptor. */
+  /** What has been stored with the open file, or with a child's files. */
   private volatile Label stored = Label.PUBLIC;
+
+  /** The exit that symbolic links lead to, or this one. Found at first need. */
+  private volatile @Nullable LocalExit real;
+
+  /** The files that a child process's output goes to. */
+  private volatile List<String> outputs = List.of();
 
   private LocalExit(String name) {
     this(name, name.substring(0, name.indexOf(':') + 1) + "(unlisted)");
@@ -73,8 +82,43 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
     inside.check(zone);
   }
 
-  static LocalExit process(String command) {
-    return new LocalExit("process:" + command);
+  static LocalExit process(ProcessBuilder builder) {
+    LocalExit exit = new LocalExit("process:" + builder.command().get(0));
+    exit.outputs =
+        Stream.of(
+                builder.redirectOutput().file(),
+                builder.redirectErrorStream() ? null : builder.redirectError().file())
+            .filter(Objects::nonNull)
+            .map(File::getAbsolutePath)
+            .toList();
+    return exit;
+  }
+
+  /** What a child is given may come out in the files that it was started with. */
+  private void labelOutputs(Zone zone) throws IOException {
+    Label label = zone.label();
+    for (String output : outputs) {
+      file(output).check(zone);
+      if (!stored.covers(label)) {
+        boolean unused = !new File(output).exists() && new File(output).createNewFile();
+        Contents.give(output, label);
+      }
+    }
+    stored = stored.join(label);
+  }
+
+  /** A name that is listed must not lead into a place that is listed for less. */
+  private void checkRealName(Zone zone) {
+    LocalExit found = real;
+    if (found == null) {
+      String resolved = "file:" + key();
+      found = resolved.equals(name) ? this : new LocalExit(resolved);
+      real = found;
+    }
+    Policy policy = zone.gate().policy();
+    if (found != this && !found.under(policy).equals(under(policy))) {
+      found.under(policy).ifPresent(sink -> Exits.rest(zone, sink).close());
+    }
   }
 
   /** The exit behind an open file's descriptor. */
@@ -193,12 +237,28 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
       if (entry.isEmpty() && isInitializingAClass()) {
         return null;
       }
-      return toSink.apply(entry.orElse(otherwise));
+      if (name.startsWith("file:") && !name.equals(NAMELESS)) {
+        checkRealName(zone);
+      }
+      return labelling(zone, stream, toSink.apply(entry.orElse(otherwise)));
     } catch (FlowException denied) {
       if (isInitializingAClass()) {
         return null;
       }
       throw failure(stream, denied);
+    }
+  }
+
+  private HandOver labelling(Zone zone, Closeable stream, HandOver handOver) throws IOException {
+    try {
+      if (!outputs.isEmpty()) {
+        labelOutputs(zone);
+      }
+      return handOver;
+    } catch (IOException denied) {
+      handOver.close();
+      Exits.shut(stream);
+      throw denied;
     }
   }
 

@@ -13,6 +13,7 @@ import org.apache.logging.log4j.core.Appender;
 import org.apache.logging.log4j.core.Logger;
 import org.apache.logging.log4j.core.appender.AbstractOutputStreamAppender;
 import org.apache.logging.log4j.core.config.LoggerConfig;
+import org.apache.logging.log4j.core.net.AbstractSocketManager;
 import org.apache.logging.log4j.message.Message;
 import org.apache.logging.log4j.message.SimpleMessage;
 import org.apache.logging.log4j.spi.AbstractLogger;
@@ -48,7 +49,7 @@ final class Log4jEvents {
     }
     Map<String, String> context = ThreadContext.getContext();
     List<String> stack = List.copyOf(ThreadContext.getImmutableStack().asList());
-    Zone holder = Logs.holder(Iterables.concat(context.values(), stack));
+    Zone holder = Logs.holder(Iterables.concat(context.keySet(), context.values(), stack));
     Throwable shown = zone != null ? failure : Withheld.outsideZones(failure);
     Runnable whole = () -> logger.logMessage(caller, level, marker, message, shown);
     if (holder == null) {
@@ -105,6 +106,8 @@ final class Log4jEvents {
   }
 
   private static boolean isDirect(Appender appender) {
-    return appender instanceof AbstractOutputStreamAppender<?> stream && stream.getImmediateFlush();
+    return appender instanceof AbstractOutputStreamAppender<?> stream
+        && stream.getImmediateFlush()
+        && !(stream.getManager() instanceof AbstractSocketManager);
   }
 }

@@ -5,12 +5,15 @@ import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 @AutoService(Weaving.class)
 public final class LogWeaving implements Weaving {
+  private static final String LOG4J_CONTEXT = "org.apache.logging.log4j.ThreadContext";
+
   @Override
   public void declare(Weaver weaver) {
     for (String base : List.of("AppenderBase", "UnsynchronizedAppenderBase")) {
@@ -33,17 +38,20 @@ public final class LogWeaving implements Weaving {
     weaver.advise("java.util.logging.Logger", named("log").and(takesArguments(1)), Jul.class);
     weaver.advise("java.lang.Thread", named("setName"), Rename.class);
     weaver.advise("java.lang.Thread", named("start"), Start.class);
-    for (String context : List.of("org.slf4j.MDC", "org.apache.logging.log4j.ThreadContext")) {
+    for (String context :
+        List.of("org.slf4j.MDC", "ch.qos.logback.classic.util.LogbackMDCAdapter", LOG4J_CONTEXT)) {
       weaver.advise(context, namedOneOf("put", "putIfNull", "pushByKey"), Put.class);
       weaver.advise(context, namedOneOf("setContextMap", "putAll"), PutAll.class);
       weaver.advise(context, namedOneOf("get", "pop", "peek", "popByKey"), Get.class);
       weaver.advise(
           context,
-          namedOneOf("getCopyOfContextMap", "getContext", "getImmutableContext"),
+          namedOneOf("getCopyOfContextMap", "getContext", "getImmutableContext", "getPropertyMap"),
           GetAll.class);
     }
-    weaver.advise(
-        "org.apache.logging.log4j.ThreadContext", named("push").and(takesArguments(1)), Push.class);
+    String stack = "org.apache.logging.log4j.spi.DefaultThreadContextStack";
+    weaver.advise(stack, namedOneOf("push", "add").and(takesArguments(String.class)), Push.class);
+    weaver.advise(stack, named("addAll"), PushAll.class);
+    weaver.advise(LOG4J_CONTEXT, namedOneOf("cloneStack", "getImmutableStack"), GetStack.class);
   }
 
   static final class Logback {
@@ -87,9 +95,38 @@ public final class LogWeaving implements Weaving {
 
   static final class Put {
     @Advice.OnMethodEnter(inline = false)
-    @Advice.AssignReturned.ToArguments(@Advice.AssignReturned.ToArguments.ToArgument(1))
-    static @Nullable String enter(@Advice.Argument(1) @Nullable String value) {
-      return Marks.copy(value);
+    @Advice.AssignReturned.ToArguments({
+      @Advice.AssignReturned.ToArguments.ToArgument(value = 0, index = 0),
+      @Advice.AssignReturned.ToArguments.ToArgument(value = 1, index = 1)
+    })
+    static @Nullable String[] enter(
+        @Advice.Argument(0) @Nullable String key, @Advice.Argument(1) @Nullable String value) {
+      return new String[] {keyFor(key, value), Marks.copy(value)};
+    }
+
+    /** A map keeps its first key for later values, so a key has a label only for want of one. */
+    static @Nullable String keyFor(@Nullable String key, @Nullable String value) {
+      return value == null ? Marks.copy(key) : key;
+    }
+  }
+
+  static final class PushAll {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@Advice.AssignReturned.ToArguments.ToArgument(0))
+    static Collection<String> enter(@Advice.Argument(0) Collection<String> values) {
+      return values.stream().map(Marks::copy).toList();
+    }
+  }
+
+  static final class GetStack {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Return Collection<String> values) {
+      for (String value : values) {
+        Marks.Mark mark = Marks.of(value);
+        if (mark != null && Pass.current() == null && !Literals.isReadByALogger()) {
+          Custody.gainOrKeep(mark.label(), Marks.ORIGIN);
+        }
+      }
     }
   }
 
@@ -110,7 +147,7 @@ public final class LogWeaving implements Weaving {
         return values;
       }
       Map<String, String> marked = new HashMap<>();
-      values.forEach((key, value) -> marked.put(key, Marks.copy(value)));
+      values.forEach((key, value) -> marked.put(Put.keyFor(key, value), Marks.copy(value)));
       return marked;
     }
   }
@@ -121,12 +158,13 @@ public final class LogWeaving implements Weaving {
     @Advice.AssignReturned.ToReturned
     static @Nullable Map<String, String> exit(@Advice.Return @Nullable Map<String, String> values) {
       if (values == null
-          || values.values().stream().allMatch(value -> Marks.of(value) == null)
+          || Stream.concat(values.keySet().stream(), values.values().stream())
+              .allMatch(text -> Marks.of(text) == null)
           || Literals.isReadByALogger()) {
         return values;
       }
       Map<String, String> read = new HashMap<>();
-      values.forEach((key, value) -> read.put(key, Get.exit(value)));
+      values.forEach((key, value) -> read.put(Get.exit(key), Get.exit(value)));
       return read;
     }
   }

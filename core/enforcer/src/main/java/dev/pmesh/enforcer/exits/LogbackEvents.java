@@ -8,6 +8,7 @@ import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxy;
 import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.OutputStreamAppender;
+import com.google.common.collect.Iterables;
 import dev.pmesh.enforcer.Zone;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -34,7 +35,7 @@ public final class LogbackEvents {
     if (zone != null) {
       render(event);
     }
-    Zone holder = Logs.holder(event.getMDCPropertyMap().values());
+    Zone holder = holder(event);
     Throwable failure = failure(event);
     Throwable shown = zone != null ? failure : Withheld.outsideZones(failure);
     if (holder == null && shown == failure) {
@@ -72,7 +73,12 @@ public final class LogbackEvents {
   /** The zone to check an event against: this one, with what other requests left in the MDC. */
   public static Zone sender(ILoggingEvent event, Zone zone) {
     render(event);
-    return requireNonNullElse(Logs.holder(event.getMDCPropertyMap().values()), zone);
+    return requireNonNullElse(holder(event), zone);
+  }
+
+  private static @Nullable Zone holder(ILoggingEvent event) {
+    Map<String, String> context = event.getMDCPropertyMap();
+    return Logs.holder(Iterables.concat(context.keySet(), context.values()));
   }
 
   /** Runs the values' {@code toString} before the check, since that may read labelled data. */

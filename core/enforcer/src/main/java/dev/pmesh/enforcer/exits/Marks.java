@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * a logger's context map.
  */
 final class Marks {
+  static final String ORIGIN = "a value that another zone left";
   private static final Map<Object, Mark> ALL = new MapMaker().weakKeys().makeMap();
 
   /** What a zone held when it made a value. */
@@ -62,7 +63,7 @@ final class Marks {
     }
     Zone reader = Zone.find().orElse(null);
     if (reader != null) {
-      reader.join(mark.label(), "a value that another zone left");
+      reader.join(mark.label(), ORIGIN);
     }
     return reader != null || Custody.covers(mark.label());
   }

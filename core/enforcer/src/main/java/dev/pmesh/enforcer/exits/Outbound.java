@@ -99,7 +99,7 @@ final class Outbound extends PerVersion<Optional<String>, RuntimeException> impl
 
   private @Nullable HandOver begin(Closeable socket, boolean blocking) {
     Zone own = blocking ? Exits.zone() : null;
-    Zone sender = own != null ? Backlog.writer(this, own) : wholeProcess();
+    Zone sender = own != null ? Backlog.writer(this, withEvent(own)) : wholeProcess();
     if (sender == null || (!mustBeListed && Exits.isPublic(sender.label()))) {
       return null;
     }
@@ -120,6 +120,15 @@ final class Outbound extends PerVersion<Optional<String>, RuntimeException> impl
               + ifUnsure);
     }
     return Exits.begin(sender, sink, socket);
+  }
+
+  /** A logger's event may hold more than its zone, and has been checked only for the log. */
+  private static Zone withEvent(Zone own) {
+    Pass pass = Pass.current();
+    HandOver event = pass == null ? null : pass.handOver();
+    return event == null || !event.sink().startsWith("log:") || own.label().covers(event.label())
+        ? own
+        : own.gate().open(own.label().join(event.label()), "a logger's event", own.id());
   }
 
   /** A zone with all that the process has held, or null if no enforcer guards it. */

@@ -47,10 +47,7 @@ public final class Callers {
         frames ->
             frames
                 .takeWhile(frame -> !Author.isIn(frame.getDeclaringClass(), LAUNCHED))
-                .anyMatch(
-                    frame ->
-                        author(frame) == Author.APPLICATION
-                            && !Author.runsOneJob(frame.getDeclaringClass())));
+                .anyMatch(Callers::isOfTheApplicationItself));
   }
 
   /** The first caller that is not another form of the advised method. */
@@ -73,6 +70,20 @@ public final class Callers {
   /** Whether the application called the classes with such names, and no other library did. */
   static boolean isApplicationBehind(Predicate<String> isCalled) {
     return isApplicationPast(frame -> isCalled.test(frame.getClassName()));
+  }
+
+  /** As {@link #isApplicationBehind}, where a library that runs one job for it is not enough. */
+  static boolean isApplicationItselfBehind(Predicate<String> isCalled) {
+    return walk(
+        frames ->
+            frames
+                .dropWhile(frame -> isGoBetween(frame) || isCalled.test(frame.getClassName()))
+                .limit(1)
+                .anyMatch(Callers::isOfTheApplicationItself));
+  }
+
+  static boolean isOfTheApplicationItself(StackFrame frame) {
+    return author(frame) == Author.APPLICATION && !Author.runsOneJob(frame.getDeclaringClass());
   }
 
   /** Whether the application called the object, maybe through the JDK, and no other library did. */

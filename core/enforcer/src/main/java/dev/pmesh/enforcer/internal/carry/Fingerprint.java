@@ -65,6 +65,30 @@ final class Fingerprint {
           "com.google.common.util.concurrent.AbstractFutureState", "valueField",
           "com.google.common.util.concurrent.ImmediateFuture", "value");
 
+  /**
+   * An entity's parts that are loaded at first use, and the fields in which they then keep what was
+   * loaded. Their methods would load it.
+   */
+  private static final Pattern LAZY_PARTS =
+      Pattern.compile(
+          "org\\.hibernate\\.(collection\\..*Persistent\\w+|proxy\\.AbstractLazyInitializer)"
+              + "|org\\.eclipse\\.persistence\\.(internal\\.)?indirection\\..*");
+
+  private static final Set<String> LOADED =
+      Set.of(
+          "array",
+          "bag",
+          "collection",
+          "delegate",
+          "list",
+          "map",
+          "set",
+          "target",
+          "value",
+          "valueHolder",
+          "values",
+          "operationQueue");
+
   private enum Kind {
     SCALAR,
     TEXT,
@@ -76,6 +100,7 @@ final class Fingerprint {
     MAP,
     BOX,
     FUTURE,
+    LAZY,
     BEAN,
     OPAQUE
   }
@@ -89,6 +114,9 @@ final class Fingerprint {
           Kind kind = kindOf(type);
           if (kind == Kind.FUTURE) {
             return new Shape(kind, outcomeFields(type), true);
+          }
+          if (kind == Kind.LAZY) {
+            return new Shape(kind, lazyFields(type), true);
           }
           if (kind != Kind.BEAN) {
             return new Shape(kind, List.of(), kind != Kind.SCALAR && kind != Kind.OPAQUE);
@@ -176,6 +204,7 @@ final class Fingerprint {
           add(item);
         }
       }
+      case LAZY -> shape.fields.forEach(field -> add(Profile.read(field, value)));
       case FUTURE -> addOutcome(outcome(value));
       case COLLECTION -> addAll((Collection<?>) value);
       case MAP -> addAll((Map<?, ?>) value);
@@ -307,6 +336,14 @@ final class Fingerprint {
         .toList();
   }
 
+  private static List<Field> lazyFields(Class<?> type) {
+    return Members.instanceFields(type).stream()
+        .filter(field -> LOADED.contains(field.getName()))
+        .filter(field -> LAZY_PARTS.matcher(field.getDeclaringClass().getName()).matches())
+        .filter(Field::trySetAccessible)
+        .toList();
+  }
+
   private static Kind kindOf(Class<?> type) {
     if (isScalar(type)) {
       return Kind.SCALAR;
@@ -321,6 +358,10 @@ final class Fingerprint {
       return switch (Author.of(type)) {
         case APPLICATION -> Kind.BEAN;
         case LIBRARY -> {
+          if (type.getName().matches("org\\.(hibernate|eclipse)\\..*")
+              && !lazyFields(type).isEmpty()) {
+            yield Kind.LAZY;
+          }
           if (type.getName().endsWith("Builder")) {
             yield Kind.BEAN;
           }

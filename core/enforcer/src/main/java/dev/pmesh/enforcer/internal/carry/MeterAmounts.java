@@ -43,27 +43,25 @@ public final class MeterAmounts implements Weaving {
         OF_MICROMETER,
         namedOneOf(WRITES.toArray(String[]::new)).and(takesArguments(double.class)),
         Add.class);
-    weaver.advise(OF_MICROMETER, namedOneOf(READS.toArray(String[]::new)), Meters.Scrape.class);
+    weaver.advise(OF_MICROMETER, namedOneOf(READS.toArray(String[]::new)), Read.class);
 
     var writes = namedOneOf("inc", "dec", "mark", "update", "set", "observe");
     for (String meter : List.of("Counter", "Meter", "Histogram")) {
       weaver.advise(DROPWIZARD + meter, writes.and(takesArguments(1)), Add.class);
-      weaver.advise(DROPWIZARD + meter, named("getCount"), Meters.Scrape.class);
+      weaver.advise(DROPWIZARD + meter, named("getCount"), Read.class);
     }
-    weaver.advise(DROPWIZARD + "Histogram", named("getSnapshot"), Meters.Scrape.class);
+    weaver.advise(DROPWIZARD + "Histogram", named("getSnapshot"), Read.class);
     for (String meter : List.of("Counter", "Gauge", "Summary", "Histogram")) {
       String child = PROMETHEUS + "client." + meter + "$Child";
       weaver.advise(child, writes.and(takesArguments(1)), Add.class);
-      weaver.advise(child, named("get"), Meters.Scrape.class);
+      weaver.advise(child, named("get"), Read.class);
       String point = PROMETHEUS + "metrics.core.metrics." + meter + "$DataPoint";
       weaver.adviseIfPresent(
           point,
           nameMatches("(inc|set|observe)(WithExemplar)?").and(not(takesNoArguments())),
           Add.class);
       weaver.adviseIfPresent(
-          point,
-          namedOneOf("get", "getLongValue", "getCount", "getSum", "collect"),
-          Meters.Scrape.class);
+          point, namedOneOf("get", "getLongValue", "getCount", "getSum", "collect"), Read.class);
     }
   }
 
@@ -76,6 +74,28 @@ public final class MeterAmounts implements Weaving {
         && !type.contains(".binder.");
   }
 
+  static final class Read {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object meter) {
+      Label label = Mark.lacking(meter);
+      if (label != null && !Scrapes.leaveOut(label, MeterAmounts::isReadByACollector)) {
+        Meters.Scrape.exit(meter);
+      }
+    }
+  }
+
+  /** A gauge's function may read a meter too, and could do anything with the number. */
+  private static boolean isReadByACollector() {
+    return Callers.walk(
+        frames ->
+            frames
+                .takeWhile(frame -> !frame.getClassName().equals(Scrapes.REGISTRY))
+                .noneMatch(
+                    frame ->
+                        Callers.author(frame) == Author.APPLICATION
+                            && !Callers.isGoBetween(frame)));
+  }
+
   static final class Add {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This Object meter, @Advice.AllArguments Object[] arguments) {
@@ -85,7 +105,7 @@ public final class MeterAmounts implements Weaving {
       Label held = Custody.ofResults();
       Mark known = Mark.find(meter);
       if (!(known == null ? Label.PUBLIC : known.settle()).covers(held)
-          && Callers.isApplicationBehind(MeterAmounts::passesAmountsOn)) {
+          && Callers.isApplicationItselfBehind(MeterAmounts::passesAmountsOn)) {
         Mark.give(meter);
       }
     }

@@ -97,7 +97,7 @@ public final class Meters implements Weaving {
       }
       Label held = Custody.ofResults();
       return Label.PUBLIC.covers(held)
-              || !Callers.isApplicationBehind(Register::passesTagsOn)
+              || !Callers.isApplicationItselfBehind(Register::passesTagsOn)
               || Literals.areOfCallers(words(id))
           ? Label.PUBLIC
           : held;

@@ -9,8 +9,10 @@ import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Custody.Tenure;
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
+import dev.pmesh.policy.Label;
 import java.lang.StackWalker.StackFrame;
 import java.util.Iterator;
 import java.util.List;
@@ -66,6 +68,8 @@ public final class Threads implements Weaving {
   public void declare(Weaver weaver) {
     weaver.advise("java.lang.Thread", named("start"), Start.class);
     weaver.advise("java.lang.VirtualThread", named("start").and(takesArguments(1)), Start.class);
+    weaver.advise("java.lang.Runtime", named("addShutdownHook"), AddHook.class);
+    weaver.advise("java.lang.ref.Cleaner", named("register"), AddCleaner.class);
     for (String queue : Queues.BLOCKING) {
       weaver.advise(
           "java.util.concurrent." + queue,
@@ -148,6 +152,43 @@ public final class Threads implements Weaving {
         }
       }
       return null;
+    }
+  }
+
+  /** The JDK starts the thread long after the request, so it gets only the label. */
+  static final class AddHook {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Argument(0) @Nullable Thread hook) {
+      // The JDK's logging adds a hook as it starts, and the first look for a zone needs that.
+      if (hook != null && Callers.direct().filter(Callers::isOfTheApplicationItself).isPresent()) {
+        Custody custody = Custody.of(Custody.ofResults());
+        if (custody != Custody.NONE) {
+          custody.bequeath(hook, Tenure.TASK);
+        }
+      }
+    }
+  }
+
+  static final class AddCleaner {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@Advice.AssignReturned.ToArguments.ToArgument(1))
+    static @Nullable Runnable enter(@Advice.Argument(1) @Nullable Runnable action) {
+      // The JDK registers an action to link each lambda, so this path must have none.
+      if (action == null
+          || action.getClass().getClassLoader() == null
+          || Author.of(action.getClass()) != Author.APPLICATION) {
+        return action;
+      }
+      Label label = Custody.ofResults();
+      return Label.PUBLIC.covers(label)
+          ? action
+          : () -> {
+            // The application may run it early, in a zone of its own.
+            try (Scope own = CacheAccess.scopeForLoader()) {
+              Custody.gain(label, "a cleaning action");
+              action.run();
+            }
+          };
     }
   }
 

@@ -1,0 +1,156 @@
+package dev.pmesh.exits;
+
+import static dev.pmesh.exits.GuardedProcess.FAITH;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.net.InetAddresses;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.exits.GuardedProcess.Step;
+import dev.pmesh.policy.Label;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.logging.FileHandler;
+import java.util.logging.Level;
+import org.apache.logging.log4j.Logger;
+import org.apache.logging.log4j.ThreadContext;
+import org.apache.logging.log4j.core.LoggerContext;
+import org.apache.logging.log4j.core.config.builder.api.ConfigurationBuilderFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.MDC;
+
+/** What joins a logger's event besides its message. */
+@Timeout(60)
+class LogContextsTest {
+  @TempDir Path dir;
+
+  @AfterEach
+  void clear() {
+    ThreadContext.clearAll();
+    MDC.clear();
+  }
+
+  /** Takes the appender's attributes as names and values. */
+  private static LoggerContext log4j(String appender, Object... attributes) {
+    var settings = ConfigurationBuilderFactory.newConfigurationBuilder();
+    var out = settings.newAppender("out", appender);
+    for (int i = 0; i < attributes.length; i += 2) {
+      out.addAttribute((String) attributes[i], attributes[i + 1]);
+    }
+    out.add(settings.newLayout("PatternLayout").addAttribute("pattern", "%x %X %m%n"));
+    settings.add(out).add(settings.newRootLogger("INFO").add(settings.newAppenderRef("out")));
+    LoggerContext context = new LoggerContext(appender);
+    context.start(settings.setShutdownHook("disable").build());
+    return context;
+  }
+
+  private String afterLeftovers(String purpose) throws Exception {
+    Path file = dir.resolve(purpose);
+    try (GuardedProcess app = new GuardedProcess("log:app", purpose);
+        LoggerContext context = log4j("File", "fileName", file.toString())) {
+      Logger log = context.getLogger("app");
+      for (Step leave :
+          List.<Step>of(
+              () -> ThreadContext.push("pushed {}", FAITH),
+              () -> ThreadContext.setStack(List.of("set " + FAITH)),
+              () -> ThreadContext.put("key " + FAITH, null))) {
+        app.withFaith(leave);
+        app.inPublic(
+            () -> {
+              log.info("next request");
+              assertThat(Zone.current().label()).isEqualTo(Label.PUBLIC);
+            });
+        ThreadContext.clearAll();
+      }
+    }
+    return GuardedProcess.contentOf(file);
+  }
+
+  @Test
+  void whatARequestLeavesInLog4jsContext() throws Exception {
+    assertThat(afterLeftovers("ads")).contains("next request").doesNotContain(FAITH);
+    assertThat(afterLeftovers("matchmaking"))
+        .contains("pushed " + FAITH, "set " + FAITH, "key " + FAITH);
+  }
+
+  @Test
+  void eachWayToReadAContextRaisesTheReader() throws Exception {
+    try (GuardedProcess app = new GuardedProcess()) {
+      app.withFaith(() -> ThreadContext.push(FAITH));
+      app.withFaith(() -> MDC.getMDCAdapter().put("faith", FAITH));
+      for (Step read :
+          List.<Step>of(
+              ThreadContext::cloneStack,
+              ThreadContext::getImmutableStack,
+              () -> MDC.getMDCAdapter().get("faith"),
+              () -> MDC.getMDCAdapter().getCopyOfContextMap())) {
+        app.inPublic(
+            () -> {
+              read.run();
+              assertThat(Zone.current().label()).isNotEqualTo(Label.PUBLIC);
+            });
+      }
+    }
+  }
+
+  @Test
+  void anAppenderThatSendsGetsOnlyPublicEventsWhole() throws Exception {
+    try (ServerSocket ads = new ServerSocket(0, 2, InetAddresses.forString("127.0.0.1"));
+        GuardedProcess app =
+            new GuardedProcess("log:app", "matchmaking", "net:127.0.0.1:*", "ads")) {
+      try (LoggerContext context =
+          log4j("Socket", "host", "127.0.0.1", "port", ads.getLocalPort())) {
+        Logger log = context.getLogger("app");
+        app.inPublic(() -> log.info("page {}", "home"));
+        app.withFaith(() -> ThreadContext.put("faith", FAITH));
+        app.inPublic(() -> log.info("next request"));
+      }
+      try (Socket sent = ads.accept()) {
+        assertThat(new String(sent.getInputStream().readAllBytes(), UTF_8))
+            .contains("page home", "next request")
+            .doesNotContain(FAITH);
+      }
+    }
+  }
+
+  @Test
+  void aParameterThatReadsDataAsItIsFormatted() throws Exception {
+    for (String purpose : List.of("ads", "matchmaking")) {
+      Path file = dir.resolve(purpose);
+      FileHandler handler = new FileHandler(file.toString());
+      handler.setFormatter(new java.util.logging.SimpleFormatter());
+      var log = java.util.logging.Logger.getAnonymousLogger();
+      log.setUseParentHandlers(false);
+      log.addHandler(handler);
+      try (GuardedProcess app = new GuardedProcess("log:app", purpose)) {
+        Cache<String, String> faiths = CacheBuilder.newBuilder().build();
+        app.withFaith(() -> faiths.put("ann", FAITH));
+        Object member =
+            new Object() {
+              @Override
+              public String toString() {
+                return "Ann, " + faiths.getIfPresent("ann");
+              }
+            };
+        try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK);
+            Scope request = app.enforcer.enter("nearby")) {
+          log.log(Level.INFO, "viewed {0}", member);
+        }
+      } finally {
+        handler.close();
+      }
+      String written = GuardedProcess.contentOf(file);
+      assertThat(written).contains("viewed");
+      assertThat(written.contains(FAITH)).isEqualTo(purpose.equals("matchmaking"));
+    }
+  }
+}
