@@ -12,7 +12,20 @@ It was a limit in the manual.
 
 **Cost.** Each read of a mutable value takes time in proportion to its size. That was not measured.
 
-**Open.** A change below the third level of a large value, inside a future or a library's object with no hash code, and one made after the reader took the value, by code in no zone, or in a copy.
-To look inside any library's object would reach connection pools and counters, which change all the time. The others are writes to a field that no read of the cache follows: [K55](K11.md).
+## Futures, libraries' objects and depth
 
-**Test.** `LargeAndMemoizedValuesTest`. The open part is `OpenBugsTest.aChangeInsideAFutureInACache`.
+**Fix.** The look has no bound now. What broke the first try was the labelled queue, which raised whoever walked it. Concurrent queues have a label of their own, and are no longer opened.
+A future is opened by its field, since `get` would raise the looker. A library's object with no hash code is opened unless it is machinery: closeable, or with a volatile field or a concurrent part.
+
+To get its value is no change of a future's. Otherwise a request that waits for a public entry and then reads a faith would label the entry. So the first look at the value is taken just before
+the future completes. If that is missed in a race, the completion counts as a change, which only labels too much.
+
+**Cost.** A value that refers to a service is looked through as far as the application's own objects go. A library's object that fills a field at first use counts as changed. Neither was timed.
+
+**Test.** `LargeAndMemoizedValuesTest`.
+
+## Given up
+
+A change after the reader has taken the value. The reader then has a plain reference, and calls nothing that the agent could advise: this is [K55](K11.md). The only moment left is each of its sends,
+which would have to look through every value that the request ever took. A change by code in no zone has no label to give. A change inside machinery cannot be told from that machinery's own work.
+The test is `OpenBugsTest.aChangeAfterTheReaderHasTakenTheValue`.

@@ -1,10 +1,21 @@
-# K16: a future that a library's thread completes in no zone has no label
+# K16: a future that a library's thread completes in no zone had no label
 
-It was a limit in the manual. **It is open.** A library's task on a pool now [raises its request](task-that-lost-zone-leaks.md); a thread that the library starts does not.
+It was a limit in the manual. A library's task on a pool [raises its request](task-that-lost-zone-leaks.md).
 
-**Tried.** A future that the application completes with no zone and no label got all that the process has held. That closes the leak, and no test of the test kit objects.
-It was not kept: after one faith, each public request that waits for a callback client would gain religion, with no way to say otherwise.
+**What failed.** A future that the application completes with no zone and no label got all that the process has held. That closes the leak,
+but after one faith each public request that waits for a callback client would gain religion, with no way to say otherwise.
 
-**Left to try.** The label of the zone that made the future. That needs advice on each future's constructor, and misses one that was made outside the request, as in the test.
+**Fix.** A future remembers the request that made it. If the application completes it in no zone, it gets that request's label as it is then, since the request may read after it makes the future.
+A thread that a library starts for a request's call gets the label and no zone, as a library's task on a pool does.
 
-**Test.** `OpenBugsTest.aFutureThatAThreadInNoZoneCompletes`, expected to fail.
+**Not taken.** The maker's label also when a library completes the future. A client that connects in its first request keeps such a future for all later ones.
+
+**Cost.** Each future that a request makes has a mark from the start, and keeps its zone alive. A client whose `connect` starts a thread inside a labelled request has that label on the thread for good. Nothing was timed.
+
+**Test.** `LibraryCallbacksTest`.
+
+## Given up
+
+A callback on a thread that was there before the request, with a future that no request made. The data gets there in a captured variable or a library's field, so this is [K55](K11.md).
+The agent sees one call, `complete(value)`, from code with no zone, the same for a faith and for the weather. The only label that is safe for it is the one that failed above.
+The test is `OpenBugsTest.aFutureThatIsMadeAndCompletedInNoZone`.

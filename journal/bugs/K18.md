@@ -10,7 +10,23 @@ Logs are left out, as their rollover reads them and writes an archive. So are ar
 **Cost.** Once any file has a label, each read of a file is a look-up, and each first use resolves its path. A file that is emptied keeps its label.
 Tests that read a secret file and then went on as public code now read it in a task of its own.
 
-**Open.** A file that another process wrote, or this one before a restart. That needs a label stored with the file, which is a new format, and a child process would not write it. It was not tried.
-Which literal is logged is a choice that the agent cannot see; the only cure is to log nothing from a zone with a label.
+## After a restart, and in another service
 
-**Test.** `ReadBackTest`. The open part is `OpenBugsTest.whatAnotherProcessWroteToAFile`.
+**Fix.** `StoredLabel` puts the label in the file's extended attributes before the bytes are written, and each read asks for it afterwards, by descriptor. A sink's name is stored too, or its file could not be
+rolled after a restart. `Contents` is now only for files that take no attributes, and for a copy while it is being made.
+
+One attribute would need a lock between writers. So each label is an attribute of its own, and a reader joins them.
+
+**Not taken.** The JDK's view of attributes. It opens the file again, and closing any descriptor of a file drops the process's locks on it.
+
+**Cost.** One more system call for each read of any file but a jar or class, and about five if it has a label. Moving or linking a folder looks at each file in it. JNA is loaded at `connect`. None of this was timed.
+A file that is emptied now keeps its label past a restart too. Another process that reads a copy while `Files.copy` is making it sees no label yet.
+
+**Test.** `ReadBackTest`, from `whatAnotherServiceOrAnEarlierRunWrote` on. Its file system has attributes, so the labels in memory are now tested only through copies.
+
+## Given up
+
+A program with no enforcer stores no label, and nothing of ours sees which files it writes. One whose output is [redirected](child-redirect-skips-label.md) is the exception.
+The test is `OpenBugsTest.whatAnotherProcessWroteToAFile`.
+
+Which literal is logged. `log.info(believer ? "a" : "b")` and `log.info("a")` make the same call. The only cure is to log nothing from a zone with a label, not even that a line was withheld, and blocks must be visible.

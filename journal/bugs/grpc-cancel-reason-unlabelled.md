@@ -15,3 +15,8 @@ The fact that a call was cancelled still reaches the server unchecked: a cancell
 
 **Test.** `CancellationTest`. Three of its four cases failed without the fix; the fourth shows that the server gets no text. Its first form waited for results in no zone,
 so the test's thread kept the label and the next call was rightly blocked.
+
+## A bare cancellation
+
+It stays unchecked, and no fix is possible. A caller that holds a faith can also let the deadline pass, stop reading or exit, and the server sees each of those. To hold the cancellation back would only delay the same bit,
+and keep the server working. It is the channel of timing, which the promises leave out.

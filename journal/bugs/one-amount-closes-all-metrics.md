@@ -11,3 +11,13 @@
 **Cost.** A whole Prometheus scrape does read the amount, so it is still blocked for such a caller. That is an upgrade step in the changelog.
 
 **Test.** `MetersTest.anAmountKeepsItsLabel`, where the listing used to be expected to raise, and `anAmountKeepsItsLabelInPrometheussCurrentClient`. That failed without the fix. The finder's script was not run again.
+
+## The whole scrape
+
+**Fix.** `MeshFilter` tells the zone who gets the reply. A scrape leaves out the meters whose amounts that caller may not have, and in no zone all labelled amounts. A gauge's function that reads such a meter still raises the scrape.
+
+**Not taken.** Leaving out every labelled amount. Nearly all requests have some label, so a scraper that may have it would lose those meters.
+
+**Cost.** The meter is missing from the scrape with no error, as it is for a publisher, and so are the others of its name.
+
+**Test.** `MetersTest.aScrapeLeavesOutTheAmountsThatItsCallerMayNotHave`. `anAmountKeepsItsLabel` expected a refusal in no zone, and now expects the scrape without those meters.

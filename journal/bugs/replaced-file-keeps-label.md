@@ -8,7 +8,6 @@
 
 **Fix.** A copy has `Contents` of its own.
 
-**Open.** The move. Dropping the name's label afterwards would take it from a stream that is open on the old file and has not read yet, as that finds its label by name.
-A needless block would become a leak. That is by reading; it was not tried. A cure needs each stream to be tied to its file when it opens.
+**The move** was mended by storing the label [with the file](K18.md). A stream on the old file finds the old label by its descriptor. Where a file takes no attributes, the name still keeps the label.
 
-**Test.** `ReadBackTest.aCopyDoesNotRaiseItsOriginal`. The open part is `aPublicFileThatIsMovedOverOneWithALabel`.
+**Test.** `ReadBackTest.aCopyDoesNotRaiseItsOriginal` and `aPublicFileThatIsMovedOverOneWithALabel`.
