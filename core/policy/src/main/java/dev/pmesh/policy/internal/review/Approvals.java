@@ -10,6 +10,7 @@ import dev.pmesh.policy.Verdict;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import java.util.stream.Collectors;
  */
 public final class Approvals {
   private static final int MAX_REASONS = 200;
+  private static final int MAX_NAMES = 20;
 
   private final Policy before;
   private final Policy after;
@@ -64,6 +66,7 @@ public final class Approvals {
     approvals.was.never().rules().forEach(approvals::never);
     approvals.is.declassifiers().forEach(approvals::declassifier);
     approvals.destinations();
+    approvals.firstSources();
     approvals.is.pureFunctions().names().forEach(approvals::pureFunction);
     approvals.is.optOuts().names().forEach(approvals::optOut);
     Map<String, List<String>> required = new TreeMap<>();
@@ -147,6 +150,46 @@ public final class Approvals {
     if (was.optOuts().find(category).isEmpty()) {
       askOwnersOf(List.of(category), "readers may notice which rows gain " + category);
     }
+  }
+
+  /**
+   * What a store or peer holds with no label can be read once it has both an entry and a source.
+   * Nobody knows whose data that is, so the source is a claim about each category that it lacks.
+   */
+  private void firstSources() {
+    if (was.sources().saysTheSameAs(is.sources())
+        && was.destinations().saysTheSameAs(is.destinations())) {
+      return;
+    }
+    Map<Rule.Source, List<String>> opened = new LinkedHashMap<>();
+    is.sources()
+        .forEach(
+            (name, source) -> {
+              if (!opens(before, name) && opens(after, name)) {
+                opened.computeIfAbsent(source, first -> new ArrayList<>()).add(name);
+              }
+            });
+    if (opened.isEmpty()) {
+      return;
+    }
+    List<String> restricted = was.categories().names().stream().filter(this::isRestricted).toList();
+    opened.forEach(
+        (source, names) -> {
+          int more = names.size() - MAX_NAMES;
+          askOwnersOf(
+              restricted.stream().filter(name -> !source.categories().contains(name)).toList(),
+              "unlabelled data in %s%s may now be read as %s"
+                  .formatted(
+                      String.join(", ", names.subList(0, Math.min(names.size(), MAX_NAMES))),
+                      more > 0 ? " and " + more + " more" : "",
+                      after.describe(after.source(names.get(0)).orElseThrow())));
+        });
+  }
+
+  private static boolean opens(Policy policy, String name) {
+    return policy.rules().sources().find(name).isPresent()
+        && policy.rules().entryFor(name).isPresent()
+        && Growth.tableOf(policy, name).isEmpty();
   }
 
   private void destinations() {

@@ -120,7 +120,32 @@ class ReviewTest {
         .containsExactly(
             new Diff.Flows(
                 List.of("unlabelled data in old", "source page"), List.of("mailer", "old")));
-    ExpectedFailure.of("K51", () -> assertThat(diff.approvals()).isNotEmpty());
+    assertThat(diff.approvals())
+        .isEqualTo(Map.of("privacy", List.of("unlabelled data in old may now be read as public")));
+  }
+
+  @Test
+  void aFirstSourceAsksNobodyForWhatItKeepsOrWhereNothingIsStored() {
+    Policy before = Policy.EMPTY.next(MAILER);
+    for (String source : List.of("old: [email]", "old.added: []", "page: []")) {
+      assertThat(Approvals.required(before, before.next(MAILER + "  " + source))).isEmpty();
+    }
+  }
+
+  @Test
+  void givingTheSourceBeforeTheEntryDoesNotGetRoundTheOwners() {
+    String sourced = MAILER.replace("[product, ads]}", "[product]}") + "  legacy: []\n";
+    Policy before = Policy.EMPTY.next(sourced);
+    Policy after =
+        before.next(sourced.replace("  old:", "  legacy: {kind: table, purposes: [ads]}\n  old:"));
+    assertThat(Approvals.required(before, after)).containsOnlyKeys("privacy");
+  }
+
+  @Test
+  void aFirstSourceUnderANameThatItsTableHadBefore() {
+    Policy before = Policy.EMPTY.next(MAILER);
+    Policy after = before.next(MAILER + "  former_name_of_old: []\n");
+    ExpectedFailure.of("K51", () -> assertThat(Approvals.required(before, after)).isNotEmpty());
   }
 
   @Test
