@@ -1,19 +1,20 @@
-# K36, second-restore-renames-records (open for flows and searches)
+# K36, second-restore-renames-records (open for what release 0.1 wrote)
 
 **Found by** the developers. An independent tester (a model) showed it after a second restore of one backup.
 
-**How it showed.** Once the roots had given a category's id to another name, `audit export` and `why` showed old records under that name.
+**How it showed.** Once the roots had given a category's id to another name, `audit export`, `why` and `audit flows` showed old data under that name. A search for the old name found nothing.
 
-**Cause.** Stored labels carry a fingerprint of the names behind their ids. Audit records did not.
+**Cause.** Stored labels carry a fingerprint of the names behind their ids. Audit records and flow counts did not.
 
-**Fix.** An enforcer adds one to each record. Where it does not fit the policy, the ids show as numbers, and `why` says that the version was lost.
+**Fix.** An enforcer adds one to each record and count, and wardens add up counts by it. Where it does not fit the policy, the ids show as numbers, and `why` says that the version was lost.
+Such records and flows match every search by category, as those with ids that a restore set aside do: leaving them out would answer "none" where nobody knows. `policy diff` does not replay them.
 
-**Not taken.** Judging by the time of the first policy needs no new field. But it trusts clocks, misses a second restore, and hides names that are right.
+**Cost.** Five bytes for each distinct record or labelled flow in a batch. A record with one lost id shows all its ids as numbers. A search by category sends the policy's categories and purposes with each page.
 
-**Still open.** Flow counts are added up by label on the wardens, across enforcers and in the sums beside their files, so they need the fingerprint in each key.
-Searches by category match ids. Neither was attempted. Records of earlier releases have no fingerprint.
+**Test.** `ReportTest.idsThatNowHaveOtherNamesShowAsNumbers`, and `OpenBugsTest.aRecordOfAnEarlierControlPlaneShowsNoOtherCategory`. That had expected the old flows to be left out of a search
+for the new name. It now asks that both names find them, as numbers.
 
-**Cost.** Five bytes for each distinct record in a batch. A record with one lost id shows all its ids as numbers.
+## Given up
 
-**Test.** `ReportTest.idsThatNowHaveOtherNamesShowAsNumbers`, and `OpenBugsTest.aRecordOfAnEarlierControlPlaneShowsNoOtherCategory`. Its record was expected to fail
-before, and its flows still are.
+What release 0.1 wrote has only ids, and the names went with the roots. Judging by the time of the first policy would trust clocks, miss a second restore, and hide names that are right.
+`ReportTest.aRecordOfAReleaseThatKeptNoFingerprint` is expected to fail.

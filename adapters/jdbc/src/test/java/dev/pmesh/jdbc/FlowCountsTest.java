@@ -50,6 +50,16 @@ class FlowCountsTest extends OnDatabase {
   }
 
   @Test
+  void writeToATableWithPurposesCountsOnce() throws SQLException {
+    site.write("INSERT INTO ads_picks VALUES (1, 'a')");
+
+    assertThat(counted(Outcome.ALLOWED))
+        .filteredOn(flow -> flow.destination().equals("ads_picks"))
+        .extracting(FlowCount::count)
+        .containsExactly(1L);
+  }
+
+  @Test
   void joinIsCountedFromEachTableWithItsOwnLabel() throws SQLException {
     site.write("INSERT INTO notes (id, body) VALUES (1, 'plain')", "clicks");
     site.ask("app", "SELECT faith, body FROM members JOIN notes USING (id)");

@@ -220,15 +220,40 @@ public final class Gate {
   }
 
   /**
-   * As {@link #tryBegin(Label, Target, String)}, for a label that arises at the target, as when a
-   * write joins a stored row. This service never has such data, so only the target is checked. If
-   * the service may not hold it, the transfer holds up any new policy, and cannot be renewed.
+   * As {@link #tryBegin(Label, Target, String)}, for the commit of what was {@linkplain #send sent}
+   * and so is counted already.
+   */
+  @CheckReturnValue
+  public Transfer tryBeginAgain(Label label, Target target, String reference) {
+    return new Transfer(this, target)
+        .begin(
+            label,
+            policy ->
+                allows(policy, label, target)
+                    ? derived(label, target)
+                    : leave(policy, label, target, null, reference));
+  }
+
+  /**
+   * As {@link #tryBeginAgain}, for a label that arises at the target, as when a write joins a
+   * stored row. This service never has such data, so only the target is checked. If the service may
+   * not hold it, the transfer holds up any new policy, and cannot be renewed.
    */
   @CheckReturnValue
   public Transfer tryBeginAt(Label label, Target target, String reference) {
     return new Transfer(this, target)
         .begin(
-            label, policy -> judge(policy, label, target, self.name(), null, reference, denials));
+            label,
+            policy ->
+                target.allows(policy, label)
+                    ? derived(label, target)
+                    : judge(policy, label, target, self.name(), null, reference, denials));
+  }
+
+  /** Allows a whole label, and counts it as no transfer of its own. */
+  private @Nullable Denial derived(Label label, Target target) {
+    flows.count(self.name(), target, label, Outcome.DERIVED);
+    return null;
   }
 
   /** Blocks data whose label is missing or damaged. */

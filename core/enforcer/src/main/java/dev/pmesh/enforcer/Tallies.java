@@ -79,7 +79,7 @@ final class Tallies {
     List<FlowCount> counts = new ArrayList<>();
     Set<String> disguised = new HashSet<>();
     for (FlowCounter.Counted counted : flows.collect()) {
-      FlowCount flow = counted.flow();
+      FlowCount flow = counted.flow().namedBy(policy);
       String to = flow.destination();
       Kind declared = policy.destination(to).kind();
       if (counted.role() == Target.Role.STORE && !declared.isStore() && disguised.add(to)) {

@@ -202,6 +202,22 @@ public final class Policy {
     return meaning(label) == meaning || meanings.isSetAside(label);
   }
 
+  /** Just its purposes and categories, which is all that it takes to name labels. */
+  public Policy namesOnly() {
+    Rules names =
+        new Rules(
+            rules.purposes(),
+            rules.categories(),
+            Section.empty(),
+            Section.empty(),
+            Section.empty(),
+            Section.empty(),
+            Section.empty(),
+            Section.empty(),
+            Section.empty());
+    return new Policy(version, names, PolicyCodec.fingerprint(version, names));
+  }
+
   /** Whether no id of the earlier version can mean something else in this one or its successors. */
   public boolean keepsIdsOf(Policy earlier) {
     return Meanings.areKept(earlier.rules.categories(), rules.categories())

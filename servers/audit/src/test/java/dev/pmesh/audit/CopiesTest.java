@@ -237,6 +237,17 @@ class CopiesTest {
   }
 
   @Test
+  void aTablesOwnSourceBreaksWritesThatItsPurposesThenForbid() {
+    FlowCount[] writes = {flow("app", "ads_picks", ""), flow("ads", "t_any", "")};
+    Replay whole = replay(TEXT + "  ads_picks: [religion]\n  t_any: [religion]\n", writes);
+    assertThat(ends(whole.broken())).containsExactly("app -> ads_picks 1");
+    Replay column = replay(TEXT + "  ads_picks.c: [religion]\n  t_any.c: [religion]\n", writes);
+    assertThat(column.broken()).isEmpty();
+    assertThat(ends(column.downstream())).containsExactly("app -> ads_picks 1");
+    assertThat(replay(TEXT + "  ads_picks: [clicks]\n", writes).broken()).isEmpty();
+  }
+
+  @Test
   void declassifierThatGoesOrDoesLessStopsWhatItReleased() {
     FlowCount[] flows = {
       flow("app", "coarsen", "precise").with(Outcome.DECLASSIFIED, 3),

@@ -16,6 +16,7 @@ import dev.pmesh.audit.report.Moments;
 import dev.pmesh.audit.report.RecordView;
 import dev.pmesh.audit.report.Replay;
 import dev.pmesh.audit.report.Why;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
@@ -182,6 +183,24 @@ class ReportTest {
     Why why = Why.of(block, version -> other, () -> other);
     assertThat(why.reason()).contains("was lost").doesNotContain("health");
     assertThat(why.record().categories()).isNotEmpty().allMatch(name -> name.startsWith("#"));
+  }
+
+  @Test
+  void flowsWhoseIdsKeptTheirNamesAreOneRowWithOrWithoutAFingerprint() {
+    FlowCount bare = new FlowCount("geo", "ads", PRECISE, FlowCount.Outcome.ALLOWED, 1);
+    Tally tally = new Tally(0, 1, 1, List.of(bare, bare.namedBy(POLICY)), 0, Map.of());
+    var report = new FlowReport(tally, List.of(), List.of(), 0, Completeness.FULL);
+    assertThat(FlowsView.of(report, POLICY.next(TEXT), null, null).flows())
+        .singleElement()
+        .matches(row -> row.count() == 2 && row.categories().equals(POLICY.categories(PRECISE)));
+  }
+
+  @Test
+  void aRecordOfAReleaseThatKeptNoFingerprint() {
+    AuditRecord bare = found(Kind.BLOCK, ALL, "ads", "categories/religion", "");
+    RecordView view = RecordView.of(bare, Policy.EMPTY.next(TEXT.replace("religion", "health")));
+    ExpectedFailure.of(
+        "K36", () -> assertThat(view.categories()).noneMatch(name -> name.contains("health")));
   }
 
   @Test

@@ -124,8 +124,13 @@ record FlowMap(List<Node> nodes, List<Edge> edges, Map<String, Long> refusals, F
   }
 
   private static List<String> categories(List<FlowCount> flows, Outcome outcome, Policy policy) {
-    Label joined = Label.joinAll(with(flows, outcome).map(FlowCount::label).toList());
-    return policy.categories(joined).stream().limit(MAX_CATEGORIES).toList();
+    Map<Boolean, Label> joined = new HashMap<>();
+    with(flows, outcome).forEach(f -> joined.merge(f.canBeNamedBy(policy), f.label(), Label::join));
+    return Stream.concat(
+            policy.categories(joined.getOrDefault(true, Label.PUBLIC)).stream(),
+            Policy.EMPTY.categories(joined.getOrDefault(false, Label.PUBLIC)).stream())
+        .limit(MAX_CATEGORIES)
+        .toList();
   }
 
   private static Stream<FlowCount> with(List<FlowCount> flows, Outcome outcome) {

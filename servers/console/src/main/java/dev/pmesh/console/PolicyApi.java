@@ -15,6 +15,7 @@ import dev.pmesh.protocol.wire.Change;
 import dev.pmesh.protocol.wire.CommitRequest;
 import dev.pmesh.protocol.wire.PolicyQuery;
 import dev.pmesh.protocol.wire.ShadowRequest;
+import dev.pmesh.protocol.wire.StoredPolicy;
 import dev.pmesh.protocol.wire.VersionInfo;
 import dev.pmesh.protocol.wire.WaiveRequest;
 import io.grpc.StatusRuntimeException;
@@ -57,7 +58,12 @@ record PolicyApi(Mesh mesh, PreviewRoom room) {
   }
 
   private void text(Exchange exchange) throws IOException {
-    exchange.json(mesh.admin.stored(query(exchange)).toBuilder().clearEncoded().build());
+    PolicyQuery query = query(exchange);
+    StoredPolicy stored = mesh.admin.stored(query);
+    if (query.hasAtMillis() && !stored.hasInfo()) {
+      throw noPolicyYet();
+    }
+    exchange.json(stored.toBuilder().clearEncoded().build());
   }
 
   private void categories(Exchange exchange) throws IOException {
@@ -71,9 +77,13 @@ record PolicyApi(Mesh mesh, PreviewRoom room) {
   private void where(Exchange exchange) throws IOException {
     long version = mesh.admin.stored(query(exchange)).getInfo().getVersion();
     if (version == 0) {
-      throw new HttpProblem(404, "no policy had been applied by then");
+      throw noPolicyYet();
     }
     exchange.json(Reach.of(mesh.policy(version), exchange.required("category")));
+  }
+
+  private static HttpProblem noPolicyYet() {
+    return new HttpProblem(404, "no policy had been applied by then");
   }
 
   private void pastChange(Exchange exchange) throws IOException {

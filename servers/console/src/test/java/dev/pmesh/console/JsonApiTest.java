@@ -89,6 +89,8 @@ class JsonApiTest {
         .startsWith("id,time")
         .contains(id + ",");
     assertThat(auditor.get("/api/v1/audit/export").body()).contains("{\"id\":\"" + id);
+    assertThat(auditor.get("/api/v1/policy?at=2001-01-01").statusCode()).isEqualTo(404);
+    assertThat(json(auditor.get("/api/v1/policy?at=2999-01-01")).has("yaml")).isTrue();
     assertThat(
             json(auditor.get("/api/v1/policy/where?category=religion")).get("purposes").toString())
         .isEqualTo("[\"matchmaking\"]");

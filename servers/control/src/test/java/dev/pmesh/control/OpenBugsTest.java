@@ -9,12 +9,14 @@ import static org.awaitility.Awaitility.await;
 import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.audit.query.AuditRecord;
 import dev.pmesh.audit.query.FlowReport;
+import dev.pmesh.audit.query.Search;
 import dev.pmesh.audit.report.FlowsView;
 import dev.pmesh.audit.report.RecordView;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Files;
@@ -74,14 +76,25 @@ class OpenBugsTest {
       startAll(plane);
       plane.admin.apply(TIGHT.replace("religion", "health"));
 
+      plane.admin.apply(
+          TIGHT
+              .replace("religion", "health")
+              .replace("categories:\n", "categories:\n  religion: {owner: privacy, allow: []}\n"));
+
       assertThat(categories(plane, id)).containsExactly("#0");
 
       try (AuditReader reader =
           new AuditReader(plane.credentials(Role.AUDITOR, "auditor"), plane.admin::cells)) {
         FlowReport report = reader.flows(Instant.EPOCH, Instant.now());
-        var ofHealth = FlowsView.of(report, plane.admin.policy(), "health", null).flows();
-        assertThat(report.total().flows()).isNotEmpty();
-        ExpectedFailure.of("K36", () -> assertThat(ofHealth).isEmpty());
+        Policy policy = plane.admin.policy();
+        for (String category : List.of("health", "religion")) {
+          assertThat(FlowsView.of(report, policy, category, null).flows())
+              .isNotEmpty()
+              .allMatch(row -> row.categories().equals(List.of("#0")));
+          assertThat(reader.page(Search.ALL.category(policy, category)).records())
+              .extracting(AuditRecord::id)
+              .containsExactly(id);
+        }
       }
     }
   }

@@ -1,13 +1,16 @@
 package dev.pmesh.protocol.audit;
 
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How many transfers with one label went, or tried to go, from a source to a destination.
  *
  * @param through the other names under which a policy could label what was read: a table's columns,
  *     the views over it, and its former names
+ * @param meaning a fingerprint of the names behind the label's ids, or null if it has none
  */
 public record FlowCount(
     String source,
@@ -15,11 +18,23 @@ public record FlowCount(
     String destination,
     Label label,
     Outcome outcome,
-    long count) {
+    long count,
+    @Nullable Integer meaning) {
 
   /** Copies the list. */
   public FlowCount {
     through = List.copyOf(through);
+  }
+
+  /** A flow with no fingerprint. An enforcer adds one as it reports the flow. */
+  public FlowCount(
+      String source,
+      List<String> through,
+      String destination,
+      Label label,
+      Outcome outcome,
+      long count) {
+    this(source, through, destination, label, outcome, count, null);
   }
 
   /** A flow whose source has one name. */
@@ -29,7 +44,19 @@ public record FlowCount(
 
   /** The same flow with another outcome and count. */
   public FlowCount with(Outcome other, long times) {
-    return new FlowCount(source, through, destination, label, other, times);
+    return new FlowCount(source, through, destination, label, other, times, meaning);
+  }
+
+  /** The same, with the fingerprint of what this policy calls its ids, if it has any. */
+  public FlowCount namedBy(Policy policy) {
+    return label.equals(Label.PUBLIC) || !policy.knows(label)
+        ? this
+        : new FlowCount(source, through, destination, label, outcome, count, policy.meaning(label));
+  }
+
+  /** False if the policy may have other names for its ids, as after the roots lost their state. */
+  public boolean canBeNamedBy(Policy policy) {
+    return meaning == null || (policy.knows(label) && policy.keepsMeaning(label, meaning));
   }
 
   /** What became of the transfers. Shadow outcomes are counted beside the real one. */

@@ -74,7 +74,10 @@ public record FlowReplay(Policy current, Policy candidate) {
 
   private Optional<Supplier<String>> transfer(
       Policy policy, FlowCount flow, Destination to, Label label) {
-    return verdict(to.asWritten(), label).or(() -> atSource(policy, flow, label));
+    // A table must be allowed to hold the row, which has the table's own source too.
+    Label held =
+        to.kind() == Kind.TABLE ? label.join(policy.source(to.name()).orElse(Label.PUBLIC)) : label;
+    return verdict(to.asWritten(), held).or(() -> atSource(policy, flow, label));
   }
 
   /**

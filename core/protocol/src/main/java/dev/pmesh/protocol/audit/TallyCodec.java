@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Converts a tally to and from its dictionary-coded message. */
 public final class TallyCodec {
-  private static final int MAX_FLOW_BYTES = 48;
+  private static final int MAX_FLOW_BYTES = 53;
   private static final int MAX_POSITION_BYTES = 3;
 
   private TallyCodec() {}
@@ -26,14 +26,16 @@ public final class TallyCodec {
         continue;
       }
       flowBytes += MAX_FLOW_BYTES + (long) flow.through().size() * MAX_POSITION_BYTES;
-      counts.addFlows(
+      Flow.Builder encoded =
           Flow.newBuilder()
               .setSource(vocabulary.names.positionOf(flow.source()))
               .addAllThrough(flow.through().stream().map(vocabulary.names::positionOf).toList())
               .setDestination(vocabulary.names.positionOf(flow.destination()))
               .setLabel(vocabulary.labels.positionOf(flow.label()))
               .setOutcome(flow.outcome().name())
-              .setCount(flow.count()));
+              .setCount(flow.count());
+      Integer meaning = flow.meaning();
+      counts.addFlows(meaning == null ? encoded : encoded.setMeaning(meaning));
     }
     return counts
         .addAllNames(vocabulary.names.encoded())
@@ -65,7 +67,8 @@ public final class TallyCodec {
                 counts.getNames(flow.getDestination()),
                 labels.get(flow.getLabel()),
                 FlowCount.Outcome.valueOf(flow.getOutcome()),
-                flow.getCount()));
+                flow.getCount(),
+                flow.hasMeaning() ? flow.getMeaning() : null));
       }
       return new Tally(
           counts.getFromMillis(),

@@ -4,6 +4,7 @@ import dev.pmesh.audit.store.BatchStore;
 import dev.pmesh.audit.store.Term;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Names;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.EventColumns;
 import dev.pmesh.protocol.audit.EventEncoder;
@@ -13,6 +14,7 @@ import dev.pmesh.protocol.audit.wire.SearchRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One page of a search on one warden. */
 public final class RecordScan {
@@ -21,6 +23,7 @@ public final class RecordScan {
 
   private final SearchRequest request;
   private final List<Label> coveringAny;
+  private final @Nullable Policy names;
   private final List<RecordsReply> replies = new ArrayList<>();
   private int records;
   private int bytes;
@@ -28,6 +31,7 @@ public final class RecordScan {
   /** Prepares the search. */
   public RecordScan(SearchRequest request) {
     this.request = request;
+    names = request.hasNames() ? Policy.decode(request.getNames().toByteArray()) : null;
     coveringAny =
         request.getCoveringAnyList().stream().map(l -> Label.decode(l.toByteArray())).toList();
   }
@@ -76,6 +80,7 @@ public final class RecordScan {
         && (!request.hasKind() || request.getKind().equals(shape.kind().name()))
         && (coveringAny.isEmpty()
             || (label != null && coveringAny.stream().anyMatch(label::covers))
+            || (names != null && !shape.canBeNamedBy(names))
             || (request.hasOrWaiving()
                 && shape.waived().stream()
                     .anyMatch(name -> Names.within(name, request.getOrWaiving()))));

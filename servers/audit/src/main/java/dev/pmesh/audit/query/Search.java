@@ -64,10 +64,16 @@ public final class Search {
         SearchRequest.Builder::addAllCoveringAny);
   }
 
-  /** With this category or one below it, by the label or by a waiver's words. */
+  /**
+   * With this category or one below it, by the label or by a waiver's words. Records whose ids had
+   * other names than in this policy match too, as nobody knows which those were.
+   */
   public Search category(Policy policy, @Nullable String category) {
     return coveringAny(Categories.under(policy, category))
-        .with(category, SearchRequest.Builder::setOrWaiving);
+        .with(category, SearchRequest.Builder::setOrWaiving)
+        .with(
+            category,
+            (next, unused) -> next.setNames(ByteString.copyFrom(policy.namesOnly().encode())));
   }
 
   public Search newestFirst(boolean newestFirst) {

@@ -23,7 +23,8 @@ public record FlowRow(
     long count,
     boolean unlabelled) {
 
-  static FlowRow of(FlowCount flow, Policy names) {
+  static FlowRow of(FlowCount flow, Policy policy) {
+    Policy names = flow.canBeNamedBy(policy) ? policy : Policy.EMPTY;
     return new FlowRow(
         flow.source(),
         flow.destination(),

@@ -30,23 +30,38 @@ public record FlowsView(List<FlowRow> flows, Map<String, Long> refusals, FlowGap
     return new FlowsView(rows, report.total().refusals(), FlowGaps.of(report));
   }
 
-  /** The flows whose label has a category or one of its descendants; all of them for null. */
+  /**
+   * The flows whose label has a category or one of its descendants, or may have had as its ids'
+   * names are lost; all of them for null.
+   */
   public static Stream<FlowCount> matching(
       FlowReport report, Policy names, @Nullable String category) {
     List<Label> wanted = Categories.under(names, category);
     return byTable(
         report.total().flows().stream()
             .filter(flow -> flow.outcome().isTransfer())
-            .filter(flow -> category == null || wanted.stream().anyMatch(flow.label()::covers)));
+            .filter(
+                flow ->
+                    category == null
+                        || !flow.canBeNamedBy(names)
+                        || wanted.stream().anyMatch(flow.label()::covers)),
+        names);
   }
 
   /** Adds up the flows that differ only in the columns that they read. */
-  static Stream<FlowCount> byTable(Stream<FlowCount> flows) {
+  static Stream<FlowCount> byTable(Stream<FlowCount> flows, Policy names) {
     Map<FlowCount, Long> sums = new LinkedHashMap<>();
     flows.forEach(
         flow ->
             sums.merge(
-                new FlowCount(flow.source(), flow.destination(), flow.label(), flow.outcome(), 0),
+                new FlowCount(
+                    flow.source(),
+                    List.of(),
+                    flow.destination(),
+                    flow.label(),
+                    flow.outcome(),
+                    0,
+                    flow.canBeNamedBy(names) ? null : flow.meaning()),
                 flow.count(),
                 Long::sum));
     return sums.entrySet().stream()

@@ -5,6 +5,7 @@ import dev.pmesh.audit.copies.Sightings;
 import dev.pmesh.audit.query.FlowReport;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Verdict;
 import dev.pmesh.policy.internal.review.Growth;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
@@ -45,7 +46,8 @@ public record Replay(
 
   /** Replays a report. The candidate must have been made from {@code current}. */
   public static Replay of(FlowReport report, Policy current, Policy candidate) {
-    List<FlowCount> flows = report.total().flows();
+    List<FlowCount> flows =
+        report.total().flows().stream().filter(flow -> flow.canBeNamedBy(current)).toList();
     FlowReplay retrial = new FlowReplay(current, candidate);
     Map<FlowCount, Label> upstream = upstream(flows, Sightings.of(report), retrial);
     Map<Boolean, List<FlowCount>> breaks =
@@ -86,7 +88,8 @@ public record Replay(
             to -> seen.kind(to, current.destination(to).kind()),
             Map.of());
     Map<Label, Lineage.Spread> spreads = new HashMap<>();
-    Growth.between(current, retrial.candidate())
+    Growth growth = Growth.between(current, retrial.candidate());
+    growth
         .sources()
         .forEach((part, names) -> spreads.computeIfAbsent(part, lineage::spread).addSources(names));
     for (FlowCount flow : flows) {
@@ -100,7 +103,27 @@ public record Replay(
     Map<FlowCount, Label> gains = new HashMap<>();
     spreads.forEach(
         (part, spread) -> spread.carriers().forEach(f -> gains.merge(f, part, Label::join)));
+    // The counts do not say which columns a write fills, so any write may meet a column's source.
+    Map<String, Label> ofColumns = new HashMap<>();
+    growth
+        .sources()
+        .forEach(
+            (part, names) ->
+                names.stream()
+                    .flatMap(name -> Growth.tableOf(retrial.candidate(), name).stream())
+                    .forEach(table -> ofColumns.merge(table, part, Label::join)));
+    for (FlowCount flow : flows) {
+      Label gain = ofColumns.get(flow.destination());
+      if (gain != null
+          && isRefusedBy(retrial.candidate(), flow.destination(), flow.label().join(gain))) {
+        gains.merge(flow, gain, Label::join);
+      }
+    }
     return gains;
+  }
+
+  private static boolean isRefusedBy(Policy policy, String table, Label label) {
+    return policy.destination(table).check(label) != Verdict.ALLOW;
   }
 
   private static Optional<Supplier<String>> relabelling(FlowCount flow, FlowReplay retrial) {
@@ -141,7 +164,7 @@ public record Replay(
     return byReason.entrySet().stream()
         .flatMap(
             alike ->
-                FlowsView.byTable(alike.getValue().stream())
+                FlowsView.byTable(alike.getValue().stream(), names)
                     .map(flow -> new Change(FlowRow.of(flow, names), alike.getKey())))
         .sorted(Comparator.comparingLong(change -> -change.flow.count()))
         .toList();

@@ -71,7 +71,7 @@ public final class Deadline {
   private static Transfer begin(Gate gate, Target table, Label label, boolean sent) {
     String zone = Zone.find().map(Zone::id).orElse("");
     Transfer transfer =
-        sent ? gate.tryBegin(label, table, zone) : gate.tryBeginAt(label, table, zone);
+        sent ? gate.tryBeginAgain(label, table, zone) : gate.tryBeginAt(label, table, zone);
     Denial.requireNone(transfer.denial());
     return transfer;
   }
