@@ -16,3 +16,8 @@ the column exists or each column of the table has a source.
 **Test.** `MisspeltSourcesTest.aWhollyWrongColumnIsAProblemUntilItExistsOrEveryColumnIsListed`. It replaces an assertion that such a source is no
 problem.
 `aWhollyWrongTable` shows what is open.
+
+## Given up
+
+A source has a name and no kind. `profile` may be a misspelt table, a route that no request has used yet, or a table still to be made, and the policy and the schemas are the same in each case.
+Reporting all such names would fail `doctor` for every route.

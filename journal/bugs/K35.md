@@ -14,3 +14,6 @@ in every later span. Telling the dead from the silent needs a record of who held
 **Cost.** A query about the past also adds up all that came after it, mostly from the files' sums. Not measured.
 
 **Test.** `AuditCellTest.anEnforcerWhoseCountsForASpanArriveAfterItsEnd`, which was expected to fail before. `anEnforcerThatHasBeenSilentSinceBeforeASpan` still is.
+
+**Weighed, not built.** Reading all earlier reports. `FlowSpeed` takes up to 3.3 s for an hour of 1,800 enforcers, so a few weeks of history would cost each query half an hour. A fix needs wardens to keep,
+on disk, a running list of the enforcers that have not stopped, and to reconcile it between cells.
