@@ -41,3 +41,12 @@ A rebalance waits up to 10 s for a dropped task, and then repeats those inputs.
 
 **Test.** `HandlerTasksTest`, whose cases were seen to fail without the fix but for the one with Netty, and `InputLastTest.anInputWaitsForATaskThatHasYetToSend` and `aTaskThatNeverRunsHoldsUpTheCommitForALimitedTimeAndNoRecord`.
 `HandlerTasksTest.timeInAPoolsQueueDoesNotCountWhileEarlierTasksEnd` shows the clock. `anItemInAQueueIsNotWaitedFor` is expected to fail.
+
+## Given up
+
+- **Tasks of over 30 s, and periodic ones.** A task that will send late and one that will never end have done the same up to any moment. A rule that never commits the first one's input early never commits the second's,
+  and its partition then stops for good. A handler that starts a timer or a worker on first use is ordinary. So there has to be a limit, and any limit has this gap.
+- **Bare items in a queue.** The same holds, and more often. An outbox, a pool of buffers and a list of recent events all get the same `add`, and nothing tells when whoever takes an item is done with it.
+
+Sealed items are not given up, and no code was tried. Their worker opens them in a zone, whose end could end the wait. That zone may hold items of many calls and has one owner, so its sends would need a record of their own.
+With transactions or state, each call would wait for a worker that sends in batches. A task from `Zone.current().wrap` is waited for, also in a queue.

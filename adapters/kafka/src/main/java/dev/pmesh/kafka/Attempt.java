@@ -158,7 +158,13 @@ final class Attempt implements AutoCloseable, Errand.Sender {
     }
   }
 
-  private synchronized void refused(RefusedException e) {
+  @Override
+  public synchronized boolean awaitsThisThread() {
+    return errands.current() instanceof Tasks.Task;
+  }
+
+  @Override
+  public synchronized void refused(RefusedException e) {
     refusal = e;
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.ExecutionSequencer;
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Runnables;
 import com.google.common.util.concurrent.SettableFuture;
 import dev.pmesh.enforcer.Denial;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Timer;
 import java.util.TimerTask;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
@@ -276,6 +278,89 @@ class HandlerTasksTest extends KafkaScenario {
     free.complete(null);
     awaitCommitted(1);
     assertThat(kind.equals("state") ? stored("a") : broker.readRaw(out).size()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aZoneThatATaskWithNoneEntersIsPartOfItsCall(boolean refused) {
+    var slow = closing(kafka("worker").producer(WRITE, WRITE, Map.of("linger.ms", 200_000)));
+    var buffers = new ArrayBlockingQueue<>(2, false, List.of("a", "b"));
+    var sent = new CompletableFuture<Void>();
+    Runnable work =
+        () -> {
+          try (Scope scope = zone("worker")) {
+            slow.send(new ProducerRecord<>(out, "a"));
+            sent.complete(null);
+          }
+        };
+    free.complete(null);
+    emit("a");
+    closing(
+        consumer("worker", events)
+            .start(
+                record -> {
+                  Runnable task = refused && seen.isEmpty() ? () -> withNoLease(work) : work;
+                  seen.add(record.value());
+                  pool.submit(
+                      () -> {
+                        buffers.poll(); // This makes the task a worker.
+                        task.run();
+                      });
+                }));
+    until(() -> sent.isDone() || committed() == 1);
+    forAWhile(() -> committed() == 0);
+    forAWhile(() -> committed() == 0);
+    slow.flush();
+    awaitCommitted(1);
+    assertThat(values(broker.readRaw(out))).containsExactly("a");
+  }
+
+  @Test
+  void aWorkerThatIsNoLongerWaitedForEntersZonesOfItsOwn() {
+    var jobs = new LinkedBlockingQueue<String>();
+    free.complete(null);
+    var owner = new AtomicReference<Future<Object>>();
+    Callable<Object> worker =
+        () -> {
+          jobs.take();
+          try (Scope scope = zone("worker")) {
+            return scope.zone().owner();
+          }
+        };
+    assertThat(isWaitedFor(() -> owner.set(pool.submit(worker)))).isTrue();
+    jobs.add("another request's");
+    assertThat(Futures.getUnchecked(owner.get())).isNull();
+  }
+
+  @Test
+  void aMinimalStageIsWaitedForUntilItIsDone() {
+    assertThat(isWaitedFor(() -> CompletableFuture.completedStage(1).thenRun(() -> {}))).isFalse();
+    Attempt call;
+    var reply = new CompletableFuture<String>();
+    try (Scope scope = zone("worker")) {
+      call = new Attempt(scope.zone(), null, false, tasks);
+      reply.minimalCompletionStage().thenAccept(seen::add);
+    }
+    assertThat(call.isConfirmed()).isFalse();
+    reply.complete("a");
+    assertThat(call.isConfirmed()).isTrue();
+  }
+
+  @Test
+  void aTaskThatCombinesGuavasFuturesHasTheZoneOfItsCaller() {
+    free.complete(null);
+    SettableFuture<String> reply = SettableFuture.create();
+    Zone own;
+    Future<Zone> found;
+    try (Scope scope = zone("worker")) {
+      own = scope.zone();
+      found = Futures.whenAllComplete(reply).call(Zone::current, pool);
+    }
+    try (Scope other = zone("worker", RELIGION)) {
+      reply.set("quaker");
+    }
+    assertThat(Futures.getUnchecked(found)).isSameAs(own);
+    assertThat(own.label()).isEqualTo(mesh.label(RELIGION));
   }
 
   @Test
@@ -692,6 +777,7 @@ class HandlerTasksTest extends KafkaScenario {
                   unused = catchThrowable(() -> full.submit(task));
                   unused = catchThrowable(() -> CompletableFuture.runAsync(task, full));
                   unused = catchThrowable(() -> Zones.executor(full).execute(task));
+                  Futures.immediateVoidFuture().addListener(task, full);
                 }),
             Map.entry(
                 "caller runs",

@@ -3,6 +3,7 @@ package dev.pmesh.enforcer;
 import com.google.common.base.Splitter;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
+import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.enforcer.internal.carry.Threads;
 import dev.pmesh.enforcer.internal.weave.Installer;
 import dev.pmesh.enforcer.link.WardenLink;
@@ -168,6 +169,18 @@ public final class Enforcer implements AutoCloseable {
 
   /** As above, for a request known to hold more than its route's label. */
   public Scope enter(String route, Label extra) {
+    try {
+      return Scope.enter(open(route, extra), route);
+    } catch (RefusedException refusal) {
+      Errand.Sender waiter = Errand.waiter();
+      if (waiter != null) {
+        waiter.refused(refusal);
+      }
+      throw refusal;
+    }
+  }
+
+  private Zone open(String route, Label extra) {
     Policy policy = gate.policy();
     Label label =
         policy
@@ -175,7 +188,7 @@ public final class Enforcer implements AutoCloseable {
             .orElseThrow(() -> gate.reject(route, service(), "no source", "").await())
             .join(extra);
     Denial.requireNone(gate.tryCheck(policy, label, gate.self(), route, ""));
-    return Scope.enter(gate.open(label, route, null), route);
+    return gate.open(label, route, null);
   }
 
   /** Runs work whose reads do not raise the current zone, unless its result is opened. */

@@ -295,6 +295,10 @@ public final class Scope implements AutoCloseable {
       if (stale != null) {
         fresh.join(stale.label(), Zone.ANOTHER_REQUEST);
       }
+      Errand.Sender waiter = Errand.waiter();
+      if (waiter != null) {
+        fresh.belongTo(waiter); // What a task sends is its call's, also in a zone of its own.
+      }
       Scope entry = new Scope(fresh, Opener.ENTRY);
       CacheLibrary.entered(fresh);
       return entry;

@@ -55,6 +55,7 @@ enum Author {
           "com.github.benmanes.caffeine.cache.BoundedLocalCache$$Lambda",
           "com.github.benmanes.caffeine.cache.UnboundedLocalCache$$Lambda",
           "com.google.common.cache.RemovalListeners",
+          "com.google.common.util.concurrent.CombinedFuture$",
           "com.google.common.util.concurrent.TrustedListenableFutureTask",
           "com.google.common.util.concurrent.MoreExecutors$ScheduledListeningDecorator",
           "org.springframework.aop.interceptor.",

@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -66,6 +67,21 @@ abstract class Callback {
   final Callback awaited() {
     untilCalled = Errand.beginListener(this);
     return this;
+  }
+
+  /** Guava only logs that an executor has turned a listener down, so that has to end the wait. */
+  final Executor through(Executor executor) {
+    if (untilCalled == null) {
+      return executor;
+    }
+    return task -> {
+      try {
+        executor.execute(task);
+      } catch (RuntimeException rejected) {
+        Errand.end(untilCalled);
+        throw rejected;
+      }
+    };
   }
 
   /** Of any shape but {@link BiFunction}, whose methods clash with {@link Function}'s. */

@@ -1,9 +1,11 @@
 package dev.pmesh.enforcer.internal.carry;
 
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,14 @@ public final class Errand {
   /** What a zone {@linkplain Zone#belongTo belongs to}, if that wants to know of its tasks. */
   public interface Sender {
     void sentOn(Errand errand);
+
+    /** Whether it still waits for a task that this thread is running. */
+    default boolean awaitsThisThread() {
+      return false;
+    }
+
+    /** That task could not do its work for now, and may tell nobody. */
+    default void refused(RefusedException refusal) {}
   }
 
   private volatile @Nullable Future<?> result;
@@ -35,6 +45,11 @@ public final class Errand {
     return beginFor(zone == null ? null : zone.owner(), task);
   }
 
+  /** Whoever still waits for the task that this thread is running, in a zone or not. */
+  public static @Nullable Sender waiter() {
+    return Custody.owner() instanceof Sender sender && sender.awaitsThisThread() ? sender : null;
+  }
+
   /** For a stage that this thread has made, in a zone or not. It is over when it is done. */
   static void beginStage(Object stage) {
     Errand unused = beginFor(Custody.owner(), stage);
@@ -49,9 +64,17 @@ public final class Errand {
     if (!(owner instanceof Sender sender)) {
       return null;
     }
-    Errand errand = new Errand(task instanceof Future<?> future ? future : null, null, false);
+    Errand errand = new Errand(resultOf(task), null, false);
     sender.sentOn(errand);
     return errand;
+  }
+
+  /** A minimal stage throws when it is asked whether it is done. */
+  private static @Nullable Future<?> resultOf(Object task) {
+    if (task.getClass().getName().equals(Stages.MINIMAL)) {
+      return ((CompletableFuture<?>) task).toCompletableFuture();
+    }
+    return task instanceof Future<?> future ? future : null;
   }
 
   /** For a thread that is about to start in the zone. It is over when the thread has ended. */

@@ -251,7 +251,8 @@ public final class Futures implements Weaving {
           new Callback.Plain(handIn, future).awaited(), MoreExecutors.directExecutor()
         };
       }
-      return new Object[] {new Callback.Plain(listener, future).awaited(), executor};
+      Callback callback = new Callback.Plain(listener, future).awaited();
+      return new Object[] {callback, callback.through(executor)};
     }
   }
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 @AutoService(Weaving.class)
 public final class Stages implements Weaving {
   static final String FUTURE = "java.util.concurrent.CompletableFuture";
+  static final String MINIMAL = FUTURE + "$MinimalStage";
 
   @Override
   public void declare(Weaver weaver) {
@@ -44,7 +45,7 @@ public final class Stages implements Weaving {
     each(weaver, RunAsync.class, "asyncRun");
     weaver.advise(FUTURE, named("completeAsync").and(takesArguments(2)), CompleteAsync.class);
     weaver.advise(FUTURE, namedOneOf("copy", "minimalCompletionStage"), Copy.class);
-    weaver.advise(FUTURE + "$MinimalStage", named("toCompletableFuture"), Copy.class);
+    weaver.advise(MINIMAL, named("toCompletableFuture"), Copy.class);
     weaver.advise(FUTURE, namedOneOf("allOf", "anyOf"), OnMany.class);
     weaver.advise(FUTURE, named("newIncompleteFuture").and(not(isBridge())), Dependent.class);
   }
