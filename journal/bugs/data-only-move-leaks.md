@@ -6,11 +6,12 @@ Found by an independent tester (a model).
 
 **Cause.** A scan takes the table's high-water label, which nothing raised.
 
-**Fix.** An insert past the guard raises it to the labels that the table's rows have. The developers (models) then found three more of the kind:
+**Fix.** An insert past the guard raises it to the labels that the table's rows have. The developers (models) then found four more of the kind:
 
 | How it showed | Fix |
 | --- | --- |
 | An operator's `INSERT ... SELECT` lost what deletes had left on the other table | The trigger finds the tables that the transaction has locked, and floors the target at their floors and tombstones |
+| So did an operator's `UPDATE ... FROM` | The same trigger fires for updates. A table that the transaction has only written counts if the statement may have a `RETURNING`, so that a migration's updates do not floor each other |
 | An operator's `UPDATE` of `pmesh_label` was scanned as public. A tester found it too, as update-past-guard-leaks. | The trigger fires for that too |
 | After a load had raised the high-water label, guards wrote under it without telling the control plane. An earlier backup then served those rows as public. | Such a table is listed in `pmesh.brought`, and guards announce every label that they write there |
 

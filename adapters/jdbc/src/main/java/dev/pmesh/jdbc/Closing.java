@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * The last step of an upgrade. It turns away clients with no guard, and guards of format 1, which
- * the server cannot tell from those. It also adds the triggers beside which no earlier guard
+ * the server cannot tell from those. It also unhides the triggers, beside which no earlier guard
  * writes. A database that was first enrolled later is closed from the start.
  */
 public final class Closing {

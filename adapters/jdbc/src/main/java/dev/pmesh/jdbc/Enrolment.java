@@ -187,6 +187,9 @@ public final class Enrolment {
   @CanIgnoreReturnValue
   public static boolean migrate(Connection operator) throws SQLException {
     boolean changed = Scripts.migrate(operator) || Scripts.addFunctions(operator);
+    if (changed) {
+      Triggers.complete(operator);
+    }
     return changed && !Triggers.areAllowed(operator);
   }
 

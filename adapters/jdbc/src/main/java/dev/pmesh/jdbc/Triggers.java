@@ -8,7 +8,8 @@ import java.util.Optional;
 
 /**
  * The triggers that keep a table's labels when an operator changes its rows. Earlier guards write
- * no table that has one, so an upgraded database gets them when it is {@linkplain Closing closed}.
+ * no table on which they see one, so an upgraded database hides them until it is {@linkplain
+ * Closing closed}.
  */
 final class Triggers {
   private static final int TABLES_NAMED = 3;
@@ -23,7 +24,7 @@ final class Triggers {
 
   private Triggers() {}
 
-  /** Whether earlier guards are gone. */
+  /** Whether earlier guards are gone, so that they can be ordinary ones. */
   static boolean areAllowed(Connection operator) throws SQLException {
     return !Queries.run(operator, "SELECT 1 FROM pmesh.watching").isEmpty();
   }
@@ -33,16 +34,14 @@ final class Triggers {
         operator, "INSERT INTO pmesh.watching SELECT WHERE NOT EXISTS (TABLE pmesh.watching)");
   }
 
-  /** Gives them to each table that lacks one, if they are allowed. */
+  /** Gives them to each table that lacks one. */
   static void complete(Connection operator) throws SQLException {
-    if (areAllowed(operator)) {
-      // One at a time, or a transaction that writes two of them could close a cycle of locks.
-      for (String table : Queries.run(operator, "SELECT attrelid" + UNWATCHED)) {
-        // Before, in case this is cut short, and after, for rows that came in between.
-        coverRows(operator, table);
-        Closing.impatiently(operator, "SELECT pmesh.watch(" + table + ")");
-        coverRows(operator, table);
-      }
+    // One at a time, or a transaction that writes two of them could close a cycle of locks.
+    for (String table : Queries.run(operator, "SELECT attrelid" + UNWATCHED)) {
+      // Before, in case this is cut short, and after, for rows that came in between.
+      coverRows(operator, table);
+      Closing.impatiently(operator, "SELECT pmesh.watch(" + table + ")");
+      coverRows(operator, table);
     }
   }
 
@@ -67,13 +66,6 @@ final class Triggers {
   }
 
   static Optional<String> problem(Connection operator) throws SQLException {
-    String harm = ", so rows that an operator truncates or copies back can lose their labels: ";
-    if (!areAllowed(operator)) {
-      return Optional.of(
-          "it is open to earlier guards and has no triggers"
-              + harm
-              + "upgrade every guard, and then run 'pmesh sql close'");
-    }
     if (!Queries.run(operator, SKIPPED_BY_REPLICAS).isEmpty()) {
       return Optional.of(
           "its event triggers miss migrations under session_replication_role, so a renamed column"
@@ -81,14 +73,18 @@ final class Triggers {
     }
     List<String> tables = Queries.run(operator, "SELECT pmesh.name_of(rel)" + UNWATCHED);
     if (tables.isEmpty()) {
-      return Optional.empty();
+      return areAllowed(operator)
+          ? Optional.empty()
+          : Optional.of(
+              "it is open to earlier guards, so dumps lack its triggers: upgrade every guard, and"
+                  + " then run 'pmesh sql close'");
     }
     int named = Math.min(tables.size(), TABLES_NAMED);
     return Optional.of(
         "a trigger pmesh_bypass or pmesh_bypass_row is missing or off on "
             + String.join(", ", tables.subList(0, named))
             + (tables.size() > named ? " and " + (tables.size() - named) + " more" : "")
-            + harm
+            + ", so rows that an operator truncates or copies back can lose their labels: "
             + "run 'pmesh sql enrol', and 'pmesh sql vouch --rolled-back' if that was done meanwhile");
   }
 }

@@ -27,7 +27,9 @@ END $$;
 
 -- Rows that come from another table lack what joins its reads. This transaction's locks tell which
 -- tables it may have read, and the check of a foreign key takes one too.
-CREATE OR REPLACE FUNCTION pmesh.take_along(table_id int, target regclass) RETURNS void
+DROP FUNCTION IF EXISTS pmesh.take_along(int, regclass);
+CREATE OR REPLACE FUNCTION pmesh.take_along(table_id int, target regclass, written_too boolean)
+RETURNS void
 LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
 DECLARE
   parts text;
@@ -38,8 +40,9 @@ BEGIN
   WHERE part NOT IN ('-', '*') AND rel = ANY (ARRAY(
     SELECT relation::regclass FROM pg_locks
     WHERE pid = pg_backend_pid() AND relation <> target AND (
-      mode IN ('AccessShareLock', 'RowExclusiveLock') OR mode = 'RowShareLock' AND NOT EXISTS (
-        SELECT FROM pg_constraint WHERE conrelid = target AND confrelid = relation))));
+      mode = 'AccessShareLock' OR mode = 'RowExclusiveLock' AND written_too
+      OR mode = 'RowShareLock' AND NOT EXISTS (
+        SELECT FROM pg_constraint WHERE (conrelid, confrelid) IN ((target, relation), (relation, target))))));
   IF NOT pmesh.covers((SELECT floor FROM pmesh.tables WHERE id = table_id), parts) THEN
     PERFORM pmesh.raise_floor(table_id, parts);
     PERFORM pmesh.bring(target, parts);
@@ -52,6 +55,7 @@ CREATE OR REPLACE FUNCTION pmesh.on_bypass() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   own record;
+  callers text;
 BEGIN
   SELECT id, key, names, columns, high_water INTO own FROM pmesh.tables WHERE rel = TG_RELID;
   IF NOT FOUND THEN
@@ -62,10 +66,16 @@ BEGIN
     PERFORM pmesh.raise_floor(own.id, own.high_water);
   ELSIF current_setting('pmesh.loading', true) = 'on' THEN
     RETURN NULL;
+  ELSIF TG_LEVEL = 'STATEMENT' AND TG_OP = 'UPDATE' THEN
+    -- A migration updates one table after another, and only RETURNING gives one's rows to the next.
+    GET DIAGNOSTICS callers = PG_CONTEXT;
+    PERFORM pmesh.take_along(own.id, TG_RELID,
+      current_query() || callers ~* '\m(returning|execute)\M|SQL function "');
   ELSIF TG_LEVEL = 'STATEMENT' THEN
     INSERT INTO pmesh.copied VALUES (own.key) ON CONFLICT DO NOTHING;
     PERFORM pmesh.take_back(TG_RELID);
-    PERFORM pmesh.take_along(own.id, TG_RELID) WHERE current_query() !~* '^\s*COPY\M[^;]*;?\s*$';
+    PERFORM pmesh.take_along(own.id, TG_RELID, true)
+    WHERE current_query() !~* '^\s*COPY\M[^;]*;?\s*$';
   -- Rows from elsewhere may have labels that scans do not expect.
   ELSIF NOT pmesh.covers(own.high_water || ',-', NEW.pmesh_label) THEN
     PERFORM pmesh.new_epoch();
@@ -74,12 +84,24 @@ BEGIN
   RETURN NULL;
 END $$;
 
--- Has a row once no guard of release 0.1 is left. Those write no table that has a trigger.
+-- Has a row once no guard of release 0.1 is left. Those write no table on which they see a trigger.
 CREATE TABLE IF NOT EXISTS pmesh.watching (since timestamptz NOT NULL DEFAULT now());
 
+-- Of the triggers that a table needs, those that are missing or of the wrong form. The bit 16 is UPDATE.
+CREATE OR REPLACE FUNCTION pmesh.lacking_triggers(target regclass)
+RETURNS TABLE (name text, events text, level text, exempt text, is_hidden boolean)
+LANGUAGE sql STABLE AS $$
+  SELECT wanted.*, tgisinternal FROM (VALUES
+    ('pmesh_bypass', 'INSERT OR UPDATE OR DELETE OR TRUNCATE', 'STATEMENT', ''),
+    ('pmesh_bypass_row', 'INSERT OR UPDATE OF pmesh_label', 'ROW',
+      $when$AND coalesce(pg_catalog.current_setting('pmesh.loading', true), '') <> 'on'$when$)
+  ) wanted (name, events, level, exempt)
+  LEFT JOIN pg_trigger ON tgrelid = target AND tgname = name::name
+  WHERE oid IS NULL OR tgtype & 16 = 0 OR tgisinternal AND EXISTS (SELECT FROM pmesh.watching) $$;
+
 CREATE OR REPLACE FUNCTION pmesh.is_watched(target regclass) RETURNS boolean LANGUAGE sql STABLE AS $$
-  SELECT count(*) = 2 FROM pg_trigger WHERE tgrelid = target
-    AND tgname IN ('pmesh_bypass', 'pmesh_bypass_row') AND tgenabled = 'A' AND NOT tgisinternal $$;
+  SELECT count(*) = 2 AND NOT EXISTS (SELECT FROM pmesh.lacking_triggers(target)) FROM pg_trigger
+  WHERE tgrelid = target AND tgname IN ('pmesh_bypass', 'pmesh_bypass_row') AND tgenabled = 'A' $$;
 
 -- A restore may switch triggers off, so these always fire, and pmesh.on_ddl switches them on again.
 CREATE OR REPLACE FUNCTION pmesh.switch_on(target regclass) RETURNS void
@@ -94,28 +116,32 @@ BEGIN
   END LOOP;
 END $$;
 
+-- Earlier guards pass over a trigger only if it is marked as internal, which no command can do. Dumps
+-- leave such a one out too, so the mark lasts only until the database is closed.
 CREATE OR REPLACE FUNCTION pmesh.watch(target regclass) RETURNS void
 LANGUAGE plpgsql SET pmesh.busy = on AS $$
 DECLARE
+  hide boolean := NOT EXISTS (SELECT FROM pmesh.watching);
+  -- Guards of format 1 have that role's rights, and do not switch to it.
+  no_old_guard CONSTANT text := $when$AND (pg_catalog.current_setting('is_superuser') = 'on'
+    OR NOT pg_catalog.pg_has_role(session_user, 'pmesh_guard', 'USAGE'))$when$;
   own record;
 BEGIN
-  FOR own IN
-    SELECT name, events, level, exempt, tgisinternal FROM (VALUES
-      ('pmesh_bypass', 'INSERT OR DELETE OR TRUNCATE', 'STATEMENT', ''),
-      ('pmesh_bypass_row', 'INSERT OR UPDATE OF pmesh_label', 'ROW',
-        $when$AND coalesce(pg_catalog.current_setting('pmesh.loading', true), '') <> 'on'$when$)
-    ) wanted (name, events, level, exempt)
-    LEFT JOIN pg_trigger ON tgrelid = target AND tgname = name::name
-    WHERE tgisinternal IS NOT FALSE AND EXISTS (SELECT FROM pmesh.watching)
-      AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label')
+  FOR own IN SELECT * FROM pmesh.lacking_triggers(target)
+    WHERE EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label')
+      AND (NOT hide OR has_table_privilege('pg_catalog.pg_trigger', 'UPDATE'))
   LOOP
-    -- Dumps leave out one that is marked as internal.
-    IF own.tgisinternal THEN
+    IF own.is_hidden THEN
       EXECUTE format('DROP TRIGGER %I ON %s', own.name, target);
     END IF;
-    EXECUTE format('CREATE TRIGGER %I AFTER %s ON %s FOR EACH %s
-      WHEN (pg_catalog.current_setting(''role'') <> ''pmesh_guard'' %s)
-      EXECUTE FUNCTION pmesh.on_bypass()', own.name, own.events, target, own.level, own.exempt);
+    EXECUTE format('CREATE OR REPLACE TRIGGER %I AFTER %s ON %s FOR EACH %s
+      WHEN (pg_catalog.current_setting(''role'') <> ''pmesh_guard'' %s %s)
+      EXECUTE FUNCTION pmesh.on_bypass()',
+      own.name, own.events, target, own.level, own.exempt, CASE WHEN hide THEN no_old_guard END);
+    IF hide THEN
+      UPDATE pg_catalog.pg_trigger SET tgisinternal = true
+      WHERE tgrelid = target AND tgname = own.name::name;
+    END IF;
   END LOOP;
   PERFORM pmesh.switch_on(target);
 END $$;

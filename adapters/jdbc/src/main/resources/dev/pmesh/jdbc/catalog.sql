@@ -44,6 +44,7 @@ BEGIN
     REVOKE ALL ON %1$s FROM PUBLIC;
     GRANT SELECT, INSERT, UPDATE, DELETE ON %1$s TO pmesh_guard', target);
   PERFORM pmesh.close_table(target) WHERE NOT EXISTS (SELECT FROM pmesh.state WHERE version = 1);
+  PERFORM pmesh.watch(target);
   FOR sequence IN
     SELECT refobjid FROM pg_attrdef d
     JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid

@@ -25,5 +25,4 @@ BEGIN
         target, target);
     END IF;
   END IF;
-  PERFORM pmesh.watch(target);
 END $$;

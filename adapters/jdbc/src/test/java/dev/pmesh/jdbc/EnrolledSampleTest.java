@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The samples are dumps of a {@link Site}. In format 1 its notes have clicks, religion and a
@@ -196,6 +198,24 @@ class EnrolledSampleTest extends OnDatabase {
         .hasSameSizeAs(Site.run(operator, "SELECT FROM pmesh.tables"));
     assertThat(DatabaseCheck.problems(operator, site.mesh.policy())).isEmpty();
     assertThat(ask("app", "INSERT INTO t_likes VALUES (7, 'a')").rows()).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, TRUNCATE notes", "2, TRUNCATE notes", "2, DELETE FROM notes"})
+  void rowsThatAnOperatorPutsBackBeforeItIsClosedKeepTheirLabels(int format, String emptying)
+      throws IOException, SQLException {
+    restore(format);
+    migrate();
+    ask("app", "INSERT INTO notes (id) VALUES (9)");
+    String read = "SELECT body FROM notes WHERE id = 9";
+    String publicRead = "SELECT body FROM notes WHERE id = 10";
+    assertThat(ask("ads", read).rows()).hasSize(1);
+    ask("app", "UPDATE notes SET body = 'sikh' WHERE id = 9", "religion");
+    assertThat(ask("ads", publicRead).rows()).isEmpty();
+    Site.run(operator, emptying);
+    Site.run(operator, "INSERT INTO notes (id, pmesh_label) VALUES (9, '-')");
+    assertBlocked(() -> ask("ads", read));
+    assertThat(ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
   }
 
   private void closeBesideAGuard() throws SQLException {

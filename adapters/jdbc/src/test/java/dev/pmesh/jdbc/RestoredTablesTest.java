@@ -281,6 +281,35 @@ class RestoredTablesTest extends OnDatabase {
     assertBlocked(() -> site.ask("ads", "SELECT id FROM t_notes WHERE id = 1"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t_notes SET n = 1 FROM notes WHERE notes.id = t_notes.id",
+        "WITH kept AS (UPDATE notes SET n = 1 RETURNING id) UPDATE t_notes SET n = 1 WHERE id IN (TABLE kept)"
+      })
+  void soDoRowsThatAnOperatorUpdatesFromAnotherTable(String update) throws Exception {
+    site.create("CREATE TABLE t_notes (id int PRIMARY KEY, n int)");
+    site.write("INSERT INTO t_notes VALUES (1, 0), (2, 0)");
+    site.write("DELETE FROM notes WHERE id = 1", "religion");
+    String read = "SELECT n FROM t_notes WHERE id = 1";
+    site.admin("UPDATE notes SET n = 2; UPDATE t_notes SET n = 2");
+    assertThat(site.ask("ads", read).rows()).containsExactly("2");
+    site.admin(update);
+    assertBlocked(() -> site.ask("ads", read));
+  }
+
+  @Test
+  void enrolmentReplacesATriggerThatMissesUpdates() throws Exception {
+    site.admin(
+        """
+        CREATE OR REPLACE TRIGGER pmesh_bypass AFTER INSERT OR DELETE OR TRUNCATE ON notes
+          EXECUTE FUNCTION pmesh.on_bypass();
+        ALTER TABLE notes ENABLE ALWAYS TRIGGER pmesh_bypass""");
+    assertThat(problems()).anyMatch(problem -> problem.contains("pmesh_bypass"));
+    site.create("SELECT");
+    assertThat(problems()).noneMatch(problem -> problem.contains("pmesh_bypass"));
+  }
+
   @Test
   void aTableThatIsOnlyLoadedBesideAnotherOrRefersToItStaysOpen() throws Exception {
     site.create("CREATE TABLE t_notes (id int PRIMARY KEY REFERENCES notes)");
