@@ -37,6 +37,7 @@ public final class Loader {
     Access access = Access.on(operator);
     String database = Installation.read(access).name();
     new RestoreToken(control, database).verify(access);
+    String stamp = Installation.read(access).stamp();
     Map<String, String> keys = new HashMap<>();
     Queries.list(
             operator,
@@ -51,7 +52,7 @@ public final class Loader {
       }
       byKey.put(key, table.getValue());
     }
-    new HighWater(control, database).raise(access, byKey);
+    new HighWater(control, database).raise(access, stamp, byKey);
     Queries.run(operator, "SET pmesh.loading = on");
   }
 }

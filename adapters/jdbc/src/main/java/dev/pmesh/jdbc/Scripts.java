@@ -26,6 +26,7 @@ final class Scripts {
           "printing.sql",
           "migrations.sql",
           "restores.sql",
+          "earlier-dumps.sql",
           "grants.sql",
           "always.sql");
 

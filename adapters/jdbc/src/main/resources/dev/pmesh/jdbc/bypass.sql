@@ -51,11 +51,48 @@ BEGIN
   END IF;
 END $$;
 
+-- A column that may have been filled from its namesake in another table is read under that one's
+-- sources too. This cannot be undone, so the statement must name the table as well as have locked it.
+CREATE OR REPLACE FUNCTION pmesh.borrow_sources(target regclass, said text, keys_too boolean)
+RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  borrowed jsonb;
+BEGIN
+  SELECT jsonb_object_agg(col, sources) INTO borrowed FROM (
+    SELECT col.key, jsonb_agg(DISTINCT source)
+    FROM pmesh.tables t JOIN pg_class c ON c.oid = rel, jsonb_each(columns) col, LATERAL (
+      SELECT jsonb_build_array(name) FROM unnest(names) name
+      UNION ALL SELECT jsonb_build_array(name || '.' || (former #>> '{}'))
+      FROM unnest(names) name, jsonb_array_elements(col.value || to_jsonb(col.key)) former
+      WHERE jsonb_typeof(former) = 'string'
+      UNION ALL SELECT entry FROM jsonb_array_elements(col.value) entry
+      WHERE jsonb_typeof(entry) = 'array') known (source)
+    WHERE rel = ANY (ARRAY(SELECT relation::regclass FROM pg_locks
+        WHERE pid = pg_backend_pid() AND relation <> target
+          AND (mode = 'AccessShareLock' OR said ~* '\m(returning|for)\M')))
+      AND said ~* ('(^|\W)' || regexp_replace(relname, '(\W)', '\\\1', 'g') || '($|\W)')
+      AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = col.key
+        AND (keys_too OR NOT EXISTS (
+          SELECT FROM pg_index WHERE indrelid = target AND indisprimary AND attnum = ANY (indkey))))
+    GROUP BY 1) each_column (col, sources);
+  IF EXISTS (SELECT FROM pmesh.tables WHERE rel = target AND NOT columns @> borrowed) THEN
+    PERFORM pmesh.new_epoch();
+    UPDATE pmesh.tables SET columns = (
+      SELECT jsonb_object_agg(own.key, (
+        SELECT coalesce(jsonb_agg(DISTINCT entry), '[]')
+        FROM jsonb_array_elements(own.value || coalesce(borrowed -> own.key, '[]')) entry))
+      FROM jsonb_each(columns) own)
+    WHERE rel = target;
+    RAISE WARNING 'columns of % now have the sources of their namesakes in the tables that were read',
+      target USING HINT = 'See "Restoring single tables" in docs/postgres.md.';
+  END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION pmesh.on_bypass() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   own record;
-  callers text;
+  said text;
 BEGIN
   SELECT id, key, names, columns, high_water INTO own FROM pmesh.tables WHERE rel = TG_RELID;
   IF NOT FOUND THEN
@@ -66,16 +103,20 @@ BEGIN
     PERFORM pmesh.raise_floor(own.id, own.high_water);
   ELSIF current_setting('pmesh.loading', true) = 'on' THEN
     RETURN NULL;
-  ELSIF TG_LEVEL = 'STATEMENT' AND TG_OP = 'UPDATE' THEN
-    -- A migration updates one table after another, and only RETURNING gives one's rows to the next.
-    GET DIAGNOSTICS callers = PG_CONTEXT;
-    PERFORM pmesh.take_along(own.id, TG_RELID,
-      current_query() || callers ~* '\m(returning|execute)\M|SQL function "');
   ELSIF TG_LEVEL = 'STATEMENT' THEN
-    INSERT INTO pmesh.copied VALUES (own.key) ON CONFLICT DO NOTHING;
-    PERFORM pmesh.take_back(TG_RELID);
-    PERFORM pmesh.take_along(own.id, TG_RELID, true)
-    WHERE current_query() !~* '^\s*COPY\M[^;]*;?\s*$';
+    IF TG_OP = 'INSERT' THEN
+      INSERT INTO pmesh.copied VALUES (own.key) ON CONFLICT DO NOTHING;
+      PERFORM pmesh.take_back(TG_RELID);
+    END IF;
+    IF current_query() !~* '^\s*COPY\M[^;]*;?\s*$' THEN
+      GET DIAGNOSTICS said = PG_CONTEXT;
+      said := current_query() || ' ' || said;
+      -- A migration updates one table after another, and only RETURNING gives one's rows to the next.
+      PERFORM pmesh.take_along(own.id, TG_RELID,
+        TG_OP = 'INSERT' OR said ~* '\m(returning|execute)\M|SQL function "');
+      PERFORM pmesh.borrow_sources(TG_RELID, said, TG_OP = 'INSERT')
+      WHERE said ~* '\m(from|table|using)\M';
+    END IF;
   -- Rows from elsewhere may have labels that scans do not expect.
   ELSIF NOT pmesh.covers(own.high_water || ',-', NEW.pmesh_label) THEN
     PERFORM pmesh.new_epoch();

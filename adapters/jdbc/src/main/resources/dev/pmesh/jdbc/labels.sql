@@ -18,7 +18,8 @@ CREATE TABLE IF NOT EXISTS pmesh.tables (
   -- Every name that it has had.
   names text[] NOT NULL,
   -- For each column, the names that it has had, or none if it is as it was enrolled. An object
-  -- among them is a function with which a migration filled the column.
+  -- among them is a function with which a migration filled the column, and a list has the name of
+  -- a source that came with an operator's copy.
   columns jsonb NOT NULL,
   -- Covers all that was ever written.
   high_water text NOT NULL,

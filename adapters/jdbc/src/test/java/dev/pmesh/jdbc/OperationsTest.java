@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.pmesh.enforcer.RefusedException;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -67,13 +66,6 @@ class OperationsTest extends OnDatabase {
     }
     assertFails("55000", () -> site.ask("matcher", "SELECT id FROM notes"));
     assertThat(site.ask("app", "SELECT id FROM notes").rows()).isEmpty();
-  }
-
-  @Test
-  void enrolmentShutsOutARoleThatCouldReadBefore() throws SQLException {
-    site.create("CREATE TABLE t_old (id int); GRANT SELECT ON t_old TO pg_monitor");
-    List<String> reads = site.admin("SELECT has_table_privilege('pg_monitor', 't_old', 'SELECT')");
-    ExpectedFailure.of("K53", () -> assertThat(reads).containsExactly("f"));
   }
 
   @Test

@@ -24,9 +24,10 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.sql.DataSource;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -308,17 +309,76 @@ class RecoveryTest {
   @Test
   void aWriteWithNoTimeoutEndsThoughTheOnlyStandbyIsDown() throws Exception {
     start(true);
-    site.write(RAISE);
     onB.kill();
-    FutureTask<Site.Answer> write = new FutureTask<>(() -> site.write(RAISE));
-    new Thread(write).start();
-    String waiting =
-        "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query NOT LIKE '%new_token%'";
-    await().atMost(PATIENCE).until(() -> write.isDone() || !site.admin(waiting).isEmpty());
-    boolean ended = write.isDone();
+    String read = "SELECT id FROM notes WHERE id IN (7, 8)";
+    Future<Site.Answer> write =
+        site.inBackground(() -> site.write("INSERT INTO notes (id) VALUES (7)"));
+    await().atMost(PATIENCE.multipliedBy(2)).until(write::isDone);
+    assertThatThrownBy(write::get).cause().hasFieldOrPropertyWithValue("SQLState", "08006");
+    OnDatabase.assertFails("53000", () -> site.write("INSERT INTO notes (id) VALUES (8)"));
+    assertThat(site.write(read).rows()).isEmpty();
     server.start(b);
-    await().atMost(PATIENCE).until(write::isDone);
-    ExpectedFailure.of("K39", () -> assertThat(ended).isTrue());
+    await().atMost(PATIENCE).ignoreExceptions().untilAsserted(() -> site.write(RAISE));
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> assertThat(site.write(read).rows()).containsExactly("7"));
+  }
+
+  /** The guard ends before its next token is due. */
+  @Test
+  void aRollbackToBeforeAShortJobIsFoundOutThoughAnOperatorVouches() throws Exception {
+    start(false);
+    byte[] mark = snapshot();
+    site.write(RAISE, "religion");
+    site.closeGuard("app");
+    await()
+        .atMost(PATIENCE)
+        .until(() -> !Arrays.equals(site.mesh.registry().get(TOKEN).orElseThrow(), mark));
+    onA.kill();
+    putSnapshotBack();
+    server.start(a);
+    site.vouch();
+    assertThat(site.labelOf("notes", 1)).contains("religion");
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+  }
+
+  @Test
+  void aRestoredControlPlaneLearnsOfDroppedTablesToo() throws Exception {
+    start(false);
+    a.backup(backup);
+    site.mesh.backUpControl();
+    loseWrites();
+    site.admin("DROP TABLE notes");
+    site.mesh.restoreControl(Site.POLICY);
+    site.vouch();
+    onA.kill();
+    a.restore(backup);
+    server.start(a);
+    assertLostRowsKeepTheirLabels();
+  }
+
+  @Test
+  void aRiseThatStalledAcrossARestoreOfTheControlPlaneIsNotForgotten() throws Exception {
+    start(false);
+    a.backup(backup);
+    site.mesh.backUpControl();
+    CompletableFuture<Boolean> thaw = new CompletableFuture<>();
+    Future<Site.Answer> write =
+        site.frozenAt(
+            text -> text.contains("pmesh.raise("), thaw, () -> site.write(RAISE, "religion"));
+    try {
+      site.mesh.restoreControl(Site.POLICY);
+      site.vouch();
+    } finally {
+      thaw.complete(true);
+    }
+    assertThat(write.get().rows()).containsExactly("1");
+    site.reconnect();
+    onA.kill();
+    a.restore(backup);
+    server.start(a);
+    assertThat(site.labelOf("notes", 1)).contains("religion");
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
   }
 
   @Test
@@ -565,9 +625,13 @@ class RecoveryTest {
   }
 
   /** Leaves the files by which a folder is known untouched, as a volume's snapshot does. */
-  private void rollBack(byte[] mark) throws Exception {
+  private void putSnapshotBack() throws Exception {
     shell(
         "rm backup/PG_VERSION; cd a/data; ls | grep -vx PG_VERSION | xargs rm -r; mv ../../backup/* .");
+  }
+
+  private void rollBack(byte[] mark) throws Exception {
+    putSnapshotBack();
     // A token that was made meanwhile would give the snapshot away.
     keepToken(new String(mark, UTF_8));
   }

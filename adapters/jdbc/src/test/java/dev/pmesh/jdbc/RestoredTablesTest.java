@@ -3,10 +3,10 @@ package dev.pmesh.jdbc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.local.postgres.Binaries;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Credentials;
@@ -197,7 +197,7 @@ class RestoredTablesTest extends OnDatabase {
     site.create("SELECT");
     assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
     assertBlocked(() -> site.ask("ads", NOTE));
-    assertThat(site.admin("SELECT FROM pg_event_trigger")).hasSize(5);
+    assertThat(site.admin("SELECT FROM pg_event_trigger")).hasSize(6);
   }
 
   @Test
@@ -296,6 +296,42 @@ class RestoredTablesTest extends OnDatabase {
     assertThat(site.ask("ads", read).rows()).containsExactly("2");
     site.admin(update);
     assertBlocked(() -> site.ask("ads", read));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t_notes SELECT id, name, belief, '-' FROM members",
+        "INSERT INTO t_between SELECT id, name, belief, '-' FROM members; INSERT INTO t_notes TABLE t_between",
+        """
+        INSERT INTO t_notes VALUES (1, '', '', '-');
+        UPDATE t_notes t SET (name, belief) = (m.name, m.belief) FROM members m WHERE m.id = t.id"""
+      })
+  void columnsThatAnOperatorCopiesKeepTheirSourcesAlsoInADump(String copy) throws Exception {
+    site.admin("ALTER TABLE members RENAME faith TO belief");
+    site.create(
+        """
+        CREATE TABLE t_notes (id int PRIMARY KEY, name text, belief text);
+        CREATE TABLE t_between (LIKE t_notes)""");
+    site.admin(copy);
+    assertBlocked(() -> site.ask("ads", "SELECT belief FROM t_notes WHERE id = 1"));
+    dump("-tt_notes");
+    restore("--clean", "-e");
+    site.create("SELECT");
+    assertBlocked(() -> site.ask("ads", "SELECT belief FROM t_notes WHERE id = 1"));
+    assertThat(site.ask("ads", "SELECT name FROM t_notes WHERE id = 1"))
+        .isEqualTo(new Site.Answer(List.of("Ann"), List.of("profile")));
+  }
+
+  @Test
+  void aScriptThatFillsOneTableAfterAnotherLendsNoSources() throws Exception {
+    site.create("CREATE TABLE t_notes (id int PRIMARY KEY, faith text)");
+    site.admin(
+        """
+        SELECT count(*) FROM members; UPDATE members SET name = name;
+        INSERT INTO t_notes SELECT id, 'none', '-' FROM t_open""");
+    assertThat(site.ask("ads", "SELECT faith FROM t_notes WHERE id = 1"))
+        .isEqualTo(new Site.Answer(List.of("none"), List.of()));
   }
 
   @Test
@@ -528,16 +564,14 @@ class RestoredTablesTest extends OnDatabase {
     assertThat(site.ask("ads", "SELECT id FROM members WHERE id = 1").rows()).hasSize(1);
   }
 
-  /** The function stands for those that an upgrade adds. */
+  /** The dump lacks a trigger and its function, which stand for all that an upgrade adds. */
   @Test
   void aDumpOfAnEarlierReleaseRestoresOverTheDatabase() throws Exception {
+    site.admin("DROP FUNCTION pmesh.on_drop_schema CASCADE");
     dump();
     site.write(RAISE, "religion");
-    site.admin("CREATE FUNCTION pmesh.later() RETURNS int LANGUAGE sql AS 'SELECT 1'");
-    Throwable stop = catchThrowable(() -> restore("--clean", "--if-exists", "-e"));
-    ExpectedFailure.of("old-dump-stops-half-way", () -> assertThat(stop).isNull());
-
-    site.admin("DROP SCHEMA pmesh CASCADE");
+    site.admin(Queries.resource(Scripts.class, "earlier-dumps.sql"));
+    assertFails("2BP01", () -> site.admin("DROP SCHEMA pmesh;"));
     restore("--clean", "--if-exists", "-e");
     assertBlocked(() -> site.ask("ads", NOTE));
     assertThat(site.ask("ads", OPEN).rows()).hasSize(1);

@@ -26,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import javax.sql.DataSource;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
@@ -142,12 +143,18 @@ final class Site extends Fixtures implements AutoCloseable {
 
   /** Starts work of {@code app}, and returns once that stands still before it sends its commit. */
   <T> Future<T> frozenAtCommit(CompletableFuture<?> thaw, Callable<T> work) throws SQLException {
+    return frozenAt(text -> text.endsWith("COMMIT"), thaw, work);
+  }
+
+  /** The same before any statement of the guard's. */
+  <T> Future<T> frozenAt(Predicate<String> statement, CompletableFuture<?> thaw, Callable<T> work)
+      throws SQLException {
     CompletableFuture<Boolean> frozen = new CompletableFuture<>();
     closeGuard("app");
     watch(
         "app",
         text -> {
-          if (text.endsWith("COMMIT")) {
+          if (statement.test(text)) {
             frozen.complete(true);
             thaw.join();
           }

@@ -6,12 +6,15 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.jdbc.internal.store.Database;
+import dev.pmesh.jdbc.internal.store.Schema;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Ports;
 import dev.pmesh.local.ProcessTrees;
 import dev.pmesh.local.keeper.Copy;
 import dev.pmesh.local.keeper.Shard;
 import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -191,6 +195,46 @@ class ThreeCopiesTest {
       orphans.forEach(ProcessTrees::kill);
     }
     assertThat(site.ask("matcher", READ).rows()).hasSize(1);
+  }
+
+  @Test
+  void aWaitForAnOperatorsTransactionHoldsUpNoOtherTable() throws Exception {
+    DataSource plain = site.plain(Role.SERVICE, "app");
+    try (Database database = new Database(plain, site.mesh.enforcer("app").gate());
+        Connection operator =
+            site.lock("SELECT FROM pmesh.tables WHERE key = 'notes' FOR UPDATE")) {
+      Schema schema = database.schema();
+      Map<String, Label> notes = Map.of("notes", site.mesh.label("religion"));
+      Future<Boolean> rise =
+          site.inBackground(
+              () -> {
+                database.highWater(schema).raise(database.spare(), schema.stamp(), notes);
+                return true;
+              });
+      String raising =
+          "SELECT FROM pg_stat_activity WHERE usename = 'service:app' AND query LIKE '%pmesh.raise(%'";
+      await().atMost(PATIENCE).until(() -> !site.admin(raising).isEmpty());
+      assertThat(database.spare().run("SELECT 1")).containsExactly("1");
+      operator.commit();
+      assertThat(rise.get()).isTrue();
+
+      // The first lease is due, while something else has the guard's own connection.
+      Future<Boolean> leased =
+          database
+              .spare()
+              .call(
+                  held -> {
+                    Future<Boolean> statement =
+                        site.inBackground(
+                            () -> {
+                              database.requireCurrent(database.schema());
+                              return true;
+                            });
+                    await().atMost(PATIENCE).until(statement::isDone);
+                    return statement;
+                  });
+      assertThat(leased.get()).isTrue();
+    }
   }
 
   private static boolean hasRows(PostgresNode standby) {

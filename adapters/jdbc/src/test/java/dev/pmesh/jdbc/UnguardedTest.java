@@ -2,10 +2,12 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -72,12 +74,22 @@ class UnguardedTest extends OnDatabase {
   }
 
   @Test
-  void aReaderThatAwaitsAdoptionKeepsItsGrantAndItsOwnPolicies() throws SQLException {
-    site.admin("CREATE ROLE \"plain:old\" LOGIN; GRANT SELECT ON members TO \"plain:old\"");
+  void aRoleThatCouldReadBeforeIsShutOutUnlessAnOperatorLetsItIn() throws SQLException {
+    site.create(
+        """
+        CREATE ROLE "plain:old" LOGIN; CREATE TABLE t_old AS SELECT 1 AS id;
+        CREATE TABLE t_own (id int); INSERT INTO t_own VALUES (1), (2);
+        ALTER TABLE t_own ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON t_own USING (id = 2);
+        CREATE VIEW v_old AS TABLE t_old; GRANT SELECT ON t_old, t_own, v_old TO "plain:old"
+        """);
     try (Connection old = site.plain(Role.PLAIN, "old").getConnection()) {
-      assertThat(Site.run(old, "SELECT id FROM members")).hasSize(3);
+      assertThatThrownBy(() -> Site.run(old, "TABLE t_old")).hasMessageContaining("BYPASSRLS");
+      Throwable throughView = catchThrowable(() -> Site.run(old, "TABLE v_old"));
+      ExpectedFailure.of("K53", () -> assertThat(throughView).isNotNull());
+      assertThat(Site.run(old, "SELECT id FROM t_own")).containsExactly("2");
+      site.admin("ALTER ROLE \"plain:old\" BYPASSRLS");
+      assertThat(Site.run(old, "SELECT id FROM t_old")).containsExactly("1");
       site.admin("CREATE POLICY own ON members USING (city = 'Rome')");
-      assertThat(Site.run(old, "SELECT id FROM members")).containsExactly("2");
       assertThatThrownBy(() -> site.ask("ads", "SELECT id FROM members"))
           .hasMessageContaining("row security");
     }

@@ -38,6 +38,9 @@ public final class Deadline {
       Set<Map.Entry<Target, Label>> held,
       Commit<T> commit)
       throws SQLException {
+    if (!sent.isEmpty()) {
+      session.database().noteWrite();
+    }
     Gate gate = session.readers().gate();
     List<Transfer> transfers = new ArrayList<>(1);
     long lingerNanos = 0;

@@ -2,12 +2,14 @@ package dev.pmesh.jdbc.internal.store;
 
 import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.internal.link.Traces;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
@@ -32,13 +34,16 @@ public final class Database implements AutoCloseable {
   private static final String STAMP = "SELECT pmesh.at(NULL)";
   private static final int TICK_SECONDS = 5;
   private static final int MAX_TICKS_SKIPPED = 10;
+  private static final Duration CLOSING_PATIENCE = Duration.ofSeconds(2);
 
   private final Control control;
   private final Takeovers takeovers;
   private final Servers servers;
   private final SpareConnection spare;
   private final SpareConnection forTokens;
+  private final SpareConnection forLease;
   private final ChoiceLabels choices = new ChoiceLabels();
+  private final Stall stall = new Stall();
   private final ServerClock clock = new ServerClock();
   private final Set<Renamings.Alias> registeredAliases = ConcurrentHashMap.newKeySet();
   private final Set<String> registeredViews = ConcurrentHashMap.newKeySet();
@@ -74,6 +79,7 @@ public final class Database implements AutoCloseable {
     this.servers = new Servers(primary);
     this.spare = new SpareConnection(servers);
     this.forTokens = new SpareConnection(servers);
+    this.forLease = new SpareConnection(servers);
     long first = ThreadLocalRandom.current().nextLong(1000L * TICK_SECONDS);
     this.ticks =
         timer.scheduleWithFixedDelay(
@@ -113,6 +119,7 @@ public final class Database implements AutoCloseable {
       // After a failover, the open one could lead to the old primary.
       if (tried > 1 || !servers.followsKeepers()) {
         spare.close();
+        forLease.close();
       }
       try {
         Known fresh = spare.call(connection -> load(Access.on(connection), last));
@@ -144,7 +151,7 @@ public final class Database implements AutoCloseable {
     }
     if (now.lease != null && now.lease.hasRunOut()) {
       try {
-        now.lease.renew(spare, schema);
+        now.lease.renew(spare.orIfHeldUp(forLease), schema);
       } catch (SQLException e) {
         if (RestoreToken.REPLACED.equals(e.getSQLState())) {
           servers.rotate();
@@ -159,7 +166,8 @@ public final class Database implements AutoCloseable {
    * memory has the same stamp, but has broken the connections that were in use. So a new one must
    * find the newest token, or the next statement verifies the server again. Keepers do without.
    */
-  public void check(Connection connection) {
+  public void check(Connection connection) throws SQLException {
+    stall.watch(connection);
     Known now = known;
     if (now != null && now.lease == null && !findsToken(connection, now.schema)) {
       synchronized (this) {
@@ -206,8 +214,16 @@ public final class Database implements AutoCloseable {
     return new RestoreToken(control, database, () -> new Witness(servers.standbys()));
   }
 
-  /** Keeps the restore tokens coming. */
-  public void noteWrite() {
+  /**
+   * Call before a write and before its commit. It keeps the restore tokens coming.
+   *
+   * @throws SQLException if no standby would confirm it
+   */
+  public void noteWrite() throws SQLException {
+    if (stall.isOn() && stall.isOn(server(schema().stamp()))) {
+      throw new SQLException(
+          "no standby confirms commits, so nothing was written: see 'pmesh status'", "53000");
+    }
     if (!written) {
       written = true;
     }
@@ -215,14 +231,9 @@ public final class Database implements AutoCloseable {
 
   /** Has the table's high-water label cover a label that is about to be written. */
   public void raise(Access access, Schema schema, Table table, Label label) throws SQLException {
-    access.call(
-        connection -> {
-          // The raise must reach the server that the cached label describes.
-          Access same = Access.on(connection).within(access.timeoutSeconds());
-          same.run("SELECT pmesh.at(?)", schema.stamp());
-          highWater(schema).raise(same, Map.of(table.key(), label));
-          return true;
-        });
+    // A statement that was planned for an outdated schema must leave no trace.
+    access.run("SELECT pmesh.at(?)", schema.stamp());
+    highWater(schema).raise(access, schema.stamp(), Map.of(table.key(), label));
     // A successor takes in only the raises that came before the lease on this server ended.
     requireCurrent(schema);
     table.covered(label);
@@ -243,10 +254,32 @@ public final class Database implements AutoCloseable {
 
   @Override
   public void close() {
-    ticks.cancel(false);
-    timer.shutdownNow();
+    synchronized (timer) {
+      if (!isClosed()) {
+        ticks.cancel(false);
+        timer.execute(this::leaveLastToken);
+        timer.shutdown();
+      }
+    }
     spare.close();
-    forTokens.close();
+    forLease.close();
+    var unused = Uninterruptibles.awaitTerminationUninterruptibly(timer, CLOSING_PATIENCE);
+  }
+
+  /** Else no token would follow the writes of a short job, and their loss could go unnoticed. */
+  private void leaveLastToken() {
+    Known last = known;
+    try {
+      if (last != null
+          && (written || ticksSinceWrite <= MAX_TICKS_SKIPPED)
+          && leadsTo(last.schema)) {
+        var unused = makeToken(last.schema, -1);
+      }
+    } catch (SQLException | RuntimeException e) {
+      log.debug("Could not make a last restore token", e);
+    } finally {
+      forTokens.close();
+    }
   }
 
   private Known load(Access access, @Nullable Known last) throws SQLException {
@@ -299,10 +332,30 @@ public final class Database implements AutoCloseable {
   private boolean renewToken(int unlessWithinSeconds) throws SQLException {
     Schema schema = schema();
     // A new connection may lead to a former primary, where a commit would wait for ever.
-    if (!server(forTokens.run(STAMP).get(0)).equals(server(schema.stamp()))) {
+    if (!leadsTo(schema)) {
       forTokens.close();
       schema = refresh(schema);
     }
+    return makeToken(schema, unlessWithinSeconds);
+  }
+
+  private boolean leadsTo(Schema schema) throws SQLException {
+    return server(forTokens.run(STAMP).get(0)).equals(server(schema.stamp()));
+  }
+
+  /** Whether it made one. If no standby confirms it, this returns only when that is over. */
+  private boolean renewTokenOrStall() throws SQLException {
+    try {
+      return renewToken(TICK_SECONDS - 1);
+    } catch (SQLException e) {
+      if (Queries.OUTCOME_UNKNOWN.equals(e.getSQLState()) && !isClosed()) {
+        stall.sitOut(forTokens, server(schema().stamp()), () -> !isClosed() && leadsTo(schema()));
+      }
+      throw e;
+    }
+  }
+
+  private boolean makeToken(Schema schema, int unlessWithinSeconds) throws SQLException {
     RestoreToken token = token(schema.database());
     return forTokens.call(connection -> token.renew(Access.on(connection), unlessWithinSeconds));
   }
@@ -310,6 +363,7 @@ public final class Database implements AutoCloseable {
   /** Of all the guards that write, one keeps making tokens, and the rest look in now and then. */
   private void tick() {
     spare.closeIfIdle();
+    forLease.closeIfIdle();
     ticksSinceWrite = written ? 0 : ticksSinceWrite + 1;
     written = false;
     if (verified) {
@@ -320,7 +374,7 @@ public final class Database implements AutoCloseable {
     try {
       if (ticksSinceWrite > MAX_TICKS_SKIPPED || --ticksToSkip > 0) {
         forTokens.close();
-      } else if (renewToken(TICK_SECONDS - 1)) {
+      } else if (renewTokenOrStall()) {
         foundYoung = false;
       } else if (!foundYoung) {
         // It may be this guard's own, from a takeover.

@@ -1,6 +1,8 @@
 package dev.pmesh.jdbc.internal.store;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ObjectArrays;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.StoredLabel;
@@ -8,6 +10,7 @@ import dev.pmesh.jdbc.internal.store.Place.Commits;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -19,15 +22,54 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /** The labels that cover all that was ever written to a database's tables, by table key. */
 public record HighWater(Control control, String database) {
   private static final int RAISES_IN_FLIGHT = 64;
+  private static final long LONGEST_PAUSE_MILLIS = 128;
+  private static final String RAISE =
+      "SELECT pmesh.raise(?::text[], ?::text[], ?::text[], ?::int[])";
 
-  /** Raises labels in the control plane, which a restore cannot undo, and then in the database. */
+  /** These are one transaction. It does not wait long, as others may need its connection. */
+  private static final String RAISE_AT =
+      "SET LOCAL lock_timeout = 20; " + RAISE + "; SELECT pmesh.at(?)";
+
+  /**
+   * Raises labels in the control plane, which a restore cannot undo, and then in the database. Call
+   * it in a transaction that has already written {@code pmesh.tables}, for which a vouch waits.
+   */
   public void raise(Access access, Map<String, Label> labels) throws SQLException {
     register(labels);
-    if (raiseInDatabase(access, labels) != labels.size()) {
+    requireAll(labels, raiseInDatabase(access, RAISE, labels, labels.values()));
+  }
+
+  /**
+   * The same outside a transaction. It fails unless the stamp still holds once the rows are locked,
+   * as a control plane that was restored in between has lost the first half.
+   */
+  public void raise(Access access, String stamp, Map<String, Label> labels) throws SQLException {
+    register(labels);
+    long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(access.timeoutSeconds());
+    for (long millis = 1; ; millis = Math.min(2 * millis, LONGEST_PAUSE_MILLIS)) {
+      try {
+        requireAll(labels, raiseInDatabase(access, RAISE_AT, labels, labels.values(), stamp));
+        return;
+      } catch (SQLException e) {
+        if (!"55P03".equals(e.getSQLState())) {
+          throw e;
+        }
+        if (System.nanoTime() - end > 0) {
+          throw new SQLException(
+              "another transaction, perhaps an operator's, holds the table's labels", "57014", e);
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(millis));
+    }
+  }
+
+  private static void requireAll(Map<String, Label> labels, int found) throws SQLException {
+    if (found != labels.size()) {
       throw new SQLException("not all of these tables are enrolled", "42P01");
     }
   }
@@ -52,14 +94,15 @@ public record HighWater(Control control, String database) {
     }
   }
 
-  /** Gives the control plane the database's own labels. */
+  /** Gives the control plane the database's own labels, also those of rows that are gone. */
   void registerAll(Access access) throws SQLException {
     Map<String, Label> labels = new HashMap<>();
     access
         .list(
-            "SELECT key, high_water FROM pmesh.tables WHERE high_water NOT IN ('-', '*')",
+            "SELECT key, high_water FROM pmesh.tables WHERE high_water NOT IN ('-', '*')"
+                + " UNION ALL SELECT name, label FROM pmesh.absent WHERE label NOT IN ('-', '*')",
             row -> Map.entry(row.getString(1), StoredLabel.parse(row.getString(2)).label()))
-        .forEach(table -> labels.put(table.getKey(), table.getValue()));
+        .forEach(table -> labels.merge(table.getKey(), table.getValue(), Label::join));
     register(labels);
   }
 
@@ -70,10 +113,10 @@ public record HighWater(Control control, String database) {
     new Renamings(control.registry(), database).recall(access);
     if (commits == Commits.MAY_BE_LOST) {
       send(access, "raise_namesakes", labels);
-      raiseInDatabase(access, labels);
+      raiseInDatabase(access, RAISE, labels, labels.values());
     } else {
       // They may be from before a correction, and must go when the doubt does.
-      raiseInDatabase(access, Map.of(), labels.values());
+      raiseInDatabase(access, RAISE, Map.of(), labels.values());
       send(access, "cast_doubt", labels);
     }
     access.run("SELECT pmesh.distrust(?)", commits == Commits.MAY_BE_LOST);
@@ -151,29 +194,29 @@ public record HighWater(Control control, String database) {
 
   /** Records what the ids stand for in a label that is stored elsewhere in the database. */
   void noteMeanings(Access access, Label label) throws SQLException {
-    raiseInDatabase(access, Map.of(), List.of(label));
+    raiseInDatabase(access, RAISE, Map.of(), List.of(label));
   }
 
   /** Counts the tables that it found. */
   @CanIgnoreReturnValue
-  private int raiseInDatabase(Access access, Map<String, Label> labels) throws SQLException {
-    return raiseInDatabase(access, labels, labels.values());
-  }
-
-  @CanIgnoreReturnValue
-  private int raiseInDatabase(Access access, Map<String, Label> labels, Collection<Label> stored)
+  private int raiseInDatabase(
+      Access access,
+      String sql,
+      Map<String, Label> labels,
+      Collection<Label> stored,
+      Object... more)
       throws SQLException {
     Policy policy = control.knowing(Label.joinAll(stored));
     List<Label> parts =
         stored.stream().distinct().flatMap(l -> l.parts().stream()).distinct().toList();
+    Object[] arguments = {
+      labels.keySet().toArray(String[]::new),
+      labels.values().stream().map(StoredLabel::text).toArray(String[]::new),
+      parts.stream().map(StoredLabel::text).toArray(String[]::new),
+      parts.stream().mapToInt(policy::meaning).toArray()
+    };
     return access
-        .list(
-            "SELECT pmesh.raise(?::text[], ?::text[], ?::text[], ?::int[])",
-            row -> row.getInt(1),
-            labels.keySet().toArray(String[]::new),
-            labels.values().stream().map(StoredLabel::text).toArray(String[]::new),
-            parts.stream().map(StoredLabel::text).toArray(String[]::new),
-            parts.stream().mapToInt(policy::meaning).toArray())
+        .list(sql, row -> row.getInt(1), ObjectArrays.concat(arguments, more, Object.class))
         .get(0);
   }
 

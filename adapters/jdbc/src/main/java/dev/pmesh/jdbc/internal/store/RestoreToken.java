@@ -42,6 +42,10 @@ public final class RestoreToken {
       "SELECT set_config('synchronous_commit', 'local', true)"
           + " WHERE coalesce(current_setting('pmesh.term', true), '') = ''";
 
+  /** Waits for the raises that are under way, and stops those that have yet to reach the server. */
+  private static final String END_RAISES =
+      "DO $$ BEGIN PERFORM pmesh.new_epoch(); LOCK pmesh.tables IN SHARE MODE; END $$";
+
   private final Control control;
   private final Registry registry;
   private final String database;
@@ -126,6 +130,7 @@ public final class RestoreToken {
     Mark last = read();
     Place found = Place.read(access, last);
     if (standing(last, found) == Standing.FORGOTTEN) {
+      inTransaction(access, own -> own.run(END_RAISES));
       new HighWater(control, database).registerAll(access);
       new Renamings(registry, database).registerAll(access);
       Token token = begin(access, rolledBack ? Commits.MAY_BE_LOST : Commits.COMPLETE);

@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 /** A connection that is open only while it is in demand, since a fleet has many guards. */
 final class SpareConnection implements Access {
   private static final Logger log = LoggerFactory.getLogger(SpareConnection.class);
+  private static final long HELD_UP_MILLIS = 100;
 
   private final Servers servers;
   private final ReentrantLock lock = new ReentrantLock();
@@ -23,7 +24,23 @@ final class SpareConnection implements Access {
 
   @Override
   public <T> T call(Task<T> task) throws SQLException {
-    acquire();
+    if (!acquire(1000L * TIMEOUT_SECONDS)) {
+      throw new SQLException("the database does not answer the guard", "57014");
+    }
+    return runAndRelease(task);
+  }
+
+  /** For what all statements need, and must not wait behind one that waits for a lock. */
+  Access orIfHeldUp(Access other) {
+    return new Access() {
+      @Override
+      public <T> T call(Task<T> task) throws SQLException {
+        return acquire(HELD_UP_MILLIS) ? runAndRelease(task) : other.call(task);
+      }
+    };
+  }
+
+  private <T> T runAndRelease(Task<T> task) throws SQLException {
     try {
       used = true;
       Connection old = open;
@@ -85,11 +102,9 @@ final class SpareConnection implements Access {
     }
   }
 
-  private void acquire() throws SQLException {
+  private boolean acquire(long millis) throws SQLException {
     try {
-      if (!lock.tryLock(TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        throw new SQLException("the database does not answer the guard", "57014");
-      }
+      return lock.tryLock(millis, TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new SQLException("interrupted", "57014", e);

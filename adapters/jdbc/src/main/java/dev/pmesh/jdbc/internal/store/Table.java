@@ -52,6 +52,7 @@ public final class Table {
   private final List<List<String>> formerNames;
   private final List<List<String>> neighbours;
   private final List<Call> fills;
+  private final List<List<String>> borrowed;
   private final boolean computes;
   private final boolean defers;
   private final boolean deleteCascades;
@@ -110,6 +111,7 @@ public final class Table {
     formerNames = pairs(row.getArray("former_names"));
     neighbours = pairs(row.getArray("neighbours"));
     fills = pairs(row.getArray("fills")).stream().flatMap(this::fill).toList();
+    borrowed = pairs(row.getArray("borrowed"));
     computes = row.getBoolean("computes");
     defers = row.getBoolean("defers");
     deleteCascades = row.getBoolean("delete_cascades");
@@ -264,6 +266,7 @@ public final class Table {
       }
       labels.addAll(own);
       formerNamesOf(column).forEach(former -> labels.addAll(sources(policy, former)));
+      pairedWith(column, borrowed).forEach(name -> policy.source(name).ifPresent(labels::add));
     }
     return Label.joinAll(labels);
   }
@@ -275,6 +278,7 @@ public final class Table {
     columns.stream()
         .flatMap(column -> Stream.concat(Stream.of(column), formerNamesOf(column)))
         .forEach(column -> names.forEach(name -> all.add((name + "." + column).intern())));
+    columns.forEach(column -> pairedWith(column, borrowed).forEach(all::add));
     return all;
   }
 
@@ -293,6 +297,7 @@ public final class Table {
       String now = displayName + "." + column;
       List<String> others = sourceNames(List.of(column));
       others.removeIf(name -> name.equals(now) || former.contains(name));
+      pairedWith(column, borrowed).forEach(others::remove);
       renamings.put(now, others);
     }
     renamings.values().removeIf(List::isEmpty);

@@ -60,6 +60,8 @@ SELECT
   a.generated <> '{}' OR relchecks > 0 OR EXISTS (SELECT FROM pg_index
     WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR indpred IS NOT NULL)) AS computes,
   EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgdeferrable) AS defers,
+  ARRAY(SELECT ARRAY[key, entry ->> 0] FROM jsonb_each(t.columns), jsonb_array_elements(value) entry
+    WHERE jsonb_typeof(entry) = 'array') AS borrowed,
   -- Of all unique indexes but a usable key's. The number 0 in an expression is the whole row.
   ARRAY(SELECT DISTINCT attname::text FROM pg_index JOIN pg_attribute ON attrelid = indrelid
     WHERE indrelid = c.oid AND (indisunique OR indisexclusion) AND attname = ANY (a.names)
