@@ -6,11 +6,16 @@ Found by an independent tester (a model).
 
 **Cause.** A guard took its own token from a takeover for another guard's, and paused for up to 50 s.
 
-**Fix.** A guard pauses only after finding a young token twice in a row, and a takeover ends a pause. The bug stays open where nothing writes after the rebuild, or the guard that made the tokens has just stopped. Three copies are not affected.
-
-**Why the rest stays.** Until a token is made under the new standby, the mark knows only the old one. A base backup of the same name that was taken after the last token looks the same, and may lack commits that the old standby confirmed.
-Trusting it would turn a needless block into a leak. Only a token after the rebuild tells them apart, and no guard need be running then.
+**Fix.** A guard pauses only after finding a young token twice in a row, and a takeover ends a pause. A guard also [leaves a token when it closes](K27.md). The bug stays open where no token follows the rebuild. Three copies are not affected.
 
 **Cost.** One more look for each guard.
 
 **Test.** `RecoveryTest.aStandbyThatWasRebuiltSinceTheLastWriteKeepsExactLabels` shows what is open. The shorter pause has no test.
+
+## Given up
+
+Take two runs. In one the old standby stops, a base backup becomes the new one, and the primary dies. In the other the backup is taken first, the old standby confirms one more write, whose writer is killed before its token,
+and the primary dies before the new standby has fetched that write. The promoted server and the control plane hold the same bytes in both, and only the dead machines know better. Exact labels in the first run are a leak in the second.
+
+Only something that runs between the rebuild and the failure can tell them apart, and in this bug no guard does. Refusing the rows until a vouch was weighed: it would also stop the services that may read them, on a word that an operator can hardly give.
+Three copies have keepers for this.
