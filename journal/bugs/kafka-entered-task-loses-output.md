@@ -10,4 +10,4 @@
 
 **Cost.** For its first 30 s, all that a worker does is part of the call that started it, also for other requests. Its writes to keyed state then stand or fall with that call.
 
-**Test.** `HandlerTasksTest.aZoneThatATaskWithNoneEntersIsPartOfItsCall`, whose two cases failed without the fix, and `aWorkerThatIsNoLongerWaitedForEntersZonesOfItsOwn`.
+**Test.** `HandlerTasksTest.aZoneThatATaskWithNoneEntersIsPartOfItsCall`, whose two cases failed without the fix, and `aWorkerThatIsNoLongerWaitedForEntersZonesOfItsOwn`. The finder's script passes.

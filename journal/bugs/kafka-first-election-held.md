@@ -1,6 +1,6 @@
 # Brokers that were killed in their first election never started
 
-**Found by** reading the fix of [K5](K5.md).
+**Found by** reading the fix of [K5](K5.md). An independent tester (a model) found it too, as kill-in-first-election.
 
 **How it showed.** Three new brokers were killed as soon as one had written to its KRaft log, which was then 106 bytes long. At the next start all waited for an operator, and said that two had lost their disks.
 
@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `MetadataLogTest`. The kill was run on real brokers once without the fix, which were held, and once with it, which started. It is no test, since it cannot force its moment.
+The tester's script passes. `pmesh up` still does not print why brokers are held: their logs do.

@@ -10,4 +10,4 @@
 
 **Cost.** One more future for each such stage in a handler.
 
-**Test.** `HandlerTasksTest.aMinimalStageIsWaitedForUntilItIsDone`, which failed without the fix.
+**Test.** `HandlerTasksTest.aMinimalStageIsWaitedForUntilItIsDone`, which failed without the fix. The finder's script passes.
