@@ -10,4 +10,4 @@
 
 **Cost.** It fails for a moment after a warden's start.
 
-**Test.** `StatusTextTest.wardensThatNeverReachedTheRootsAreNotHealthy`.
+**Test.** `StatusTextTest.wardensThatNeverReachedTheRootsAreNotHealthy`. `AdminCommandsTest` had pinned a lone root with no warden as healthy, and now expects the failure and its reason. The first push of the fix missed that test.

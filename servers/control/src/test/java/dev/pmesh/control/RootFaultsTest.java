@@ -131,6 +131,21 @@ class RootFaultsTest {
   }
 
   @Test
+  void aReplacementAtANewAddressIsHeardWhileNoMajorityRuns() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM)) {
+      plane.admin.apply(LOOSE);
+      plane.admin.apply(TIGHT);
+      plane.node("c2").kill();
+      plane.node("c1").kill();
+      plane.start("c1");
+      plane.relocate("c2");
+      plane.start("c2", dir.resolve("new-machine"), List.of());
+      plane.awaitWhole();
+      assertTightAndServing(plane, plane.enforcer("gateway"));
+    }
+  }
+
+  @Test
   void wardensLeaveAReplacedRootThatStillAnswersThem() throws Exception {
     try (Plane plane = new Plane(dir, 3, TERM)) {
       plane.admin.apply(TIGHT);

@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import dev.pmesh.control.raft.Replica;
 import dev.pmesh.control.rpc.Access;
 import dev.pmesh.control.rpc.Replies;
+import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.wire.Chunk;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
@@ -18,6 +19,7 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** What a root answers to other control nodes. */
@@ -26,11 +28,14 @@ final class ConsensusService extends ConsensusGrpc.ConsensusImplBase {
 
   private final Supplier<Incarnation> current;
   private final Granting granting;
-  private final Runnable onWaitingRoot;
+  private final Consumer<Member> onWaitingRoot;
   private final Set<String> roots;
 
   ConsensusService(
-      Supplier<Incarnation> current, Granting granting, Runnable onWaitingRoot, Set<String> roots) {
+      Supplier<Incarnation> current,
+      Granting granting,
+      Consumer<Member> onWaitingRoot,
+      Set<String> roots) {
     this.onWaitingRoot = onWaitingRoot;
     this.current = current;
     this.granting = granting;
@@ -39,8 +44,8 @@ final class ConsensusService extends ConsensusGrpc.ConsensusImplBase {
 
   @Override
   public void probe(ProbeRequest request, StreamObserver<RootReport> out) {
-    if (request.getWaiting()) {
-      onWaitingRoot.run();
+    if (request.getWaiting() && callerIsRoot()) {
+      onWaitingRoot.accept(new Member(Access.caller().name(), request.getAddress()));
     }
     granting.awaitClear(request.getClear(), LONG_POLL);
     Replies.one(out, () -> current.get().report());

@@ -6,6 +6,7 @@ import dev.pmesh.protocol.wire.ConsensusGrpc;
 import dev.pmesh.protocol.wire.ProbeRequest;
 import dev.pmesh.protocol.wire.RootReport;
 import dev.pmesh.protocol.wire.Roster;
+import dev.pmesh.protocol.wire.Seat;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
@@ -24,6 +25,10 @@ final class Peers {
   private final Set<String> gone = ConcurrentHashMap.newKeySet();
   private final Set<ManagedChannel> watched = ConcurrentHashMap.newKeySet();
   private final Map<String, String> addresses = new ConcurrentHashMap<>();
+
+  /** Where roots say that they are, for as long as they answer there and the roster lags. */
+  private final Map<String, String> announced = new ConcurrentHashMap<>();
+
   private final Map<String, RootReport> reports = new ConcurrentHashMap<>();
   private final Set<String> probing = ConcurrentHashMap.newKeySet();
   private volatile boolean watchesConnections;
@@ -42,7 +47,21 @@ final class Peers {
 
   /** Follows a root that was replaced by one at another address. */
   void relocate(Roster roster) {
-    roster.getSeatsList().forEach(seat -> addresses.replace(seat.getName(), seat.getAddress()));
+    for (Seat seat : roster.getSeatsList()) {
+      String before = addresses.replace(seat.getName(), seat.getAddress());
+      if (!seat.getAddress().equals(before)) {
+        announced.remove(seat.getName());
+      }
+    }
+  }
+
+  /**
+   * Follows a replacement that no majority is running to seat. One that answers is not given up.
+   */
+  void heardFrom(Member root) {
+    if (!root.address().isEmpty() && !reports.containsKey(root.name())) {
+      announced.put(root.name(), root.address());
+    }
   }
 
   /** From those whose last probe was answered. */
@@ -62,7 +81,7 @@ final class Peers {
         (name, address) -> {
           RootReport known = reports.get(name);
           if ((clear == 0 || known == null || known.getClear() < clear) && probing.add(name)) {
-            probe(name, address, request);
+            probe(name, announced.getOrDefault(name, address), request);
           }
         });
   }
@@ -78,6 +97,7 @@ final class Peers {
             (report, failure) -> {
               boolean news = false;
               if (failure != null) {
+                announced.remove(name, address);
                 news = reports.remove(name) != null;
                 if (news && Status.fromThrowable(failure).getCode() == Status.Code.UNAVAILABLE) {
                   gone.add(address);

@@ -104,7 +104,10 @@ public final class RootNode implements Closeable {
         new ConsensusService(
             () -> current,
             granting,
-            this::unsettle,
+            waiting -> {
+              peers.heardFrom(waiting);
+              unsettle();
+            },
             config.roots().stream().map(Member::name).collect(Collectors.toSet())),
         new AdminService(consensus, desk, copies, new Survey(channels, config.roots()), channels),
         new RegistryService(consensus::registry));
@@ -142,7 +145,11 @@ public final class RootNode implements Closeable {
     boolean failed = false;
     while (running) {
       try {
-        peers.probe(ProbeRequest.newBuilder().setWaiting(directory().isEmpty()).build());
+        peers.probe(
+            ProbeRequest.newBuilder()
+                .setWaiting(directory().isEmpty())
+                .setAddress(report().getSeat().getAddress())
+                .build());
         if (failed) {
           restart();
           failed = false;

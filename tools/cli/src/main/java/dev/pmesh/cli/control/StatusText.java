@@ -31,7 +31,8 @@ final class StatusText {
                     node.getReachable()
                         && !node.getStalled()
                         && !hasNoPolicy(node, status)
-                        && (!node.hasAsWarden() || node.getAudit().getWritable())
+                        && (!node.hasAsWarden()
+                            || (node.getAudit().getWritable() && node.getAudit().getCaughtUp()))
                         && (!node.hasRoot()
                             || node.getRoot().getPhase() == RootReport.Phase.MEMBER));
   }

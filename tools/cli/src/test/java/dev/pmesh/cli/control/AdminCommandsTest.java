@@ -73,7 +73,8 @@ class AdminCommandsTest {
       assertThat(pmesh(1, "policy", "shadow", wrong).err()).contains(wrong + ":3:");
       assertThat(pmesh(1, "policy", "approve", wrong).err()).contains(wrong + ":3:");
       pmesh(0, "policy", "shadow", loose);
-      assertThat(pmesh(0, "status").out()).contains("version 1 is fenced", "shadow", "leader");
+      assertThat(pmesh(1, "status").out())
+          .contains("version 1 is fenced", "shadow", "leader", "No warden can grant");
 
       assertThat(pmesh(1, "policy", "apply", loose).err()).contains("privacy", "religion");
       assertThat(pmesh(0, "policy", "approve", loose, "--owner=privacy").out())
@@ -90,7 +91,7 @@ class AdminCommandsTest {
           .isEqualToIgnoringNewLines(Files.readString(Path.of(loose)));
       pmesh(1, "policy", "show", "--at=2001-01-01T00:00:00Z");
       assertThat(pmesh(0, "policy", "show", "--at=2999-01-01").err()).contains("Version 3");
-      assertThat(json(pmesh(0, "status", "--json")).get("fenced").isNumber()).isTrue();
+      assertThat(json(pmesh(1, "status", "--json")).get("fenced").isNumber()).isTrue();
       assertThat(pmesh(1, "control", "retire-cell", "a", "--into=b").err()).contains("no cell a");
 
       String backup = dir.resolve("backup").toString();

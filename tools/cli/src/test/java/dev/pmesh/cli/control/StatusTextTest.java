@@ -24,12 +24,20 @@ class StatusTextTest {
     assertThat(StatusText.healthy(status.setVersion(0).setFenced(0).build())).isTrue();
   }
 
+  @Test
+  void aWardenThatIsCatchingUpIsNotHealthy() {
+    ClusterStatus.Builder status = withGrants(4_000, 4_000).toBuilder();
+    assertThat(StatusText.healthy(status.build())).isTrue();
+    status.getNodesBuilder(0).getAuditBuilder().setCaughtUp(false);
+    assertThat(StatusText.healthy(status.build())).isFalse();
+  }
+
   private static ClusterStatus withGrants(long... millis) {
     ClusterStatus.Builder status = ClusterStatus.newBuilder().setVersion(2).setFenced(2);
     for (long grant : millis) {
       NodeStatus.Builder node = status.addNodesBuilder().setReachable(true);
       node.getAsWardenBuilder().setVersion(2).setGrantMillis(grant);
-      node.getAuditBuilder().setWritable(true);
+      node.getAuditBuilder().setWritable(true).setCaughtUp(true);
     }
     return status.build();
   }
