@@ -23,3 +23,5 @@ two machines' clocks. A file that a process wrote for itself outlives it (K18).
 **Test.** `EarlierCopiesTest.dataThatAServiceHoldsWhenItsSourceGainsACategory` asked that the old job's label rise after the acknowledgement. It now asks that there be none while
 that job runs, and that there be one after a restart. Also `CopiesTest.processesThatMayHoldTheDataAreOpenUntilTheyHaveStopped`, `anOldProcessMayPassTheDataToOneThatHasRestarted` and
 `PrivacyStoryTest`. Five older cases had applied such a change past running services, and now waive first.
+
+The two tests in `CopiesTest` were seen to fail with the fix switched off. The two on real clusters were not run without it.

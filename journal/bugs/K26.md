@@ -10,6 +10,7 @@
 
 **Test.** In `CopiesTest`: `anEnforcerThatSignedInAndNeverReportedIsAGap`, `aViewMayHaveBeenReadInAGapThoughNoPolicyNamesIt` and
 `aColumnThatOneTableLacksMayBeInItsNamesakeInAnotherDatabase`. Also `EarlierCopiesTest.anEnforcerThatTheAuditNeverHeardOfIsAGap` and `FlowCountsTest.viewIsInTheRegistryOnceItCanBeRead`.
+All but the one in `EarlierCopiesTest` were seen to fail with their fixes switched off.
 
 ## Given up
 

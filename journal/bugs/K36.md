@@ -12,7 +12,7 @@ Such records and flows match every search by category, as those with ids that a 
 **Cost.** Five bytes for each distinct record or labelled flow in a batch. A record with one lost id shows all its ids as numbers. A search by category sends the policy's categories and purposes with each page.
 
 **Test.** `ReportTest.idsThatNowHaveOtherNamesShowAsNumbers`, and `OpenBugsTest.aRecordOfAnEarlierControlPlaneShowsNoOtherCategory`. That had expected the old flows to be left out of a search
-for the new name. It now asks that both names find them, as numbers.
+for the new name. It now asks that both names find them, as numbers. That form was not run without the fix.
 
 ## Given up
 

@@ -6,4 +6,4 @@
 
 **Cause.** The roots answer with version 0, which only `/policy/where` and the commands looked for.
 
-**Fix.** It is a 404 that says so. **Cost.** None. **Test.** `JsonApiTest`.
+**Fix.** It is a 404 that says so. **Cost.** None. **Test.** `JsonApiTest`, which was not run without the fix.

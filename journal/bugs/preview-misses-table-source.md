@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `CopiesTest.aTablesOwnSourceBreaksWritesThatItsPurposesThenForbid`.
+The finder's script passes once it also gets the approval that a [first source](K51.md) now needs.
