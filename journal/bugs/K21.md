@@ -13,9 +13,15 @@ has the high-water labels, like any error. A cancelled statement is never run ag
 **Cost.** One to three more queries after a timeout. A service that may not see the table's labels is blocked in place of the timeout.
 `TombstoneTest` locks the guard's own table to force a timeout, and now expects the refusal that names 57014.
 
-**Still open.** How long a statement waits is timing, and no label can be on it. A holder that reads a secret after it has locked, and then keeps the lock
-or not, makes no further call that the guard could label. The only label that covers it is that of all which any client may come to read.
-A 40001 for a new stamp may come from any table's floor, so it would need one label for the whole database.
+**What a holder reads after locking** was first thought to be out of reach. But a read in the same transaction passes through the guard. Before each statement, and before it hands over
+a result, a transaction now raises the lock labels of the tables that it holds to its zone's label. That costs two round trips the first time that a guard meets a table with a label,
+and later conflicts on the table carry it.
 
 **Test.** `IndirectLabelsTest`: `timeoutBehindASecretLockHasItsLabel`, `timeoutOfAQueryHasTheLabelOfTheRowsThatSlowedIt` and `requestToRunAgainHasTheLabelThatRose`.
-Each failed without the fix. `OpenLeaksTest.timeoutHasWhatTheLocksHolderReadAfterLocking` shows the rest.
+Each failed without the fix. So did `conflictHasWhatTheLocksHolderReadAfterLocking`.
+
+## Given up
+
+How long a statement waits is timing, and no label can be on it. A holder that learns a secret elsewhere, and then keeps its lock or not, makes no further call on that connection in the world
+where it keeps it. To label that, every rise of a zone would have to wait for a write to each database in which the zone has a transaction, and a zone's label must rise without failing or waiting.
+`OpenLeaksTest.timeoutHasWhatTheLocksHolderLearnedElsewhere` shows it. A 40001 for a new stamp may come from any table's floor, so it would need one label for the whole database.

@@ -10,14 +10,22 @@ or `COMMIT` itself found the connection broken.
 **Fix.** `Arrears` goes on trying over the spare connection, also on a new primary, until it succeeds or the guard is closed. A rollback waits 10 s for that, and
 throws 08006 if the rows have their labels and 08007 if not yet. If a migration has made the rows unfindable, their table takes the label.
 
-**Not taken.** Committing a pending label before the rollback. It needs a new format, and only moves the gap: the process can as well die just before that commit.
+That left a gap as long as the wait for the rows' locks, in which the process could end. So a rollback now first commits a *pledge* for each key, over the spare connection.
+It is a tombstone under the key's hash less 1, since the transaction may hold the lock of the real one. Reads join both, a row that moves takes them along, and the
+transaction that labels the rows deletes the pledges. A pledge waits for no row.
 
-**Still open.** If the process dies, or its guard is closed, before the labels are written, the rows lack them. An error is logged in the second case.
-A process that dies after reading the secret and before its next call leaves the same rows whichever end it would have chosen, and no guard can record that call.
+**What is left is no leak.** If the pledge cannot be written, the process has died or lost its database before anything of the decision was stored. A commit would have
+stored nothing either, so the rows are the same whichever end was chosen. The exceptions are a pledge that waits over a second for a lock on the guard's own tables, or behind a
+migration of a table with purposes: the rollback then goes on as it did before.
 
-**Cost.** A thread for each such transaction while the database is away. Each try may keep the spare connection for a second while it waits for a lock.
+**Not taken.** One pending label for the table, which would block all its readers during each such rollback and label their copies for good. An earlier note here
+said that any pending label only moves the gap. It moves it to before the decision, which is the point.
+
+**Cost.** A rollback whose label rose takes two more short transactions for each table. Lookups in a table with tombstones probe the index once more. Guards of 0.1 miss pledges
+in lookups of one key. A thread for each such transaction while the database is away. Each try may keep the spare connection for a second while it waits for a lock.
 
 **A wrong guess.** The first test seemed to pass without the fix. It waited for a future outside any zone, and the agent carried that future's label into the next read.
 
 **Test.** Three in `IndirectLabelsTest`, from `secretRollbackLabelsItsRowsThoughTheConnectionBreaks` on. All failed without the fix, the first two at their error's code.
-None has a failover. `OpenLeaksTest.secretRollbackLabelsItsRowsThoughItsGuardEnds` shows the rest.
+None has a failover. For the pledges: `secretRollbackLabelsItsRowsThoughItsGuardEnds`, the former expected failure, and `keysHaveTheLabelOfARollbackThatStillWaitsForTheirRows`.
+No test kills a process.

@@ -1,10 +1,19 @@
 # K24
 
-**Found by** the authors of the guard, and listed as a limit. It is open.
+**Found by** the authors of the guard, and listed as a limit. The part that enrolment can see is mended.
 
 **How it shows.** Before enrolment, a migration fills a column with a function that reads faiths, and drops the default. The column is then read under its table's source alone.
 
-**Why there is no fix.** An `UPDATE ... SET x = (SELECT faith ...)`, a program that copies the value, and a member who types the same word into a form all leave the same
+**Fix, for a default that is still there.** Enrolment saw it, the guard refused the column, and dropping the default then opened it. Enrolment now remembers the defaults and
+expressions of a table that has rows, as a migration's are remembered. They count until `sources` lists the column: a refusal for good would leave no way out for a key that a generator filled.
+
+**Cost.** Enrolment follows the dependencies of each table that has rows and a default. Tables that are enrolled already are not looked at again.
+
+**Test.** `FilledColumnsTest.aDefaultThatEnrolmentMetCountsUntilTheColumnHasASource`.
+
+## Given up: what is gone from the schema
+
+An `UPDATE ... SET x = (SELECT faith ...)`, a program that copies the value, and a member who types the same word into a form all leave the same
 rows and the same catalog. Whatever the guard does for one it does for the others. The only label that is right for all is the join of every source, on every
 column that has rows from before enrolment. That would leave no such table open to anyone. So what old data holds can only be declared, which is what `sources` is for.
 

@@ -10,10 +10,9 @@
 | A new default isolation held at once | It was read when the connection was borrowed | A transaction has the default that was committed before it |
 | `DISCARD ALL` ran in a transaction | No check | 25001 |
 | A client whose message had no room often missed the 53200 | The node closed while it was still sending | The message is read to its end and dropped first |
-
-**Open.** In a transaction that has failed, `ROLLBACK; SELECT 1 +` still rolls back, as its connection can parse nothing. `COPY t (generated_column) TO STDOUT`
-gives the column's values, where PostgreSQL has 42P10. That was not attempted.
+| `ROLLBACK; SELECT 1 +` rolled back a transaction that had failed | Its connection can parse nothing | The guard's spare connection parses it |
+| `COPY t (generated_column) TO STDOUT` gave values | No check | 42P10 |
 
 **Cost.** None.
 
-**Tests.** In `AsPostgresTest`, `ShowTest` and `CrowdTest`. The two open cases are expected failures in the first.
+**Tests.** In `AsPostgresTest`, `ShowTest` and `CrowdTest`.

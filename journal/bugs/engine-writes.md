@@ -10,10 +10,12 @@ written rows, in case the zone's label rises before the end.
 
 **Fix.** `CREATE` is refused unless it is alone in its message.
 
-The second part is open, as engine-large-writes. I did not cap the keys: the commit would then have to fail or close the
-whole table whenever the label has risen, which the count of an update alone can cause.
+For the second part, engine-large-writes, the server now sums a write's keys up, and sends none if they exceed half a portion. The write then stands.
 
-**Cost.** None.
+**Given up.** If the label rises after such a write, its commit still fails with 54000, and nothing is stored. The rows must take that label also after a rollback, which erases all
+that the server could have kept about them. So the engine would have to hold keys without a bound, or close the whole table.
 
-**Test.** `AsPostgresTest.tableIsNotCreatedByAMessageThatMayYetFail`, and `writeWithNoResultIsNotTooLarge` as an expected
-failure.
+**Cost.** A running sum over the keys of each write through the engine that can have several.
+
+**Test.** `AsPostgresTest.tableIsNotCreatedByAMessageThatMayYetFail`, and `writeWithNoResultIsNotTooLarge`, the former expected
+failure. `DecisionTest.writeWhoseKeysHaveNoRoomIsNotCommittedUnderAHigherLabel` shows that what remains is safe.

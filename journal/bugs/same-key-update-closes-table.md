@@ -6,9 +6,9 @@
 
 **Cause.** The fix of [K20](K20.md) took every assignment of a key column for a move.
 
-**Fix.** It is none if each key column gets the literal or the parameter's value to which the statement's range fixes it, or its own `excluded` value in a conflict on the key.
+**Fix.** It is none if each key column gets the literal or the parameter's value to which the statement's range fixes it, with the same casts, or its own value, or its own `excluded` value in a conflict on the key.
 
-**Left.** Other spellings, such as one with a cast, still count as a move. So does a real move to a key that the caller gives, where a label on that one key would do.
+**Left.** Spellings that differ between `SET` and `WHERE` still count as a move. So does a real move to a key that the caller gives, where a label on that one key would do.
 
 **Cost.** None.
 

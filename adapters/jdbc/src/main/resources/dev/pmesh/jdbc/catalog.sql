@@ -86,6 +86,8 @@ BEGIN
     EXECUTE format('COMMENT ON COLUMN %s.pmesh_label IS NULL', target);
   END IF;
   PERFORM pmesh.admit(target, CASE WHEN has_rows THEN '*' ELSE '-' END);
+  PERFORM pmesh.note_defaults(target, ARRAY(SELECT pmesh.with_defaults(target)), true)
+  WHERE has_rows AND NOT came_labelled;
   IF label <> '*' THEN
     PERFORM pmesh.bring(target, label);
   END IF;

@@ -17,7 +17,7 @@ CREATE OR REPLACE FUNCTION pmesh.slot(key text) RETURNS bigint LANGUAGE sql IMMU
 
 -- One bit for each table says whether it has ever had a delete. The bits are in sequences, which
 -- have no snapshots and no locks to wait for: an insert that has waited for a delete sees its bit.
--- Beyond 2,016 tables some share a bit, which costs only a look for a tombstone.
+-- Beyond 1,008 tables some share a bit, which costs only a look for a tombstone.
 DO $$
 BEGIN
   FOR n IN 0..31 LOOP
@@ -50,6 +50,11 @@ BEGIN
 EXCEPTION WHEN SQLSTATE 'PM000' THEN
 END $$;
 
+-- The id under which a table has a second bit: whether it has had a tombstone for many free keys.
+-- A needless look for one would tie serializable transactions together.
+CREATE OR REPLACE FUNCTION pmesh.shared_bit(table_id int) RETURNS int
+LANGUAGE sql IMMUTABLE AS $$ SELECT table_id + 1008 $$;
+
 -- Guards of format 1 know one tombstone for each slot, so all keys share that until those guards are
 -- shut out. The lock has that moment wait for this transaction.
 CREATE OR REPLACE FUNCTION pmesh.filed_under(whole_key bigint) RETURNS bigint
@@ -58,6 +63,10 @@ BEGIN
   PERFORM FROM pmesh.state WHERE version = 1 FOR KEY SHARE;
   RETURN CASE WHEN FOUND THEN 0 ELSE whole_key END;
 END $$;
+
+-- Whether a tombstone is that of a public row, which an earlier transaction deleted in public.
+CREATE OR REPLACE FUNCTION pmesh.is_spent(label text, writer xid) RETURNS boolean
+LANGUAGE sql STABLE AS $$ SELECT pmesh.covers('-,EAA', label) AND age(writer) > 0 $$;
 
 -- Leaves a tombstone for a row that had one label and is deleted under another. Gives their join.
 -- The first is null if the row is already gone.
@@ -87,8 +96,11 @@ BEGIN
   INSERT INTO pmesh.tombstones AS t VALUES (table_id, in_slot, last, filed, coalesce(own, '-'))
   ON CONFLICT (tbl, slot, key) DO UPDATE SET
     label = pmesh.joined(t.label, last),
-    had = CASE WHEN (t.had = own OR pmesh.covers(seen, t.had)) IS NOT FALSE THEN t.had ELSE '-' END
-  WHERE NOT (pmesh.covers(t.label, last)
+    had = CASE
+      WHEN own IS NOT NULL AND filed = whole_key AND pmesh.is_spent(t.label, t.xmin) THEN own
+      WHEN (t.had = own OR pmesh.covers(seen, t.had)) IS NOT FALSE THEN t.had ELSE '-' END
+  -- A spent one becomes this transaction's, whose end may yet depend on a secret.
+  WHERE pmesh.is_spent(t.label, t.xmin) OR NOT (pmesh.covers(t.label, last)
     AND (t.had = own OR pmesh.covers(seen, t.had)) IS NOT FALSE);
   RETURN last;
 END $$;
@@ -115,6 +127,8 @@ CREATE OR REPLACE FUNCTION pmesh.revive(
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   buried text;
+  relabel text;
+  is_tree boolean;
 BEGIN
   IF current_setting('transaction_isolation') NOT IN ('repeatable read', 'serializable') THEN
     SELECT label INTO buried FROM pmesh.tombstones
@@ -124,16 +138,29 @@ BEGIN
   ELSE
     buried := pmesh.latest_tombstone(table_id, in_slot, pmesh.filed_under(whole_key));
   END IF;
-  IF whole_key <> 0 THEN
-    buried := nullif(concat_ws(',', buried, (
-      SELECT label FROM pmesh.tombstones WHERE (tbl, slot, key) = (table_id, in_slot, 0)
-        AND (SELECT bool_or(migrated) FROM pmesh.state))), '');
+  -- Those that stand for all free keys of the slot, and of the table.
+  IF NOT pmesh.never_deleted(pmesh.shared_bit(table_id))
+    OR whole_key <> 0 AND (SELECT bool_or(migrated) FROM pmesh.state) THEN
+    SELECT nullif(concat_ws(',', buried, string_agg(label, ',')), '') INTO buried FROM (
+      SELECT label FROM pmesh.tombstones WHERE (tbl, slot, key) = (table_id, in_slot, 0) AND whole_key <> 0
+      UNION ALL SELECT label FROM pmesh.tombstones WHERE (tbl, slot) = (table_id, -8101243005423321088)) shared;
   END IF;
   IF buried IS NULL OR pmesh.covers(own, buried) THEN
     RETURN own;
   END IF;
   own := pmesh.extended(own, buried);
-  EXECUTE format('UPDATE %s SET pmesh_label = $1 WHERE ctid = $2',
-                 (SELECT rel FROM pmesh.tables WHERE id = table_id)) USING own, place;
+  SELECT format('UPDATE %s SET pmesh_label = $1 WHERE ctid = $2', rel),
+    EXISTS (SELECT FROM pg_trigger WHERE tgrelid = rel AND tgconstrrelid = rel)
+  INTO relabel, is_tree FROM pmesh.tables WHERE id = table_id;
+  IF NOT is_tree THEN
+    EXECUTE relabel USING own, place;
+  ELSE
+    BEGIN
+      EXECUTE relabel USING own, place;
+    EXCEPTION WHEN foreign_key_violation THEN
+      -- Its parent may come later in the statement. Reads of a row join its key's tombstone too.
+      PERFORM pmesh.bury(table_id, in_slot, whole_key, NULL, own);
+    END;
+  END IF;
   RETURN coalesce(pmesh.within(own, ceiling), own);
 END $$;

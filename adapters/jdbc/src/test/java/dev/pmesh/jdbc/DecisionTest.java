@@ -1,8 +1,11 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.jdbc.internal.guard.RelayedConnection;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -66,6 +69,32 @@ class DecisionTest extends OnDatabase {
             .isEqualTo(i != 0 && i != 9);
       }
     }
+  }
+
+  @Test
+  void writeWhoseKeysHaveNoRoomIsNotCommittedUnderAHigherLabel() throws SQLException {
+    for (String rows : List.of("generate_series(10, 11)", "id + 10 FROM members")) {
+      String insert = "INSERT INTO notes (id) SELECT " + rows;
+      decide(
+          c -> withRoomFor(10, c, insert),
+          c -> {
+            SQLException error = catchThrowableOfType(SQLException.class, c::commit);
+            ExpectedFailure.of("engine-large-writes", () -> assertThat((Throwable) error).isNull());
+            assertThat(error.getSQLState()).isEqualTo("54000");
+          });
+      assertThat(site.admin("SELECT id FROM notes")).isEmpty();
+      decide(c -> withRoomFor(100, c, insert), Connection::commit);
+      assertThat(site.admin("SELECT pmesh_label FROM notes WHERE id = 11"))
+          .singleElement()
+          .matches(label -> StoredLabel.parse(label).label().covers(site.mesh.label("religion")));
+      site.create("DROP TABLE notes; CREATE TABLE notes (id bigint PRIMARY KEY)");
+    }
+  }
+
+  private static void withRoomFor(long bytes, Connection connection, String sql)
+      throws SQLException {
+    connection.unwrap(RelayedConnection.class).setMostKeyBytes(bytes);
+    Site.run(connection, sql);
   }
 
   @Test
@@ -135,6 +164,25 @@ class DecisionTest extends OnDatabase {
 
     decide(c -> Site.run(c, "DELETE FROM notes WHERE id = 4"), Connection::commit);
     assertBlocked(() -> site.ask("ads", ids));
+  }
+
+  @Test
+  void publicDeleteThatASecretCommitsIsNotHiddenByTheKeysOtherTombstones() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (1), (2)");
+    site.write("DELETE FROM notes");
+    site.write("INSERT INTO notes (id) VALUES (1), (2)");
+    decide(c -> Site.run(c, "DELETE FROM notes WHERE id = 1"), Connection::commit);
+    decide(
+        c -> Site.run(c, "DELETE FROM notes WHERE id = 2"),
+        c -> {
+          Site.run(c, "INSERT INTO notes (id) VALUES (2)");
+          Site.run(c, "DELETE FROM notes WHERE id = 2");
+          c.commit();
+        });
+    site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM notes WHERE id = 1"));
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM notes WHERE id = 2"));
+    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 3").rows()).isEmpty();
   }
 
   @Test

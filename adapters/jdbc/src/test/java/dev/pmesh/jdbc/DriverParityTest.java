@@ -32,6 +32,14 @@ class DriverParityTest extends OnDatabase {
   }
 
   @Test
+  void batchWithAConflictSkipsNoValueOfASequence() throws SQLException {
+    site.create("CREATE TABLE t_tags (tag int PRIMARY KEY, n serial)");
+    site.batch(
+        "app", "INSERT INTO t_tags (tag) VALUES (?) ON CONFLICT (tag) DO NOTHING", List.of(1, 1));
+    assertThat(site.admin("SELECT n FROM t_tags")).containsExactly("1");
+  }
+
+  @Test
   void metadataShowsNothingOfTheGuards() throws SQLException {
     assertSame(
         connection -> {

@@ -8,6 +8,8 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a migration computed a column with is judged even after it has left the schema. */
 class FilledColumnsTest extends OnDatabase {
@@ -74,6 +76,67 @@ class FilledColumnsTest extends OnDatabase {
     assertThatThrownBy(() -> site.ask("ads", "SELECT x FROM t_a")).hasMessageContaining("plain");
     site.mesh.apply(POLICY.replace("sources:", "pure_functions: [plain]\nsources:"));
     assertThat(site.ask("ads", "SELECT x FROM t_a").rows()).containsExactly("n1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RETURN (SELECT faith FROM members WHERE id = m)",
+        "LANGUAGE sql AS 'SELECT \"peek\" /* */ (m)'",
+        "LANGUAGE sql AS 'SELECT !!! m'",
+        "LANGUAGE sql AS 'SELECT m::checked::text'"
+      })
+  void aFunctionIsJudgedAsItWasWhenItFilledTheColumn(String body) throws SQLException {
+    migrate(
+        """
+        CREATE OPERATOR !!! (RIGHTARG = int, FUNCTION = peek);
+        CREATE DOMAIN checked AS int CHECK (peek(VALUE) <> '');
+        CREATE FUNCTION helper(m int) RETURNS text %s;
+        ALTER TABLE t_a ALTER x TYPE text USING helper(x)"""
+            .formatted(body));
+    site.mesh.apply(POLICY.replace("sources:", "pure_functions: [helper]\nsources:"));
+    for (String change :
+        List.of(
+            "CREATE OR REPLACE FUNCTION peek(m int) RETURNS text RETURN ''",
+            "CREATE OR REPLACE FUNCTION helper(m int) RETURNS text RETURN ''",
+            "DROP FUNCTION helper, peek(int) CASCADE")) {
+      migrate(change);
+      assertThatThrownBy(() -> site.ask("ads", "SELECT x FROM t_a"))
+          .as(change)
+          .hasMessageContainingAll("filled column x of t_a", "pure_functions names it");
+    }
+  }
+
+  @Test
+  void aPureFunctionCanBeDroppedOnceItHasFilledTheColumn() throws SQLException {
+    migrate(
+        """
+        CREATE FUNCTION prefix() RETURNS text RETURN 'no peek ';
+        CREATE FUNCTION helper(m int) RETURNS text RETURN prefix() || m;
+        ALTER TABLE t_a ALTER x TYPE text USING helper(x); DROP FUNCTION helper, prefix""");
+    site.mesh.apply(POLICY.replace("sources:", "pure_functions: [helper]\nsources:"));
+    assertThat(site.ask("ads", "SELECT x FROM t_a").rows()).containsExactly("no peek 1");
+
+    // As an earlier release noted it.
+    migrate(
+        "UPDATE pmesh.tables SET columns = columns #- '{x,0,functions}'; SELECT pmesh.new_epoch()");
+    assertThatThrownBy(() -> site.ask("ads", "SELECT x FROM t_a")).hasMessageContaining("is gone");
+    migrate("CREATE FUNCTION helper(m int) RETURNS text RETURN 'no peek ' || m");
+    assertThat(site.ask("ads", "SELECT x FROM t_a").rows()).containsExactly("no peek 1");
+  }
+
+  @Test
+  void aDefaultThatEnrolmentMetCountsUntilTheColumnHasASource() throws SQLException {
+    site.create(
+        """
+        CREATE TABLE t_old (id serial, x text DEFAULT peek(1)); INSERT INTO t_old DEFAULT VALUES""");
+    migrate("ALTER TABLE t_old ALTER x DROP DEFAULT");
+    site.mesh.apply(POLICY + "  t_old: [profile]\n");
+    assertThatThrownBy(() -> site.ask("ads", "SELECT x FROM t_old"))
+        .hasMessageContainingAll("function peek", "filled column x of t_old before enrolment");
+    assertThat(site.ask("ads", "SELECT id FROM t_old").rows()).containsExactly("1");
+    site.mesh.apply(POLICY + "  t_old: [profile]\n  t_old.x: [religion]\n");
+    assertThat(site.write("SELECT x FROM t_old").label()).contains("religion");
   }
 
   @Test

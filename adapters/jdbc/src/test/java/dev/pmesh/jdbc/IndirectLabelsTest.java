@@ -3,6 +3,7 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
@@ -59,6 +60,10 @@ class IndirectLabelsTest extends OnDatabase {
     site.write("UPDATE notes SET id = 2, n = 3 WHERE id = 2 AND n = 2");
     site.write(
         "INSERT INTO notes (id) VALUES (2) ON CONFLICT (id) DO UPDATE SET id = excluded.id, n = notes.n + 1");
+    site.ask("app", "UPDATE notes SET id = ?::bigint WHERE id = ?::bigint AND n = 4", "2", "2");
+    site.write("UPDATE notes SET id = CAST('2' AS int8) WHERE id = CAST('2' AS int8) AND n = 4");
+    site.write("UPDATE notes SET id = id WHERE id = 2 AND n = 4");
+    site.write("UPDATE notes x SET id = x.id WHERE id = 2 AND n = 4");
     assertThat(site.admin("SELECT n FROM notes WHERE id = 2")).containsExactly("4");
     assertThat(site.ask("ads", "SELECT id FROM notes WHERE id IN (1, 10)").rows())
         .containsExactly("1");
@@ -149,6 +154,77 @@ class IndirectLabelsTest extends OnDatabase {
       assertLabelled("notes", broken);
     }
     assertThat(site.labelOf("notes", 2)).isEmpty();
+  }
+
+  @Test
+  void secretRollbackLabelsItsRowsThoughItsGuardEnds() throws Exception {
+    site.write("INSERT INTO notes (id) VALUES (2)");
+    try (BrokenRollback broken = new BrokenRollback(site)) {
+      site.source("matcher").close();
+      assertThat(broken.await()).isEqualTo("08007");
+    }
+    assertThat(site.admin("SELECT DISTINCT pmesh_label FROM notes")).hasSize(1);
+    assertThat(site.labelOf("notes", 1)).contains("religion");
+    assertThat(site.labelOf("notes", 2)).isEmpty();
+    site.write("UPDATE notes SET id = 3 WHERE id = 1");
+    assertThat(site.labelOf("notes", 3)).contains("religion");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "id, k"})
+  void keysHaveTheLabelOfARollbackThatStillWaitsForTheirRows(String key) throws Exception {
+    site.create("CREATE TABLE t_a (id int, k text, n int, PRIMARY KEY (" + key + "))");
+    site.write("INSERT INTO t_a VALUES (1, 'a', 0), (2, 'a', 0), (4, 'a', 0)");
+    Connection matcher = site.connection("matcher");
+    matcher.setAutoCommit(false);
+    Future<Connection> lock;
+    Future<?> rollback;
+    try (Scope scope = site.enter("matcher")) {
+      Site.run(matcher, "UPDATE t_a SET n = 1 WHERE id = 1 AND k = 'a'");
+      Site.run(matcher, "DELETE FROM t_a WHERE id = 2 AND k = 'a'");
+      Site.run(matcher, "INSERT INTO t_a VALUES (3, 'a', 0)");
+      Site.run(matcher, "SELECT faith FROM members WHERE id = 1");
+      lock = site.waiting(() -> site.lock("LOCK t_a IN SHARE MODE"));
+      rollback =
+          site.inBackground(
+              () -> {
+                try (Scope same = scope.zone().bind()) {
+                  return Site.run(matcher, "ROLLBACK");
+                }
+              });
+    }
+    try (Connection holder = outcome(lock)) {
+      for (String id : List.of("= 1", "= 2", "= 3", "IN (1, 4)", "BETWEEN 3 AND 4")) {
+        assertThat(site.write("SELECT n FROM t_a WHERE k = 'a' AND id " + id).label())
+            .as(id)
+            .contains("religion");
+      }
+      assertThat(site.ask("ads", "SELECT n FROM t_a WHERE id = 4").rows()).containsExactly("0");
+    }
+    outcome(rollback);
+    assertThat(site.admin("SELECT slot FROM pmesh.tombstones WHERE tbl > 0")).containsExactly("3");
+    assertThat(site.labelOf("t_a", 2)).contains("religion");
+  }
+
+  /** Outside a zone, the thread would take the future's label into its next one. */
+  @CanIgnoreReturnValue
+  private <T> T outcome(Future<T> future) throws Exception {
+    try (Scope zone = site.enter("matcher")) {
+      return future.get();
+    }
+  }
+
+  @Test
+  void conflictHasWhatTheLocksHolderReadAfterLocking() throws SQLException {
+    site.connection("app").setAutoCommit(false);
+    site.write("SELECT id FROM notes WHERE id = 1 FOR UPDATE");
+    site.write("SELECT faith FROM members WHERE id = 1");
+    try (Scope zone = site.enter("matcher")) {
+      String lock = "SELECT id FROM notes WHERE id = 1 FOR UPDATE NOWAIT";
+      assertFails("55P03", () -> Site.run(site.connection("matcher"), lock));
+      assertThat(site.zoneLabel()).contains("religion");
+    }
+    assertThat(site.ask("ads", "SELECT id FROM notes").rows()).containsExactly("1");
   }
 
   @Test

@@ -26,34 +26,20 @@ class OpenLeaksTest extends OnDatabase {
   }
 
   @Test
-  void insertOfKeysThatASecretChoosesLabelsTheOthers() throws SQLException {
-    site.write("INSERT INTO notes (id) SELECT id FROM members WHERE faith <> 'quaker'");
-    assertThat(site.labelOf("notes", 2)).contains("religion");
-    assertOpen("K19", site.labelOf("notes", 1));
-  }
-
-  @Test
-  void timeoutHasWhatTheLocksHolderReadAfterLocking() throws SQLException {
+  void timeoutHasWhatTheLocksHolderLearnedElsewhere() throws SQLException {
     site.write("INSERT INTO notes (id) VALUES (1)");
     site.connection("app").setAutoCommit(false);
-    site.write("SELECT id FROM notes WHERE id = 1 FOR UPDATE");
-    site.write("SELECT faith FROM members WHERE id = 1");
+    try (Scope holder = site.enter("app");
+        Connection elsewhere = site.source("app").getConnection()) {
+      Site.run(site.connection("app"), "SELECT id FROM notes WHERE id = 1 FOR UPDATE");
+      Site.run(elsewhere, "SELECT faith FROM members WHERE id = 1");
+    }
     try (Scope zone = site.enter("matcher");
         Statement update = site.connection("matcher").createStatement()) {
       update.setQueryTimeout(1);
       assertFails("57014", () -> update.execute("UPDATE notes SET n = 1 WHERE id = 1"));
       assertOpen("K21", site.zoneLabel());
     }
-  }
-
-  @Test
-  void secretRollbackLabelsItsRowsThoughItsGuardEnds() throws Exception {
-    site.write("INSERT INTO notes (id) VALUES (1)");
-    try (BrokenRollback broken = new BrokenRollback(site)) {
-      site.source("matcher").close();
-      assertThat(broken.await()).isEqualTo("08007");
-    }
-    assertOpen("K23", site.labelOf("notes", 1));
   }
 
   @Test
@@ -76,21 +62,6 @@ class OpenLeaksTest extends OnDatabase {
     Site.Answer read = site.write("SELECT x FROM t_old");
     assertThat(read.rows()).containsExactly("quaker");
     assertOpen("K24", read.label());
-  }
-
-  @Test
-  void functionIsJudgedAsItWasWhenItFilledAColumn() throws SQLException {
-    site.write("INSERT INTO notes (id) VALUES (1)");
-    site.admin(
-        """
-        SET search_path = public;
-        CREATE FUNCTION peek() RETURNS text RETURN (SELECT faith FROM members WHERE id = 1);
-        ALTER TABLE notes ADD x text DEFAULT peek(); ALTER TABLE notes ALTER x DROP DEFAULT;
-        CREATE OR REPLACE FUNCTION peek() RETURNS text RETURN ''""");
-    site.mesh.apply("pure_functions: [peek]\n" + Site.POLICY + "  notes.x: []\n");
-    Site.Answer read = site.write("SELECT x FROM notes");
-    assertThat(read.rows()).containsExactly("quaker");
-    assertOpen("K52", read.label());
   }
 
   private static void assertOpen(String bug, List<String> label) {

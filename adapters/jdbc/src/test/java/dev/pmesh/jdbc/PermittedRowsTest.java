@@ -34,6 +34,44 @@ class PermittedRowsTest extends OnDatabase {
   }
 
   @Test
+  void lockingReadOfOneTableLocksOnlyItsResult() throws SQLException {
+    site.create("CREATE TABLE t_jobs (id int PRIMARY KEY, n int)");
+    site.write("INSERT INTO t_jobs VALUES (1, 0)", "religion");
+    site.write("INSERT INTO t_jobs VALUES (2, 1), (3, 2)");
+    Connection ads = site.connection("ads");
+    ads.unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+    ads.setAutoCommit(false);
+    for (String rest :
+        List.of(
+            "WHERE 1 / n = 1 FOR UPDATE",
+            "j WHERE id IN (1, 2, 3) AND 1 / j.n = 1 OR false FOR NO KEY UPDATE OF j NOWAIT",
+            "WHERE id BETWEEN 1 AND 3 AND n < 2 FOR SHARE LIMIT 5",
+            "ORDER BY 1 / n DESC LIMIT 1 FOR UPDATE")) {
+      assertThat(site.ask("ads", "SELECT id FROM t_jobs " + rest).rows()).containsExactly("2");
+      assertThat(site.admin("SELECT id FROM t_jobs FOR UPDATE SKIP LOCKED"))
+          .as(rest)
+          .containsExactlyInAnyOrder("1", "3");
+      ads.rollback();
+    }
+  }
+
+  @Test
+  void secretRowUnderAnOpenlyDeletedKeyIsLeftOut() throws SQLException {
+    connection.setReader(null);
+    site.create("CREATE TABLE t_a (id int PRIMARY KEY)");
+    site.write("INSERT INTO t_a VALUES (1), (2)");
+    site.write("DELETE FROM t_a WHERE id = 2");
+    site.write("INSERT INTO t_a VALUES (2)", "religion");
+    site.write("DELETE FROM t_a WHERE id = 2", "religion");
+    site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+    assertThat(site.ask("ads", "SELECT id FROM t_a").rows()).containsExactly("1");
+    site.write("DELETE FROM t_a WHERE id = 1");
+    site.write("INSERT INTO t_a VALUES (1)");
+    site.write("DELETE FROM t_a WHERE id = 1", "religion");
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM t_a"));
+  }
+
+  @Test
   void oneOptOutClosesTheTableUnlessTheModeIsOn() throws SQLException {
     assertBlocked(() -> site.ask("app", "SELECT count(*) FROM notes"));
     connection.setPermittedRowsOnly(true);

@@ -54,6 +54,21 @@ class TombstoneTest extends OnDatabase {
   }
 
   @Test
+  void childAndParentCanReturnInOneStatement() throws SQLException {
+    site.create("CREATE TABLE t_tree (id int PRIMARY KEY, parent int REFERENCES t_tree)");
+    String insert = "INSERT INTO t_tree VALUES (2, 1), (1, NULL)";
+    site.write(insert);
+    site.write("DELETE FROM t_tree", "clicks");
+    assertFails("23503", () -> site.write("INSERT INTO t_tree VALUES (2, 1)"));
+    site.write(insert);
+    assertThat(site.admin("SELECT id FROM t_tree ORDER BY id")).containsExactly("1", "2");
+    assertThat(site.labelOf("t_tree", 1)).contains("clicks");
+    assertThat(site.labelOf("t_tree", 2)).contains("clicks");
+    site.write("UPDATE t_tree SET id = 3 WHERE id = 2");
+    assertThat(site.labelOf("t_tree", 3)).contains("clicks");
+  }
+
+  @Test
   void eachKeyHasItsOwnTombstoneHoweverItIsWritten() throws SQLException {
     site.create(
         """

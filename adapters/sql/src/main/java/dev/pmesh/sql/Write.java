@@ -10,13 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param alias the quoted name by which the statement knows the table
  * @param columns those that are given values
  * @param changesKey whether a SET clause assigns a primary-key column
- * @param newKey the literal or parameter that SET gives each such column, or null if it computes
- *     one. An upsert on the key leaves out those that get their own {@code excluded} value.
+ * @param newKey the literal or parameter, with its casts, that SET gives each such column, or null
+ *     if it computes one. Those that keep their value are left out, as are those to which an upsert
+ *     on the key gives their own {@code excluded} value.
  * @param conflictOnKey whether only the primary key can decide ON CONFLICT
  * @param conflictFilter whether DO UPDATE has a WHERE clause
  * @param returning whether the statement has a RETURNING list of its own
  * @param flat whether it has no query or other table, inserts one row at most, and has parameters
  *     only where {@link Rewrite#entries} would be in scope
+ * @param choosesKeys whether rows decide which keys it inserts and which it leaves free. Not if a
+ *     default gives the first key column.
+ * @param candidates the keys among which it chooses so, or null if they could be any
  */
 public record Write(
     Relation table,
@@ -28,7 +32,9 @@ public record Write(
     boolean conflictOnKey,
     boolean conflictFilter,
     boolean returning,
-    boolean flat) {
+    boolean flat,
+    boolean choosesKeys,
+    @Nullable KeyRange candidates) {
 
   public enum OnConflict {
     FAIL,

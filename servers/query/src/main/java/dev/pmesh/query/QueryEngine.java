@@ -7,6 +7,7 @@ import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.internal.store.MeshSocketFactory;
 import dev.pmesh.jdbc.internal.store.SilentPeers;
 import dev.pmesh.query.session.Sessions;
+import dev.pmesh.query.session.Warehouse;
 import dev.pmesh.query.wire.Budget;
 import dev.pmesh.query.wire.Framer;
 import io.netty.bootstrap.ServerBootstrap;
@@ -57,7 +58,7 @@ public final class QueryEngine implements AutoCloseable {
     warehouse.setMaxResultBuffer(Long.toString(portionLimit(connections)));
     guard = new GuardedDataSource(enforcer, warehouse);
     pool = new HikariDataSource(Pools.settings("warehouse", guard, connections));
-    sessions = new Sessions(enforcer.gate(), pool);
+    sessions = new Sessions(enforcer.gate(), new Warehouse(pool, portionLimit(connections)));
     Budget budget = new Budget(Runtime.getRuntime().maxMemory() / 4);
     SSLContext tls = enforcer.credentials().sslContext(anyone -> true);
     bound =

@@ -3,9 +3,7 @@ package dev.pmesh.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
@@ -79,9 +77,9 @@ class AsPostgresTest extends OnEngine {
     create("t_twice (n int, twice int GENERATED ALWAYS AS (2 * n) STORED)");
     ask("marketer", "INSERT INTO t_twice VALUES (1)");
     assertThat(psql("marketer", "COPY t_twice TO STDOUT")).isEqualTo("1\n");
-    assertThat(psql("marketer", "COPY t_twice (twice) TO STDOUT")).isEqualTo("2\n");
-    String replies = answer("COPY t_twice (twice) TO STDOUT");
-    ExpectedFailure.of("engine-small-differences", () -> assertThat(replies).isEqualTo("EZ"));
+    assertThat(psql("marketer", "COPY t_twice (n) TO STDOUT")).isEqualTo("1\n");
+    assertThat(psql("marketer", "COPY (SELECT twice FROM t_twice) TO STDOUT")).isEqualTo("2\n");
+    assertThat(answer("COPY t_twice (twice) TO STDOUT")).isEqualTo("EZ");
   }
 
   @Test
@@ -115,10 +113,17 @@ class AsPostgresTest extends OnEngine {
       assertThat(client.types()).isEqualTo("CTDCZ");
       client.query("ROLLBACK; SELECT 1 +");
       assertThat(client.types()).isEqualTo("EZ");
-      // A transaction that has failed cannot be asked to parse anything.
       client.query("ROLLBACK; SELECT 1 +");
-      String replies = client.types();
-      ExpectedFailure.of("engine-small-differences", () -> assertThat(replies).isEqualTo("EZ"));
+      assertThat(client.types()).isEqualTo("EZ");
+      client.query("ROLLBACK; SELECT 1");
+      assertThat(client.types()).isEqualTo("CTDCZ");
+      // This one fails before it has a connection.
+      client.query("BEGIN; SHOW nothing");
+      assertThat(client.types()).isEqualTo("CEZ");
+      client.query("ROLLBACK; SELECT 1 +");
+      assertThat(client.types()).isEqualTo("EZ");
+      client.query("ROLLBACK; SELECT 1");
+      assertThat(client.types()).isEqualTo("CTDCZ");
     }
   }
 
@@ -187,10 +192,12 @@ class AsPostgresTest extends OnEngine {
       String insert =
           "INSERT INTO t_long SELECT lpad(n::text, 1000) FROM generate_series(%d, %d) n";
       write.execute(insert.formatted(0, 0));
-      SQLException error =
-          catchThrowableOfType(SQLException.class, () -> write.execute(insert.formatted(1, rows)));
-      ExpectedFailure.of("engine-large-writes", () -> assertThat((Throwable) error).isNull());
-      assertThat(error.getSQLState()).isEqualTo("54000");
+      assertThat(write.executeUpdate(insert.formatted(1, rows))).isEqualTo(rows);
+      client.setAutoCommit(false);
+      assertThat(write.executeUpdate("DELETE FROM t_long WHERE id <> lpad('0', 1000)"))
+          .isEqualTo(rows);
+      client.commit();
+      assertThat(direct("SELECT count(*) FROM public.t_long")).containsExactly("1");
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.pmesh.sql.trace;
 
 import com.google.common.collect.Lists;
+import dev.pmesh.sql.Column;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Sql;
@@ -11,6 +12,8 @@ import dev.pmesh.sql.syntax.Template;
 import dev.pmesh.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
@@ -25,15 +28,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys null unless all rows give their keys as literals and parameters
  * @param single whether it is one row of VALUES that a SELECT could give as well
+ * @param chosen whether a query has a say in which keys there are
+ * @param select the query that gives the rows, if it is one SELECT
  */
-record InsertedRows(List<String> columns, @Nullable KeyRange keys, boolean single) {
+record InsertedRows(
+    List<String> columns,
+    @Nullable KeyRange keys,
+    boolean single,
+    boolean chosen,
+    @Nullable Select select) {
   static InsertedRows bind(Queries queries, Scope scope, Target target, int end) {
     Template template = queries.outline.template();
     Tokens tokens = template.tokens();
     int at = target.end();
     if (tokens.is(at, "default", "values") && at + 2 == end) {
       template.replace(new Span(at, end), InsertedRows::printDefaults);
-      return new InsertedRows(List.of(), null, false);
+      return new InsertedRows(List.of(), null, false, false, null);
     }
     int open = at;
     boolean listed =
@@ -66,6 +76,7 @@ record InsertedRows(List<String> columns, @Nullable KeyRange keys, boolean singl
     }
     List<String> columns =
         given.subList(0, width).stream().map(c -> target.column(c).name()).toList();
+    boolean givesKey = target.table().primaryKey().stream().limit(1).anyMatch(columns::contains);
     if (listed) {
       template.replace(new Span(target.end(), listEnd), "");
     }
@@ -88,7 +99,8 @@ record InsertedRows(List<String> columns, @Nullable KeyRange keys, boolean singl
             (rewrite, out) -> out.add(rewrite.entries() == null ? ")" : ""));
         template.append(row.to(), Writes.entries("FROM "));
       }
-      return new InsertedRows(columns, keys, single);
+      boolean chosen = givesKey && hasQueryInKey(tokens, new Span(at + 1, end), target, columns);
+      return new InsertedRows(columns, keys, single, chosen, null);
     }
     if (isPlainSelect(parsed.query()) && parsed.selectListEnd() > 0) {
       // Not through a subquery, where literals would become text before they meet their columns.
@@ -102,7 +114,43 @@ record InsertedRows(List<String> columns, @Nullable KeyRange keys, boolean singl
           });
       template.append(end - 1, (rewrite, out) -> out.add(") AS source"));
     }
-    return new InsertedRows(columns, null, false);
+    Select select = isPlainSelect(parsed.query()) ? queries.lastSelect : null;
+    return new InsertedRows(columns, null, false, givesKey, select);
+  }
+
+  /** Limits the key columns of a stand-in for the table to what the SELECT can give them. */
+  void limitKeys(Queries queries, Target target, TableUse standIn) {
+    KeyRanges ranges = queries.trace.ranges;
+    for (String key : select == null ? List.<String>of() : target.table().primaryKey()) {
+      Column column = target.column(key);
+      Field.Origin inserted = new Field.Origin(standIn, column);
+      Field.Origin source = Objects.requireNonNull(select).origin(columns.indexOf(key));
+      SqlNode value = select.expression(columns.indexOf(key));
+      if (source != null && ranges.mergeAlike(source.column(), column)) {
+        ranges.follow(source, inserted);
+      } else if (value != null) {
+        KeyValues reader = ranges.reader(queries.outline, column);
+        List<Sql> constant = reader == null ? null : reader.of(List.of(value));
+        if (reader != null && constant != null) {
+          ranges.limit(inserted, asStored(constant, column), reader.parameters);
+        }
+      }
+    }
+  }
+
+  private static boolean hasQueryInKey(
+      Tokens tokens, Span rows, Target target, List<String> columns) {
+    for (Span row : tokens.split(rows)) {
+      List<Span> cells = tokens.split(tokens.inside(row.from()));
+      for (int i = 0; i < cells.size() && i < columns.size(); i++) {
+        if (target.table().primaryKey().contains(columns.get(i))
+            && IntStream.range(cells.get(i).from(), cells.get(i).to())
+                .anyMatch(at -> tokens.is(at, "select") || tokens.is(at, "table"))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean isPlainSelect(SqlNode query) {
@@ -131,15 +179,15 @@ record InsertedRows(List<String> columns, @Nullable KeyRange keys, boolean singl
         return null;
       }
       parameters.addAll(reader.parameters);
-      // As stored: 1.66 is inserted into numeric(2, 1) as 1.7, which it does not equal.
-      String type = target.column(key).type();
-      List<Sql> stored =
-          constants.stream()
-              .map(v -> Sql.builder().add("CAST(").add(v).add(" AS " + type + ")").build())
-              .toList();
-      bounds.add(new KeyRange.Bound(key, new KeyRange.OneOf(stored)));
+      bounds.add(new KeyRange.Bound(key, asStored(constants, target.column(key))));
     }
     return bounds.isEmpty() ? null : new KeyRange(bounds, parameters);
+  }
+
+  /** 1.66 is inserted into numeric(2, 1) as 1.7, which it does not equal. */
+  private static KeyRange.OneOf asStored(List<Sql> constants, Column column) {
+    return new KeyRange.OneOf(
+        constants.stream().map(v -> Sql.concat("CAST(", v, " AS " + column.type() + ")")).toList());
   }
 
   private static void printColumns(List<String> columns, Rewrite rewrite, Sql.Builder out) {

@@ -24,6 +24,9 @@ final class Queries {
   final Outline outline;
   final Expressions expressions;
 
+  /** The one whose binding ended last, which is after that of its subqueries. */
+  @Nullable Select lastSelect;
+
   Queries(Trace trace, Outline outline) {
     this.trace = trace;
     this.outline = outline;
@@ -48,7 +51,10 @@ final class Queries {
       return bind(with.body, order, define(with, scope));
     }
     if (query instanceof SqlSelect select) {
-      return new Select(this, scope).bind(select, order);
+      Select binder = new Select(this, scope);
+      List<String> columns = binder.bind(select, order);
+      lastSelect = binder;
+      return columns;
     }
     List<String> columns =
         switch (query.getKind()) {

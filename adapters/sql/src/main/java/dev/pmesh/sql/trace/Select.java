@@ -34,6 +34,9 @@ final class Select {
   /** The result columns that are plain columns, by their index. */
   private final Map<Integer, Field> listed = new HashMap<>();
 
+  /** The expressions of the result columns, but for those of a star. */
+  private final Map<Integer, SqlNode> values = new HashMap<>();
+
   Select(Queries queries, Scope scope) {
     this.queries = queries;
     this.expressions = queries.expressions;
@@ -93,8 +96,19 @@ final class Select {
     return columns;
   }
 
+  /** The table's column that a result column is, if any. */
+  Field.@Nullable Origin origin(int index) {
+    Field field = listed.get(index);
+    return field == null ? null : field.compared();
+  }
+
+  @Nullable SqlNode expression(int index) {
+    return values.get(index);
+  }
+
   private void value(SqlNode value, int index, Clause clause) {
     expressions.bind(value, scope, clause);
+    values.put(index, value);
     Leaf name = name(value);
     Field field = name == null ? null : scope.findField(name.parts());
     if (field != null) {

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
@@ -40,6 +41,19 @@ public final class Statements {
   private static final Set<String> EXPLAIN_WORDS =
       Vocabulary.words("costs format text json yaml xml verbose on off true false ,");
 
+  private static final List<String> AFTER_WHERE =
+      List.of(
+          "window",
+          "order",
+          "limit",
+          "offset",
+          "fetch",
+          "for update",
+          "for no",
+          "for share",
+          "for key",
+          "for read");
+
   private final Trace trace;
   private final Outline outline;
   private final Template template;
@@ -47,7 +61,7 @@ public final class Statements {
   private final Queries queries;
   private Span printed;
   private List<String> outputs = List.of();
-  private @Nullable Write write;
+  private @Nullable Supplier<Write> pendingWrite;
   private @Nullable Relation created;
   private boolean extensible;
 
@@ -109,7 +123,7 @@ public final class Statements {
     }
     Writes writes = new Writes(queries, scope);
     Kind kind = Kind.valueOf(Ascii.toUpperCase(tokens.get(start).text()));
-    write = writes.bind(kind, start + 1);
+    pendingWrite = writes.bind(kind, start + 1);
     outputs = writes.outputs();
     return kind;
   }
@@ -135,6 +149,22 @@ public final class Statements {
           parsed.selectListEnd() - 1,
           (rewrite, out) -> rewrite.appended().forEach(column -> out.add(", ").add(column)));
     }
+    if (extensible
+        && trace.locking()
+        && trace.uses.size() == 1
+        && trace.innerJoinsOfTables()
+        && tokens.is(span.from(), "select")) {
+      trace.uses.get(0).filterIn(template, condition(new Span(parsed.selectListEnd(), span.to())));
+    }
+  }
+
+  /** The condition of WHERE among the clauses from FROM on, or else the empty place for one. */
+  private Span condition(Span clauses) {
+    int end = clauses.to();
+    for (String next : AFTER_WHERE) {
+      end = tokens.find(new Span(clauses.from(), end), next.split(" ", -1));
+    }
+    return new Span(Math.min(tokens.find(new Span(clauses.from(), end), "where") + 1, end), end);
   }
 
   private Kind createTableAs() {
@@ -234,6 +264,8 @@ public final class Statements {
 
   private Analysis finish(Kind kind) {
     trace.verify();
+    trace.ranges.settle();
+    Write write = pendingWrite == null ? null : pendingWrite.get();
     boolean plainInsert =
         kind == Kind.INSERT && write != null && write.onConflict() == Write.OnConflict.FAIL;
     boolean reads =
@@ -243,7 +275,6 @@ public final class Statements {
       throw UntraceableException.unsupported(
           "nextval in a statement that reads a table", "ask for the value in a query of its own");
     }
-    trace.ranges.settle();
     if (kind == Kind.SELECT || kind == Kind.EXPLAIN) {
       template.shareParameters();
     }

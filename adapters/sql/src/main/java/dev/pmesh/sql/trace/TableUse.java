@@ -11,6 +11,8 @@ import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.Scan.Clause;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
+import dev.pmesh.sql.syntax.Span;
+import dev.pmesh.sql.syntax.Template;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -29,6 +31,7 @@ final class TableUse {
   private final Map<String, Set<Clause>> columns = new LinkedHashMap<>();
   private boolean enclosed;
   private boolean positional;
+  private boolean filteredInWhere;
   private @Nullable Scan scan;
 
   TableUse(int index, Relation table, String alias, boolean target) {
@@ -65,6 +68,33 @@ final class TableUse {
     positional |= allColumns;
   }
 
+  /**
+   * Puts the filter into the WHERE clause of a query of this table alone. The server would push a
+   * lock into a subquery, and so take it on the rows that the query's own condition drops.
+   *
+   * @param condition empty, and at the place for one, if there is no such clause
+   */
+  void filterIn(Template template, Span condition) {
+    filteredInWhere = true;
+    template.append(
+        condition.from() - 1,
+        (rewrite, out) -> {
+          Sql filter = filter(rewrite);
+          if (filter != null) {
+            KeyRange range = scan().range();
+            out.add(condition.isEmpty() ? " WHERE " : " ");
+            out.add(range == null ? Sql.of("") : Sql.concat(range.predicate(alias), " AND "));
+            // As with OFFSET, the condition never runs on a row that the filter rejects.
+            out.add("CASE WHEN (")
+                .add(filter)
+                .add(") THEN (" + (condition.isEmpty() ? "true" : ""));
+          }
+        });
+    template.append(
+        condition.to() - 1,
+        (rewrite, out) -> out.add(filter(rewrite) == null ? "" : ") ELSE false END"));
+  }
+
   Scan finish(@Nullable KeyRange range) {
     Map<String, Set<Clause>> uses =
         ImmutableMap.copyOf(Maps.transformValues(columns, Sets::immutableEnumSet));
@@ -81,7 +111,7 @@ final class TableUse {
   }
 
   boolean isSubquery(Rewrite rewrite) {
-    return enclosed || filter(rewrite) != null;
+    return enclosed || (!filteredInWhere && filter(rewrite) != null);
   }
 
   Scan scan() {
@@ -91,7 +121,7 @@ final class TableUse {
   /** Prints the item of the FROM clause, without an alias. */
   void print(Rewrite rewrite, Sql.Builder out) {
     Sql filter = filter(rewrite);
-    if (!enclosed && filter == null) {
+    if (!isSubquery(rewrite)) {
       out.add(table.sqlName());
       return;
     }

@@ -10,7 +10,6 @@ import dev.pmesh.sql.Write;
 import dev.pmesh.sql.Write.OnConflict;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Template;
-import dev.pmesh.sql.syntax.Token;
 import dev.pmesh.sql.syntax.Tokens;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 
@@ -37,6 +37,7 @@ final class Writes {
   private final Map<String, Sql> newKey = new HashMap<>();
   private boolean changesKey;
   private boolean computesKey;
+  private OnConflict onConflict = OnConflict.FAIL;
   private boolean onKey;
   private boolean conflictFilter;
   private List<String> outputs = List.of();
@@ -48,8 +49,11 @@ final class Writes {
     this.outer = outer;
   }
 
-  /** Binds the statement, whose keyword is just before {@code from}. */
-  Write bind(Kind kind, int from) {
+  /**
+   * Binds the statement, whose keyword is just before {@code from}. Ask once its ranges are
+   * settled.
+   */
+  Supplier<Write> bind(Kind kind, int from) {
     int end = tokens.find(new Span(from, tokens.size()), "returning");
     return kind == Kind.INSERT ? insert(tokens.expect(from, "into"), end) : change(kind, from, end);
   }
@@ -58,7 +62,7 @@ final class Writes {
     return outputs;
   }
 
-  private Write change(Kind kind, int from, int end) {
+  private Supplier<Write> change(Kind kind, int from, int end) {
     boolean update = kind == Kind.UPDATE;
     Target target = Target.read(queries, update ? from : tokens.expect(from, "from"), false);
     TableUse use = queries.trace.use(target.table(), target.alias(), true);
@@ -87,25 +91,30 @@ final class Writes {
       template.append(where - 1, Writes.entries(update ? " FROM " : " USING "));
     }
     filter(use, where, end);
-    return new Write(
-        target.table(),
-        use.alias,
-        List.copyOf(written),
-        changesKey,
-        computesKey ? null : Map.copyOf(newKey),
-        OnConflict.FAIL,
-        false,
-        false,
-        returning(end, scope),
-        flat);
+    boolean returning = returning(end, scope);
+    return () ->
+        new Write(
+            target.table(),
+            use.alias,
+            List.copyOf(written),
+            changesKey,
+            computesKey ? null : Map.copyOf(newKey),
+            OnConflict.FAIL,
+            false,
+            false,
+            returning,
+            flat,
+            false,
+            null);
   }
 
-  private Write insert(int from, int end) {
+  private Supplier<Write> insert(int from, int end) {
     Target target = Target.read(queries, from, true);
     int conflict = tokens.find(new Span(target.end(), end), "on", "conflict");
     InsertedRows rows = InsertedRows.bind(queries, outer, target, conflict);
     written.addAll(rows.columns());
-    OnConflict action = OnConflict.FAIL;
+    TableUse inserted = new TableUse(-1, target.table(), target.alias(), false);
+    rows.limitKeys(queries, target, inserted);
     Scope scope = outer;
     if (conflict < tokens.size()) {
       // ON CONFLICT and RETURNING both read the table.
@@ -114,7 +123,7 @@ final class Writes {
       if (conflict < end) {
         int verb = tokens.find(new Span(conflict, end), "do");
         onKey = arbiter(target, use, new Span(conflict + 2, verb), scope);
-        action = conflictAction(target, use, new Span(verb, end));
+        onConflict = conflictAction(target, use, new Span(verb, end));
       }
       KeyRange keys = rows.keys();
       if (keys != null && (onKey || conflict == end)) {
@@ -127,17 +136,25 @@ final class Writes {
                         keys.parameters()));
       }
     }
-    return new Write(
-        target.table(),
-        Sql.quote(target.alias()),
-        List.copyOf(written),
-        changesKey,
-        computesKey ? null : Map.copyOf(newKey),
-        action,
-        onKey,
-        conflictFilter,
-        returning(end, scope),
-        rows.single() && isFlat(1) && !tokens.hasParameter(new Span(conflict, tokens.size())));
+    boolean returning = returning(end, scope);
+    boolean flat =
+        rows.single() && isFlat(1) && !tokens.hasParameter(new Span(conflict, tokens.size()));
+    // A given key stays free if its row meets another in some other index.
+    boolean mayMiss = rows.keys() != null && onConflict != OnConflict.FAIL && !onKey;
+    return () ->
+        new Write(
+            target.table(),
+            Sql.quote(target.alias()),
+            List.copyOf(written),
+            changesKey,
+            computesKey ? null : Map.copyOf(newKey),
+            onConflict,
+            onKey,
+            conflictFilter,
+            returning,
+            flat,
+            rows.chosen() || mayMiss,
+            rows.keys() != null ? rows.keys() : queries.trace.ranges.of(inserted));
   }
 
   /** Whether all clauses before RETURNING have only so many queries, and one row gives one row. */
@@ -242,7 +259,7 @@ final class Writes {
       written.addAll(columns);
       if (!Collections.disjoint(columns, target.table().primaryKey())) {
         changesKey = true;
-        computesKey |= equals != at + 1 || !noteNewKey(columns.get(0), value);
+        computesKey |= equals != at + 1 || !noteNewKey(target, columns.get(0), value);
       }
     }
     template.append(
@@ -255,21 +272,25 @@ final class Writes {
   }
 
   /** Gives false if the value is computed. */
-  private boolean noteNewKey(String column, Span value) {
-    int at = value.from();
-    Token token = tokens.get(at);
-    boolean alone = at + 1 == value.to();
-    if (alone && token.type() == Token.Type.PARAMETER) {
-      newKey.put(column, Sql.of("?", Integer.parseInt(token.text())));
-    } else if (alone && (token.type() == Token.Type.NUMBER || token.isText())) {
-      newKey.put(column, Sql.of(token.sql()));
-    } else {
-      return onKey
-          && at + 3 == value.to()
-          && tokens.is(at, EXCLUDED, ".")
-          && tokens.get(at + 2).text().equals(column);
+  private boolean noteNewKey(Target target, String column, Span value) {
+    KeyValues reader = queries.trace.ranges.reader(queries.outline, target.column(column));
+    List<Sql> constant = reader == null ? null : reader.at(List.of(value));
+    if (constant != null) {
+      newKey.put(column, constant.get(0));
+      return true;
     }
-    return true;
+    int at = value.from();
+    if (at + 1 == value.to()) {
+      return tokens.get(at).isName()
+          && tokens.get(at).text().equals(column)
+          && !tokens.is(at, "default");
+    }
+    if (at + 3 != value.to() || !tokens.get(at).isName() || !tokens.is(at + 1, ".")) {
+      return false;
+    }
+    String row = tokens.get(at).text();
+    return tokens.get(at + 2).text().equals(column)
+        && (row.equals(target.alias()) || (onKey && row.equals(EXCLUDED)));
   }
 
   private void subscript(Span span, Scope scope) {

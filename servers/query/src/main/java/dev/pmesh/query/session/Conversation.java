@@ -11,7 +11,6 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.List;
-import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a session, and what it means to describe and run a statement in it. */
@@ -28,7 +27,7 @@ final class Conversation {
     void run() throws SQLException;
   }
 
-  Conversation(Client client, Replies replies, DataSource warehouse, Budget.Share memory) {
+  Conversation(Client client, Replies replies, Warehouse warehouse, Budget.Share memory) {
     this.named = new Named(memory);
     this.client = client;
     this.replies = replies;

@@ -29,19 +29,29 @@ final class Copy {
   private static final String CONTROLS = "\b\f\n\r\t\013";
   private static final String ESCAPES = "bfnrtv";
 
-  /** The table's name, if all its columns are asked for. Otherwise empty. */
+  /** The table's name, or empty for a query. */
   private final List<String> table;
+
+  /** The columns that are asked for, or empty for all. */
+  private final List<String> named;
 
   private final boolean csv;
   private final boolean header;
   private final char delimiter;
   private final byte[] nothing;
 
-  private Copy(List<String> table, boolean csv, boolean header, String delimiter, String nothing) {
+  private Copy(
+      List<String> table,
+      List<String> named,
+      boolean csv,
+      boolean header,
+      String delimiter,
+      String nothing) {
     if (!delimiter.matches("[\\t\\p{Punct} &&[^\\\\.\"]]")) {
       throw UntraceableException.unsupported("this delimiter of COPY");
     }
     this.table = table;
+    this.named = named;
     this.csv = csv;
     this.header = header;
     this.delimiter = delimiter.charAt(0);
@@ -79,7 +89,12 @@ final class Copy {
           continue;
         }
         if (columns.getString("IS_GENERATEDCOLUMN").equals("YES")) {
-          generated = true;
+          if (named.contains(columns.getString("COLUMN_NAME"))) {
+            throw new SQLException(
+                "column \"%s\" is a generated column".formatted(columns.getString("COLUMN_NAME")),
+                "42P10");
+          }
+          generated = named.isEmpty();
         } else {
           stored.add(Sql.quote(columns.getString("COLUMN_NAME")));
         }
@@ -121,7 +136,8 @@ final class Copy {
       }
     }
     return new Copy(
-        copy.is(1, "(") || to != copy.afterDotted(1) ? List.of() : copy.dotted(1),
+        copy.is(1, "(") ? List.of() : copy.dotted(1),
+        copy.is(1, "(") || to == copy.afterDotted(1) ? List.of() : copy.names(copy.afterDotted(1)),
         csv,
         header,
         texts.getOrDefault("delimiter", csv ? "," : "\t"),

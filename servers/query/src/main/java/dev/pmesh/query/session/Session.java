@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import javax.sql.DataSource;
 
 /** Serves one connection, from its startup message to its end. */
 final class Session {
@@ -23,12 +22,7 @@ final class Session {
   private boolean skipping;
 
   Session(
-      Link link,
-      Peer peer,
-      DataSource warehouse,
-      ServerVersion version,
-      int processId,
-      int secret) {
+      Link link, Peer peer, Warehouse warehouse, ServerVersion version, int processId, int secret) {
     this.link = link;
     this.version = version;
     this.processId = processId;

@@ -19,7 +19,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import javax.sql.DataSource;
 
 /** All sessions of an engine: admits them, gives each a thread, and stops their statements. */
 public final class Sessions implements Framer.Listener, AutoCloseable {
@@ -27,7 +26,7 @@ public final class Sessions implements Framer.Listener, AutoCloseable {
   private static final long SUPERVISION_MILLIS = 100;
 
   private final Gate gate;
-  private final DataSource warehouse;
+  private final Warehouse warehouse;
   private final ServerVersion version;
   private final Map<Integer, Session> open = new ConcurrentHashMap<>();
   private final Semaphore places = new Semaphore(MAX_SESSIONS);
@@ -42,10 +41,10 @@ public final class Sessions implements Framer.Listener, AutoCloseable {
    *
    * @param warehouse a pool of guarded connections
    */
-  public Sessions(Gate gate, DataSource warehouse) {
+  public Sessions(Gate gate, Warehouse warehouse) {
     this.gate = gate;
     this.warehouse = warehouse;
-    this.version = new ServerVersion(warehouse, threads);
+    this.version = new ServerVersion(warehouse.pool(), threads);
     Future<?> unused =
         supervisor.scheduleWithFixedDelay(
             Chores.lasting(

@@ -13,7 +13,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
-import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,7 @@ final class Transaction {
   /** For a node that freezes. One that runs has ended a resting transaction before. */
   private static final Duration LONGEST_REST = Link.PATIENCE.plusMinutes(1);
 
-  private final DataSource warehouse;
+  private final Warehouse warehouse;
   private final String reader;
   private final Settings settings;
   private final Activity activity;
@@ -37,7 +36,7 @@ final class Transaction {
   private Label told = Label.PUBLIC;
 
   Transaction(
-      DataSource warehouse,
+      Warehouse warehouse,
       String reader,
       Settings settings,
       Activity activity,
@@ -85,7 +84,8 @@ final class Transaction {
 
   private Connection borrow() throws SQLException {
     if (connection == null) {
-      connection = warehouse.getConnection();
+      connection = warehouse.pool().getConnection();
+      connection.unwrap(RelayedConnection.class).setMostKeyBytes(warehouse.portionBytes() / 2);
       connection.unwrap(GuardedConnection.class).setReader(reader);
       if (settings.isolation() != Connection.TRANSACTION_READ_COMMITTED) {
         connection.setTransactionIsolation(settings.isolation());
@@ -112,7 +112,7 @@ final class Transaction {
   void giveBackUnused() throws SQLException {
     try (Connection borrowed = connection) {
       connection = null;
-      if (borrowed != null) {
+      if (borrowed != null && !borrowed.getAutoCommit()) {
         borrowed.rollback();
       }
     }
@@ -239,12 +239,16 @@ final class Transaction {
    */
   boolean tryParse(List<Command> commands) throws SQLException {
     boolean alone = connection == null;
-    if (failed || !(alone || commands.get(0).commits() || commands.get(0).rollsBackWholly())) {
+    // A connection that is lost must not keep the client from ending its transaction.
+    boolean lost = failed && connection != null && connection.isClosed();
+    if (lost || !(alone || commands.get(0).commits() || commands.get(0).rollsBackWholly())) {
       return false;
     }
     for (Command command : commands) {
       if (command.kind() == Command.Kind.READ || command.kind() == Command.Kind.WRITE) {
-        connection().unwrap(RelayedConnection.class).requireSyntax(command.sql());
+        (failed ? borrow() : connection())
+            .unwrap(RelayedConnection.class)
+            .requireSyntax(command.sql());
       }
     }
     if (alone) {

@@ -68,7 +68,7 @@ final class Arrears {
       }
       if (!paid) {
         log.error(
-            "Rows of {} lack the label under which their transaction ended",
+            "Rows of {} may lack the label under which their transaction ended",
             debts.stream().map(debt -> debt.table().table().name()).distinct().toList());
       }
     }
@@ -82,6 +82,7 @@ final class Arrears {
       if (rowsAreLost) {
         relabelling.ontoTables();
       } else {
+        relabelling.pledge();
         relabelling.ontoRows();
       }
       paid = true;

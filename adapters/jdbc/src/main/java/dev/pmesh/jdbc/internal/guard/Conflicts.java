@@ -61,13 +61,36 @@ final class Conflicts {
     if (!session.transaction().isAbsent()) {
       remember(plan);
     }
+    labelHeldLocks(plans, plan);
     // The high-water label covers a write that reads no other row.
     boolean covered = plan instanceof WritePlan write && write.isRowLocal();
     if (!covered
         && plan.analysis().kind() != Kind.EXPLAIN
-        && (plan.analysis().locking() || serializableByDefault || begunSerializable)) {
+        && (plan.analysis().locking() || isSerializable())) {
       labelLocks(runner, plans, plan, parameters);
     }
+  }
+
+  /**
+   * Call before each statement, and before its result is handed over. How long the transaction
+   * keeps its locks, and for what else it waits meanwhile, can depend on all that it has read
+   * since.
+   */
+  void labelHeldLocks(Plans plans, Plan plan) throws SQLException {
+    Set<Table> held = isSerializable() ? columns.keySet() : locked;
+    if (!held.isEmpty() && !session.isOnStandby() && !session.transaction().isUntouched()) {
+      Label label = session.readers().gate().zone().label();
+      // A conflict carries the high-water label too, which a write raises to all that it reads.
+      Table written = plan instanceof WritePlan write ? write.table() : null;
+      raise(
+          plans,
+          held.stream().filter(t -> t != written && !t.highWater().covers(label)).toList(),
+          label);
+    }
+  }
+
+  private boolean isSerializable() {
+    return serializableByDefault || begunSerializable;
   }
 
   /**
@@ -134,6 +157,10 @@ final class Conflicts {
         label = label.join(rows.get(i).label());
       }
     }
+    raise(plans, tables, label);
+  }
+
+  private void raise(Plans plans, List<Table> tables, Label label) throws SQLException {
     List<Table> below = plans.locks().below(tables, label);
     if (!below.isEmpty()) {
       plans.locks().raise(session.access(), session.database(), below, label);

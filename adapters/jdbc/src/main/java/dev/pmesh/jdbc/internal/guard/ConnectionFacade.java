@@ -182,7 +182,15 @@ final class ConnectionFacade extends Facade {
       case "setPermittedRowsOnly" -> session.setPermittedRowsOnly((Boolean) arguments[0]);
       case "setBrief" -> transaction.setBrief((Boolean) arguments[0]);
       case "setLongestRest" -> transaction.setLongestRest((Duration) arguments[0]);
-      case "requireSyntax" -> Queries.run(physical, Analyzer.syntaxCheck((String) arguments[0]));
+      case "setMostKeyBytes" -> transaction.setMostKeyBytes((Long) arguments[0]);
+      case "requireSyntax" -> {
+        String check = Analyzer.syntaxCheck((String) arguments[0]);
+        if (transaction.hasFailed()) {
+          session.access().run(check);
+        } else {
+          Queries.run(physical, check);
+        }
+      }
       case "setTimeZone" -> setTimeZone((String) arguments[0]);
       case "getMetaData" -> {
         return Descriptions.database(physical.getMetaData(), session.visibleSchema(), self);

@@ -43,12 +43,11 @@ record Input(
     Tombstones tombstones = new Tombstones(table);
     if (range.isSingleRow(table.relation())) {
       // A tombstone that a whole slot shares is older than any row that has the key now.
-      String buried = tombstones.slotIsWholeKey() ? "label" : "string_agg(DISTINCT label, ',')";
       return Sql.concat(
           "(coalesce((SELECT r." + StoredLabel.COLUMN + " || ',' || ",
           tombstones.labelOf("r"),
           rows(),
-          "), (SELECT " + buried,
+          "), (SELECT string_agg(label, ',')",
           tombstones.in(range),
           "), '-') || ',' || " + floor() + ")");
     }

@@ -9,6 +9,7 @@ import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Scan.Clause;
 import dev.pmesh.sql.Sql;
+import dev.pmesh.sql.Write.OnConflict;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,9 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
    */
   void label(RowLabels rows, Parameters parameters) throws SQLException {
     Policy policy = session.readers().gate().policy();
+    if (plan.write().choosesKeys()) {
+      labelFreeKeys(policy, rows, parameters);
+    }
     boolean moves = mayMove(parameters) && readsMoreThanALookup(policy);
     if (!chooses() && !moves) {
       return;
@@ -50,7 +54,7 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
     Table table = plan.table();
     Label grounds =
         moves ? grounds(policy, rows).join(ofOwnRows(policy, rows)) : grounds(policy, rows);
-    if (table.source(policy).orElse(Label.PUBLIC).join(table.floor().label()).covers(grounds)) {
+    if (everyReadHas(policy, grounds)) {
       return;
     }
     // A row could have moved to any key.
@@ -67,6 +71,21 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
           }
           return raised;
         });
+  }
+
+  private void labelFreeKeys(Policy policy, RowLabels rows, Parameters parameters)
+      throws SQLException {
+    Label grounds = ofOtherInputs(policy, rows);
+    if (plan.write().onConflict() != OnConflict.FAIL && !plan.write().conflictOnKey()) {
+      grounds = grounds.join(ofOwnRows(policy, rows));
+    }
+    if (!everyReadHas(policy, grounds)) {
+      new FreeKeys(runner, plan.table(), parameters).label(plan.write().candidates(), grounds);
+    }
+  }
+
+  private boolean everyReadHas(Policy policy, Label label) {
+    return plan.whole().held(policy, Label.PUBLIC).covers(label);
   }
 
   private void raise(KeyRange range, Parameters parameters, Label grounds) throws SQLException {
@@ -147,14 +166,18 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
     return range != null && hasOneValue(range.bounds().get(0));
   }
 
-  private static boolean hasOneValue(KeyRange.Bound bound) {
+  static boolean hasOneValue(KeyRange.Bound bound) {
     return bound.values() instanceof KeyRange.OneOf listed && listed.values().size() == 1;
   }
 
   /** A row's own label is left out, as it has no say in the fate of another. */
   private Label grounds(Policy policy, RowLabels rows) throws SQLException {
+    return ofOtherInputs(policy, rows).join(plan.table().source(policy, choosingColumns()));
+  }
+
+  private Label ofOtherInputs(Policy policy, RowLabels rows) throws SQLException {
     Sources sources = plan.footprint().sources(policy);
-    Label grounds = sources.views().join(plan.table().source(policy, choosingColumns()));
+    Label grounds = sources.views();
     for (int i = 0; i < plan.footprint().inputs().size(); i++) {
       if (i != plan.target()) {
         grounds = grounds.join(sources.fixed().get(i)).join(rows.get(i).label());

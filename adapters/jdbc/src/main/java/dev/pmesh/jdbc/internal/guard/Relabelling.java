@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Gives the rows of a transaction the label of the {@link Decision} that ends it. */
 record Relabelling(Session session, List<Debt> debts) {
@@ -29,6 +31,14 @@ record Relabelling(Session session, List<Debt> debts) {
       "SELECT pmesh.raise(ARRAY[key], ARRAY[given], '{}', '{}')"
           + " FROM pmesh.tables, CAST(? AS text) given"
           + " WHERE id = ? AND NOT pmesh.covers(high_water, given)";
+
+  private static final String ON_ITS_OWN =
+      "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; " + Transaction.LIMIT_IDLING;
+
+  /** Others wait for the spare connection meanwhile. */
+  private static final String BE_IMPATIENT = "SET LOCAL lock_timeout = '1s'";
+
+  private static final Logger log = LoggerFactory.getLogger(Relabelling.class);
 
   private record Rise(Table table, Label label) {}
 
@@ -42,7 +52,7 @@ record Relabelling(Session session, List<Debt> debts) {
         session.transaction().created(debt.table().store(), debt.label());
         if (debt.keys() == null) {
           throw new SQLException(
-              "a batch's keys in "
+              "the keys that a batch or a large write gave to "
                   + debt.table().table().name()
                   + " are too long to take the label that the zone gained since:"
                   + " read first, and write last",
@@ -58,6 +68,52 @@ record Relabelling(Session session, List<Debt> debts) {
     for (Rise rise : apply(session.runner(), rises)) {
       session.transaction().raiseFloorAtCommit(rise.table, rise.label);
     }
+  }
+
+  /**
+   * Commits a {@linkplain Tombstones pledge} for each key, over another connection. From then on
+   * reads have the labels, whatever becomes of this process. It waits for no row, so a rollback
+   * calls it first. If it fails, the rollback must still go ahead and try the rows.
+   */
+  void pledge() {
+    try {
+      Access access = impatient(session.access());
+      for (Map.Entry<Rise, StringJoiner> keys : rises(allowed(access)).entrySet()) {
+        Rise rise = keys.getKey();
+        String label = StoredLabel.text(rise.label);
+        access.run(COVER, label, rise.table.id());
+        WrittenKeys written = new WrittenKeys(rise.table);
+        if (!written.byPlace()) {
+          access.run(written.pledge().text(), label, label, keys.getValue().toString());
+        }
+      }
+    } catch (SQLException e) {
+      log.debug("Could not pledge a transaction's labels: SQLSTATE {}", e.getSQLState());
+    } catch (FlowException e) {
+      log.debug("Could not pledge a transaction's labels", e);
+    } finally {
+      if (session.database().isClosed()) {
+        // This has opened the spare connection again.
+        session.database().close();
+      }
+    }
+  }
+
+  /** A migration may be waiting for the transaction, and a statement here for the migration. */
+  private static Access impatient(Access patient) {
+    return new Access() {
+      @Override
+      public <T> T call(Task<T> task) throws SQLException {
+        return patient.call(
+            idle ->
+                Queries.inTransaction(
+                    idle,
+                    () -> {
+                      Queries.run(idle, ON_ITS_OWN + "; " + BE_IMPATIENT);
+                      return task.run(idle);
+                    }));
+      }
+    }.within(patient.timeoutSeconds());
   }
 
   /** In a transaction of its own. Gives whether it was needed. */
@@ -104,16 +160,21 @@ record Relabelling(Session session, List<Debt> debts) {
   private boolean alone(Connection idle, Map<Rise, StringJoiner> rises) throws SQLException {
     Runner runner = new Runner(idle);
     runner.timeoutSeconds = session.runner().timeoutSeconds;
-    Queries.run(
-        idle,
-        "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; " + Transaction.LIMIT_IDLING);
+    Queries.run(idle, ON_ITS_OWN);
     if (session.transaction().isCutOff()) {
-      // Others wait for the spare connection meanwhile.
-      Queries.run(idle, "SET LOCAL lock_timeout = '1s'");
+      Queries.run(idle, BE_IMPATIENT);
     }
     cover(runner, Access.on(idle), rises.keySet());
     for (Rise rise : apply(runner, rises)) {
       Queries.run(idle, Transaction.RAISE_FLOOR, rise.table.id(), StoredLabel.text(rise.label));
+    }
+    // Last, so that no other rollback's pledge waits for one that is itself waiting.
+    for (Map.Entry<Rise, StringJoiner> keys : rises.entrySet()) {
+      WrittenKeys written = new WrittenKeys(keys.getKey().table);
+      if (!written.byPlace()) {
+        runner.runOwn(
+            written.redeem(), StoredLabel.text(keys.getKey().label), keys.getValue().toString());
+      }
     }
     return true;
   }
@@ -133,22 +194,32 @@ record Relabelling(Session session, List<Debt> debts) {
     }
   }
 
-  /**
-   * The rows to raise, once the high-water labels cover them. What a table may not hold could not
-   * have been committed there, so its absence says nothing.
-   */
   private Map<Rise, StringJoiner> payable(Access rows) throws SQLException {
-    Map<Rise, StringJoiner> rises = new LinkedHashMap<>();
+    List<Debt> allowed = allowed(rows);
+    allowed.forEach(this::check);
+    return rises(allowed);
+  }
+
+  /** What a table may not hold could not have been committed there, so its absence says nothing. */
+  private List<Debt> allowed(Access rows) throws SQLException {
+    List<Debt> allowed = new ArrayList<>();
     for (Debt debt : debts) {
-      Input table = debt.table();
       if (debt.keys() != null && isAllowed(debt, rows)) {
-        check(debt);
-        session.raiseHighWater(table.table(), debt.label());
-        rises
-            .computeIfAbsent(
-                new Rise(table.table(), debt.label()), rise -> new StringJoiner(",", "[", "]"))
-            .add(debt.keys());
+        allowed.add(debt);
       }
+    }
+    return allowed;
+  }
+
+  /** The rows to raise, once the high-water labels cover them. */
+  private Map<Rise, StringJoiner> rises(List<Debt> allowed) throws SQLException {
+    Map<Rise, StringJoiner> rises = new LinkedHashMap<>();
+    for (Debt debt : allowed) {
+      Table table = debt.table().table();
+      session.raiseHighWater(table, debt.label());
+      rises
+          .computeIfAbsent(new Rise(table, debt.label()), rise -> new StringJoiner(",", "[", "]"))
+          .add(debt.keys());
     }
     return rises;
   }

@@ -15,6 +15,14 @@ public interface RelayedConnection extends GuardedConnection {
   /** The same for any other transaction that has written: the server ends it after this pause. */
   void setLongestRest(Duration rest);
 
-  /** Has the server parse a statement, and do nothing else with it. */
+  /**
+   * Limits the keys that are fetched for one write. A transaction with a larger write cannot be
+   * committed once its label has risen.
+   */
+  void setMostKeyBytes(long bytes);
+
+  /**
+   * Has the server parse a statement, and do nothing else with it, also in a failed transaction.
+   */
   void requireSyntax(String sql) throws SQLException;
 }

@@ -318,9 +318,12 @@ final class Session {
       requirePrimary();
       return new TableCreation(this, runner, plans, read, parameters).run();
     }
-    return permittedRowsOnly && plan.analysis().kind() == Kind.SELECT
-        ? new PermittedRows(this, runner, read, parameters).run(plans.stamp())
-        : new Reads(this, runner, read, parameters).run();
+    Outcome outcome =
+        permittedRowsOnly && plan.analysis().kind() == Kind.SELECT
+            ? new PermittedRows(this, runner, read, parameters).run(plans.stamp())
+            : new Reads(this, runner, read, parameters).run();
+    transaction.conflicts().labelHeldLocks(plans, plan);
+    return outcome;
   }
 
   /** A statement that is forbidden whichever rows it meets need not run. Gives its least label. */

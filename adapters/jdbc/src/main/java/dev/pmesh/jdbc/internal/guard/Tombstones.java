@@ -15,11 +15,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * The SQL that leaves, takes in and finds a table's tombstones. They are filed by the first key
  * column, so that ranges find them, and then by a hash of the whole key.
+ *
+ * <p>A <em>pledge</em> holds the label that a rollback owes a key, until that is paid. It is filed
+ * one below the key's tombstone, which the transaction may have locked, and is read with that.
+ *
+ * <p>An insert that chooses its keys leaves tombstones for the {@linkplain FreeKeys others}.
  */
 public record Tombstones(Table table) {
+  /** The slot of those that stand for all free keys. {@code pmesh.revive} has it too. */
+  static final long EVERY_SLOT = -8101243005423321088L;
+
   /** Leaves a tombstone for the row under an alias, and gives that row's last label. */
   Sql bury(String alias, Sql writer) {
     return bury(alias, Sql.of(label(alias)), writer);
+  }
+
+  /** The same for a row that gets another key, and must take along what was read with it. */
+  Sql move(String alias, Sql writer) {
+    return bury(
+        alias, Sql.concat("concat_ws(',', ", writer, ", nullif(", labelOf(alias), ", '-'))"));
   }
 
   /**
@@ -28,6 +42,17 @@ public record Tombstones(Table table) {
    */
   Sql raise(String alias, Sql writer) {
     return bury(alias, writer, writer);
+  }
+
+  /** Raises or leaves the pledge of a key under an alias. */
+  Sql pledge(String alias, Sql label) {
+    return Sql.concat(
+        "pmesh.bury(" + table.id() + ", ", place(alias), " - 1, ", label, ", ", label, ")");
+  }
+
+  /** The condition that {@code g} is the pledge of the key under an alias. */
+  String isPledgeOf(String alias) {
+    return "(g.tbl, g.slot, g.key) = (" + table.id() + ", " + place(alias).text() + " - 1)";
   }
 
   private Sql bury(String alias, Sql own, Sql writer) {
@@ -45,24 +70,33 @@ public record Tombstones(Table table) {
   }
 
   /**
-   * The label of the tombstone of the row under an alias, or the empty one. A row has mostly taken
-   * that in, but a rollback leaves its tombstones only after it has let a waiting insert go ahead.
+   * The label of the tombstone and the pledge of the row under an alias, or the empty one. A row
+   * has mostly taken the first in, but a rollback leaves its tombstones only after it has let a
+   * waiting insert go ahead.
    */
   Sql labelOf(String alias) {
+    if (relation().primaryKey().isEmpty()) {
+      return Sql.of("'-'");
+    }
     return Sql.of(
-        "CASE WHEN pmesh.never_deleted(%d) THEN '-' ELSE coalesce((SELECT g.label FROM pmesh.tombstones g WHERE %s), '-') END"
+        "CASE WHEN pmesh.never_deleted(%d) THEN '-' ELSE coalesce((SELECT string_agg(g.label, ',') FROM pmesh.tombstones g WHERE %s), '-') END"
             .formatted(table.id(), isOf(alias)));
   }
 
-  /** The condition that the tombstone {@code g} is that of the key of the row under an alias. */
+  /** The condition that {@code g} is the tombstone or the pledge of the row under an alias. */
   public String isOf(String alias) {
-    return "(g.tbl, g.slot, g.key) = (" + table.id() + ", " + place(alias).text() + ")";
+    List<Sql> key = key(alias);
+    return "g.tbl = %d AND g.slot = %s AND g.key IN (%3$s, %3$s - 1)"
+        .formatted(table.id(), table.slot().of(key.get(0)).text(), hash(key).text());
+  }
+
+  private List<Sql> key(String alias) {
+    return relation().primaryKey().stream().map(c -> Sql.of(alias + "." + Sql.quote(c))).toList();
   }
 
   /** The slot and the hash of the row under an alias, with a comma between. */
   private Sql place(String alias) {
-    List<Sql> key =
-        relation().primaryKey().stream().map(c -> Sql.of(alias + "." + Sql.quote(c))).toList();
+    List<Sql> key = key(alias);
     return key.isEmpty()
         ? Sql.of("0, NULL")
         : Sql.concat(table.slot().of(key.get(0)), ", ", hash(key));
@@ -71,23 +105,31 @@ public record Tombstones(Table table) {
   /** The tombstones in a range, or all, as {@code g}: a query from its FROM on. */
   Sql in(@Nullable KeyRange range) {
     Sql all = Sql.of(" FROM pmesh.tombstones g WHERE tbl = " + table.id());
-    if (range == null) {
-      return all;
-    }
+    return range == null
+        ? all
+        : Sql.concat(
+            " FROM (SELECT had, label",
+            narrowed(all, range),
+            " UNION ALL SELECT had, label",
+            all,
+            " AND slot = " + EVERY_SLOT + ") g");
+  }
+
+  private Sql narrowed(Sql all, KeyRange range) {
     Sql slots = Sql.concat(all, slots(range.bounds().get(0).values()));
     if (!range.isSingleRow(relation())) {
       return slots;
     }
     if (slotIsWholeKey()) {
-      return Sql.concat(slots, " AND key = 0");
+      return Sql.concat(slots, " AND key IN (0, -1)");
     }
     List<Sql> key =
         range.bounds().stream().map(b -> ((KeyRange.OneOf) b.values()).values().get(0)).toList();
-    return Sql.concat(slots, " AND key IN (0, ", hash(key), ")");
+    return Sql.concat(slots, " AND key IN (0, ", hash(key), ", ", hash(key), " - 1)");
   }
 
-  /** Whether no two keys share a slot, so that a key has one tombstone at most. */
-  boolean slotIsWholeKey() {
+  /** Whether no two keys share a slot. */
+  private boolean slotIsWholeKey() {
     return relation().primaryKey().size() == 1 && table.slot() != Slot.SHARED;
   }
 
@@ -125,7 +167,7 @@ public record Tombstones(Table table) {
    * A key column's type without its length, to which a cast would cut a value. Other types may have
    * no hash. No statement looks for one key of theirs, so their text will do.
    */
-  private String hashedType(int position) {
+  String hashedType(int position) {
     String name = relation().primaryKey().get(position);
     Column column = relation().columns().get(relation().columnNames().indexOf(name));
     KeyType type = KeyType.of(column);

@@ -55,6 +55,7 @@ final class Transaction {
   private boolean guards;
   private boolean brief;
   private @Nullable Duration longestRest;
+  private long mostKeyBytes;
   private boolean limited;
   private boolean unconfirmed;
   private volatile boolean aborted;
@@ -200,6 +201,15 @@ final class Transaction {
 
   void setLongestRest(Duration rest) {
     longestRest = rest;
+  }
+
+  void setMostKeyBytes(long bytes) {
+    mostKeyBytes = bytes;
+  }
+
+  /** How much room there is for the keys that one statement writes, or 0 if that has no limit. */
+  long mostKeyBytes() {
+    return mostKeyBytes;
   }
 
   void setBrief(boolean brief) throws SQLException {
@@ -417,6 +427,9 @@ final class Transaction {
     boolean broken = physical.isClosed();
     // A connection that broke by itself left nothing to decide.
     boolean owes = !debts.isEmpty() && (!broken || aborted);
+    if (owes) {
+      new Relabelling(session, debts).pledge();
+    }
     try {
       if (!isUntouched() && !broken) {
         Queries.run(physical, "ROLLBACK");

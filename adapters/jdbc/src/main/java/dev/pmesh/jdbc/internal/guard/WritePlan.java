@@ -51,6 +51,7 @@ final class WritePlan implements Plan {
   private final Supplier<Sql> labelled;
   private final Supplier<Sql> batched;
   private final Supplier<Sql> counted;
+  private final Supplier<Sql> keyed;
   private final Supplier<Sql> tracked;
   private final Supplier<Sql> batchedAndTracked;
   private final Supplier<Combination> combination;
@@ -105,18 +106,18 @@ final class WritePlan implements Plan {
     // The driver pipelines a batch only if its results have a fixed size, as this type has.
     batched = Suppliers.memoize(() -> render("::name", Rewrite.NONE));
     combination = Suppliers.memoize(() -> new Combination(this));
-    counted = Suppliers.memoize(() -> counted(labelled(), ""));
-    String keys = ", string_agg(" + WrittenKeys.COLUMN + ", ',')";
-    tracked = Suppliers.memoize(() -> selfLabelled ? track(false) : counted(track(false), keys));
+    counted = Suppliers.memoize(() -> counted(labelled(), " FROM w"));
+    keyed = Suppliers.memoize(() -> track(false));
+    String keys = ", string_agg(" + WrittenKeys.COLUMN + ", ',') FROM w";
+    tracked = Suppliers.memoize(() -> selfLabelled ? keyed.get() : counted(keyed.get(), keys));
     batchedAndTracked = Suppliers.memoize(() -> track(true));
   }
 
-  private Sql counted(Sql statement, String more) {
-    String labels = target < 0 ? "string_agg(DISTINCT label, ';')" : "NULL";
+  private Sql counted(Sql statement, String rest) {
+    String labels = target < 0 || isBlind() ? "string_agg(DISTINCT label, ';')" : "NULL";
     return write.returning()
         ? statement
-        : Sql.concat(
-            "WITH w (label) AS (", statement, ") SELECT count(*), " + labels + more + " FROM w");
+        : Sql.concat("WITH w (label) AS (", statement, ") SELECT count(*), " + labels + rest);
   }
 
   private Sql track(boolean batch) {
@@ -201,6 +202,18 @@ final class WritePlan implements Plan {
   }
 
   /**
+   * Like {@link #counted}, with {@link WrittenKeys} unless they take more than so many bytes. The
+   * labels are there for a blind write too.
+   */
+  Sql trackedUpTo(long bytes) {
+    return counted(
+        keyed.get(),
+        (", CASE WHEN max(bytes) <= %2$d THEN string_agg(%1$s, ',') FILTER (WHERE bytes <= %2$d) END"
+                + " FROM (SELECT *, sum(octet_length(%1$s) + 1) OVER (ROWS UNBOUNDED PRECEDING) bytes FROM w) w")
+            .formatted(WrittenKeys.COLUMN, bytes));
+  }
+
+  /**
    * Gives the rows if the caller asked for any. Else gives the count, and the rows' distinct
    * labels, between semicolons, if no probe would find them.
    */
@@ -263,11 +276,13 @@ final class WritePlan implements Plan {
     Sql given = analysis.kind() == Kind.INSERT ? EXCLUDED : incoming;
     String join = analysis.kind() == Kind.INSERT ? "pmesh.upserted(" : "pmesh.joined(";
     Sql raised = Sql.concat(join + own + ", ", given, ")");
-    Sql buried = new Tombstones(table()).bury(write.alias(), given);
+    Tombstones tombstones = new Tombstones(table());
+    Sql buried =
+        deletes() ? tombstones.bury(write.alias(), given) : tombstones.move(write.alias(), given);
     Sql label = deletes() ? buried : revived(own);
     if (selfLabelled && !isBlind()) {
       // No probe follows, so this is all that a read of the row would find.
-      Sql tombstone = new Tombstones(table()).labelOf(write.alias());
+      Sql tombstone = tombstones.labelOf(write.alias());
       label = Sql.concat(label, " || ',' || ", tombstone, " || ',' || " + whole.floor());
     }
     Sql result = Sql.concat("coalesce(" + Footprint.stampCheck(stamp) + ", ", label, ")" + cast);

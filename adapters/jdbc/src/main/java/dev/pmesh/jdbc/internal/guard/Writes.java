@@ -35,6 +35,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
           if (outcome.count() == 0) {
             transaction.confirmAtCommit();
           }
+          transaction.conflicts().labelHeldLocks(plans, plan);
           return outcome;
         });
   }
@@ -87,6 +88,12 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   /** Runs a {@linkplain WritePlan#isSelfLabelled self-labelled} write, in a transaction. */
   Outcome selfLabelled(Parameters parameters, Label label) throws SQLException {
     boolean tracked = session.transaction().isCallers();
+    if (tracked
+        && session.transaction().mostKeyBytes() > 0
+        && plan.isBlind()
+        && !plan.writesOneRow()) {
+      return summedUp(parameters, label);
+    }
     Sql sql = tracked ? plan.tracked() : plan.labelled();
     String text = StoredLabel.text(label);
     WritePlan.passLabel(runner, sql, text);
@@ -120,6 +127,20 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
       leaveToCaller(held, keys(rows));
     }
     return outcome;
+  }
+
+  /** Runs a blind write for a caller that has no room for a result with a row for each key. */
+  private Outcome summedUp(Parameters parameters, Label label) throws SQLException {
+    Sql sql = plan.trackedUpTo(session.transaction().mostKeyBytes());
+    String text = StoredLabel.text(label);
+    WritePlan.passLabel(runner, sql, text);
+    ResultSet sum = runner.run(sql, parameters, text).getResultSet();
+    long count = Long.parseLong(Runner.text(sum));
+    if (count > 0) {
+      requireSuitable(Splitter.on(';').splitToList(sum.getString(2)));
+      leaveToCaller(label, sum.getString(3));
+    }
+    return Outcome.count(count);
   }
 
   /** Blocks the write unless the table may hold each of these labels, which its rows now have. */
@@ -160,7 +181,8 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     String text = StoredLabel.text(label);
     boolean tracked = session.transaction().isCallers();
     boolean listed = tracked || plan.hasRisingInputs();
-    Sql sql = listed ? plan.tracked() : plan.counted();
+    long most = session.transaction().mostKeyBytes();
+    Sql sql = !listed ? plan.counted() : most > 0 ? plan.trackedUpTo(most) : plan.tracked();
     WritePlan.passLabel(runner, sql, text);
     Runner.Probed both = runner.probed(sql, plan.footprint(), parameters, text);
     ResultSet rows = both.rows();
@@ -194,7 +216,10 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   }
 
   /** Gives the rows just written what their inputs gained meanwhile, and returns their label. */
-  private Label catchUp(Label risen, RowLabels inputs, String keys) throws SQLException {
+  private Label catchUp(Label risen, RowLabels inputs, @Nullable String keys) throws SQLException {
+    if (keys == null) {
+      throw Stop.INPUT_ROSE.exception();
+    }
     Label label = prepare(risen);
     clearance(inputs).deliver().countInto(plan.whole().store());
     leftovers().expect(label);

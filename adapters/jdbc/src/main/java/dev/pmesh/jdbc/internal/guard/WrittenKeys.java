@@ -85,6 +85,25 @@ record WrittenKeys(Table table) {
             "NOT EXISTS (SELECT FROM " + rows + " WHERE " + match + ")");
   }
 
+  /** Pledges the guard's first parameter for the keys that its second one lists. */
+  Sql pledge() {
+    Sql pledge = new Tombstones(table).pledge("k", Sql.of("?::text", -1));
+    return Sql.concat("SELECT count(", pledge, ") FROM ", listed(-2));
+  }
+
+  /** Removes the pledges that a {@link #raise} with the same parameters has made needless. */
+  Sql redeem() {
+    return Sql.concat(
+        "DELETE FROM pmesh.tombstones g USING ",
+        listed(-2),
+        " WHERE "
+            + new Tombstones(table).isPledgeOf("k")
+            + " AND pmesh.covers(concat_ws(',', '-', ",
+        Sql.of("?::text", -1),
+        ", (SELECT r.%s FROM %s r WHERE %s)), g.label)"
+            .formatted(StoredLabel.COLUMN, table.relation().sqlName(), match()));
+  }
+
   /** The keys in a parameter, as {@code k}. */
   private Sql listed(int parameter) {
     List<String> values = new ArrayList<>();

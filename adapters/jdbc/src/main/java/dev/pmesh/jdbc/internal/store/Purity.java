@@ -7,6 +7,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tests a policy's word that functions are pure against one schema. It reads each function, and all
  * that this may call. A name in a body stands for all that have it, as the search path is unknown.
+ * One that filled a column is read as it was then.
  */
 final class Purity {
   private static final String FUNCTIONS = Queries.resource(Purity.class, "functions.sql");
@@ -40,7 +42,13 @@ final class Purity {
 
   private final Dependencies dependencies;
   private final String stamp;
-  private final Map<String, Optional<String>> flaws = new ConcurrentHashMap<>();
+  private final Map<Subject, Optional<String>> flaws = new ConcurrentHashMap<>();
+
+  private record Subject(String name, Call.@Nullable Past past) {
+    @Nullable String functions() {
+      return past == null ? null : past.functions();
+    }
+  }
 
   /** From a row of {@code functions.sql}. */
   private record Function(
@@ -62,26 +70,35 @@ final class Purity {
   /** The refusal for a function among these that is not seen to be pure. */
   Optional<UntraceableException> refusal(Access access, Collection<Call> calls)
       throws SQLException {
-    for (String function : calls.stream().map(Call::function).distinct().sorted().toList()) {
-      Optional<String> flaw = flaws.get(function);
+    for (Call call : calls.stream().sorted(Comparator.comparing(Call::function)).toList()) {
+      String function = call.function();
+      Subject subject = new Subject(function, call.past());
+      Optional<String> flaw = flaws.get(subject);
       if (flaw == null) {
-        flaw = search(access, function);
-        flaws.put(function, flaw);
+        flaw = search(access, subject);
+        flaws.put(subject, flaw);
       }
       if (flaw.isPresent()) {
         return Optional.of(
             UntraceableException.unsupported(
-                "function " + function, "pure_functions names it, but " + flaw.get()));
+                "function " + function,
+                "pure_functions names it, but "
+                    + (call.past() == null ? "" : "in " + call.caller() + ", ")
+                    + flaw.get()));
       }
     }
     return Optional.empty();
   }
 
-  private Optional<String> search(Access access, String name) throws SQLException {
-    Deque<Function> pending = new ArrayDeque<>(find(access, List.of(name), Set.of(), Set.of()));
+  private Optional<String> search(Access access, Subject subject) throws SQLException {
+    Deque<Function> pending =
+        new ArrayDeque<>(find(access, subject, List.of(subject.name), Set.of(), Set.of()));
+    if (pending.isEmpty() && subject.past != null) {
+      return Optional.of("it had a text that is gone: create it again as it was");
+    }
     Set<Long> seen = new HashSet<>();
     for (Function next = pending.poll(); next != null; next = pending.poll()) {
-      String flaw = seen.add(next.id) ? examine(access, next, pending) : null;
+      String flaw = seen.add(next.id) ? examine(access, subject, next, pending) : null;
       if (flaw != null) {
         return Optional.of(next.name + " " + flaw);
       }
@@ -90,7 +107,8 @@ final class Purity {
   }
 
   /** Gives what is wrong with the function itself, or else adds those that it may call. */
-  private @Nullable String examine(Access access, Function function, Deque<Function> pending)
+  private @Nullable String examine(
+      Access access, Subject subject, Function function, Deque<Function> pending)
       throws SQLException {
     if (REACHES_OUT.matcher(function.symbol).matches()) {
       return "reads more than its arguments";
@@ -122,7 +140,7 @@ final class Purity {
     Set<String> named = new HashSet<>(function.parts);
     List<String> types = access.run(TYPES, array(body.names), array(function.types));
     dependencies.ofTypes(access, types, "").forEach(call -> named.add(call.function()));
-    for (Function called : find(access, named, body.calls, body.operators)) {
+    for (Function called : find(access, subject, named, body.calls, body.operators)) {
       // The guard's own are on no search path.
       if (!called.name.startsWith("pmesh.") || body.names.contains("pmesh")) {
         pending.add(called);
@@ -133,19 +151,29 @@ final class Purity {
 
   /** Functions by the names that a policy gives them, by names in any schema, and by operators. */
   private List<Function> find(
-      Access access, Collection<String> named, Set<String> unqualified, Set<String> operators)
+      Access access,
+      Subject subject,
+      Collection<String> named,
+      Set<String> unqualified,
+      Set<String> operators)
       throws SQLException {
     return access.list(
-        FUNCTIONS, Purity::function, stamp, array(named), array(unqualified), array(operators));
+        FUNCTIONS,
+        Purity::function,
+        subject.functions(),
+        stamp,
+        array(named),
+        array(unqualified),
+        array(operators));
   }
 
   private static Function function(ResultSet row) throws SQLException {
     return new Function(
-        row.getLong("oid"),
-        Relation.displayName(row.getString("nspname"), row.getString("proname")),
-        row.getString("lanname"),
+        row.getLong("id"),
+        Relation.displayName(row.getString("schema"), row.getString("name")),
+        row.getString("language"),
         row.getBoolean("immutable"),
-        row.getString("extname"),
+        row.getString("extension"),
         row.getString("symbol"),
         row.getString("text"),
         List.of((String[]) row.getArray("parts").getArray()),

@@ -80,7 +80,9 @@ public final class Schema {
   public Optional<UntraceableException> refusal(Access access, List<Call> calls, Policy policy)
       throws SQLException {
     Optional<UntraceableException> unnamed = Call.refusal(calls, policy);
-    return unnamed.isPresent() ? unnamed : purity.refusal(access, calls);
+    return unnamed.isPresent()
+        ? unnamed
+        : purity.refusal(access, calls.stream().filter(call -> call.matters(policy)).toList());
   }
 
   public Optional<Table> find(Access access, String schema, String name) throws SQLException {

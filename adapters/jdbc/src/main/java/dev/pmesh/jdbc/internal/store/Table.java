@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.store;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.policy.Label;
@@ -49,6 +50,7 @@ public final class Table {
   private final Slot slot;
   private final List<String> enrolledColumns;
   private final List<String> uniqueColumns;
+  private final List<String> sequenced;
   private final List<List<String>> formerNames;
   private final List<List<String>> neighbours;
   private final List<Call> fills;
@@ -78,6 +80,7 @@ public final class Table {
                         pairedWith(column, derivations).toList()))
             .toList();
     uniqueColumns = strings(row.getArray("unique_columns"));
+    sequenced = strings(row.getArray("sequenced"));
     oid = row.getLong("oid");
     plain = row.getBoolean("plain");
     List<String> primaryKey = strings(row.getArray("primary_key"));
@@ -119,17 +122,23 @@ public final class Table {
   }
 
   /**
-   * From a column, and the schema and name of a function that filled it, and if that is built in.
+   * From a column, the schema and name of a function that filled it, if that is built in, if it did
+   * so before enrolment, and its record or an empty text.
    */
   private Stream<Call> fill(List<String> noted) {
     String column = noted.get(0);
     String function = Relation.displayName(noted.get(1), noted.get(2));
+    boolean early = Boolean.parseBoolean(noted.get(4));
     String caller =
-        "the migration that filled column %s of %s (which you can drop, and fill anew through the guard)"
+        (early
+                ? "the default that filled column %s of %s before enrolment (for which you can list the sources of all that it read)"
+                : "the migration that filled column %s of %s (which you can drop, and fill anew through the guard)")
             .formatted(column, displayName);
+    Call.Past past =
+        new Call.Past(Strings.emptyToNull(noted.get(5)), early ? displayName + "." + column : null);
     return Boolean.parseBoolean(noted.get(3)) && Dependencies.isListed(function)
         ? Stream.empty()
-        : Stream.of(new Call(function, caller, column));
+        : Stream.of(new Call(function, caller, column, past));
   }
 
   long oid() {
@@ -230,6 +239,11 @@ public final class Table {
   /** Whether new values in some columns can clash with other rows, apart from the primary key. */
   public boolean mayClashIn(Collection<String> columns) {
     return !uniqueColumns.isEmpty() && (computes || !Collections.disjoint(uniqueColumns, columns));
+  }
+
+  /** Whether an insert that gives only these columns takes a value from a sequence. */
+  public boolean advancesSequence(Collection<String> given) {
+    return !given.containsAll(sequenced);
   }
 
   public boolean deleteCascades() {

@@ -1,23 +1,9 @@
--- What the catalog knows of some functions. Those that are not built in have the ids from 16384.
-SELECT f.oid::int8, nspname, proname, lanname, provolatile = 'i' AS immutable,
-  (SELECT extname FROM pg_depend JOIN pg_extension x ON x.oid = refobjid
-    WHERE classid = f.tableoid AND objid = f.oid AND deptype = 'e') AS extname,
-  -- The built-in function that it is, or is another name for.
-  CASE WHEN f.oid < 16384 THEN proname::text WHEN lanname = 'internal' THEN prosrc ELSE '' END AS symbol,
-  -- Its defaults and its body. Null for a parsed body with a table, which printing would lock.
-  coalesce(pg_get_expr(proargdefaults, 0), '') || ';' || CASE
-    WHEN lanname NOT IN ('sql', 'plpgsql') THEN ''
-    WHEN prosqlbody IS NULL THEN prosrc
-    WHEN prosqlbody::text !~ ':relid [1-9]' THEN pg_get_function_sqlbody(f.oid) END AS text,
-  -- The functions of an aggregate.
-  ARRAY(SELECT s.nspname || '.' || part.proname FROM pg_aggregate
-    JOIN pg_proc part ON part.oid IN (aggtransfn, aggfinalfn, aggcombinefn, aggserialfn,
-      aggdeserialfn, aggmtransfn, aggminvtransfn, aggmfinalfn)
-    JOIN pg_namespace s ON s.oid = part.pronamespace WHERE aggfnoid = f.oid) AS parts,
-  (coalesce(proallargtypes, '{}') || proargtypes::oid[] || prorettype)::text[] AS types
-FROM pg_proc f JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
+-- Some functions: as they are, or as a record of pmesh.note_fill has them. Built-in ones never change.
+SELECT f.* FROM (SELECT ?::jsonb) given (past), LATERAL (
+  SELECT * FROM pmesh.functions() WHERE past IS NULL OR id < 16384
+  UNION ALL SELECT * FROM jsonb_to_recordset(past) was (id int8, schema text, name text, language text,
+    immutable boolean, extension text, symbol text, text text, parts text[], types text[], operators text[])) f
 WHERE pmesh.at(?) IS NULL AND (
-  ARRAY[nspname || '.' || proname, CASE nspname WHEN 'public' THEN proname::text END] && ?::text[]
-  OR proname = ANY (?::name[])
-  OR f.oid IN (SELECT oprcode FROM pg_operator WHERE oid >= 16384 AND oprname = ANY (?::name[])))
-ORDER BY f.oid
+  ARRAY[schema || '.' || name, CASE schema WHEN 'public' THEN name END] && ?::text[]
+  OR name = ANY (?::name[]::text[]) OR operators && ?::text[])
+ORDER BY id

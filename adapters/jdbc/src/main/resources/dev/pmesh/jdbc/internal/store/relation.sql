@@ -8,13 +8,14 @@ SELECT
   CASE WHEN relkind = 'v' AND relnamespace <> 'pg_catalog'::regnamespace
     THEN coalesce((SELECT ?::jsonb ->> (r.oid || '/' || r.xmin) FROM pg_rewrite r
       WHERE ev_class = c.oid AND rulename = '_RETURN'), pg_get_viewdef(c.oid)) END AS definition,
-  a.names AS columns, a.types, a.exact, a.enumerated,
+  a.names AS columns, a.types, a.exact, a.enumerated, a.sequenced,
   ARRAY(SELECT ARRAY[key, former #>> '{}'] FROM jsonb_each(t.columns),
     jsonb_array_elements(value) former WHERE jsonb_typeof(former) = 'string') AS former_names,
   ARRAY(SELECT key FROM jsonb_each(t.columns) WHERE NOT EXISTS (
     SELECT FROM jsonb_array_elements(value) former WHERE jsonb_typeof(former) = 'string')
   ) AS enrolled_columns,
-  ARRAY(SELECT ARRAY[key, fill ->> 'schema', fill ->> 'filled_by', fill ->> 'built_in']
+  ARRAY(SELECT ARRAY[key, fill ->> 'schema', fill ->> 'filled_by', fill ->> 'built_in',
+      coalesce(fill ->> 'before_enrolment', 'false'), coalesce(fill ->> 'functions', '')]
     FROM jsonb_each(t.columns), jsonb_array_elements(value) fill
     WHERE jsonb_typeof(fill) = 'object') AS fills,
   ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum = num)
@@ -93,6 +94,9 @@ LATERAL (
     coalesce(bool_and(atttypid < 16384 AND NOT atthasdef), true) AS plain,
     coalesce(array_agg(attname::text) FILTER (WHERE atttypid >= 16384
       AND (SELECT typtype = 'e' FROM pg_type WHERE oid = atttypid)), '{}') AS enumerated,
+    coalesce(array_agg(attname::text) FILTER (WHERE attidentity <> '' OR atthasdef AND EXISTS (
+      SELECT FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum
+        AND strpos(adbin::text, ':funcid ' || 'nextval'::regproc::oid || ' ') > 0)), '{}') AS sequenced,
     coalesce(array_agg(attname::text) FILTER (WHERE attgenerated <> ''), '{}') AS generated
   FROM pg_attribute
   WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attname <> 'pmesh_label') a,
