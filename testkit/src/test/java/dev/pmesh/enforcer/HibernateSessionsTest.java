@@ -12,6 +12,7 @@ import jakarta.persistence.OneToMany;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.hibernate.Hibernate;
 import org.hibernate.Session;
 import org.hibernate.SessionFactory;
@@ -104,6 +105,26 @@ class HibernateSessionsTest extends MeshFixture {
         }
       }
     }
+  }
+
+  @Test
+  void whatASubZoneLoadsLazilyRaisesTheZoneThatUsesIt() throws Exception {
+    for (Function<Club, Object> use :
+        List.<Function<Club, Object>>of(
+            club -> club.chair.toString(), club -> club.members.get(0))) {
+      assertRaises(() -> useAfterASubZone(use, this::readReligion));
+      assertDoesNotRaise(() -> useAfterASubZone(use, () -> ""));
+    }
+  }
+
+  private void useAfterASubZone(Function<Club, Object> use, Supplier<String> read) {
+    Club club;
+    try (Session session = factory.openSession()) {
+      club = session.find(Club.class, "chess");
+      enforcer.subZone(() -> read.get() + use.apply(club));
+    }
+    assertHoldsOnlyBasics();
+    assertThat(use.apply(club)).isNotNull();
   }
 
   @Test

@@ -9,6 +9,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.SettableFuture;
 import dev.pmesh.testkit.contract.TransferContract.Step;
+import java.util.AbstractMap.SimpleEntry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -112,6 +113,12 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
     onlyAChangeRaises(
         cached(members),
         all -> all.get(999).orders().get("open").get(0).notes().add(readReligion()));
+  }
+
+  @Test
+  void aValueWithTheHashCodeOfNoneAndAnEntrysValue() throws Exception {
+    onlyAChangeRaises(cached(new Integer[1]), codes -> codes[0] = readReligion().indexOf('a'));
+    onlyAChangeRaises(cached(new SimpleEntry<>("ann", "")), pair -> pair.setValue(readReligion()));
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.Measurement;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.kafka.KafkaClientMetrics;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.observation.DefaultMeterObservationHandler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -15,11 +16,13 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.prometheus.client.Counter;
 import io.prometheus.client.Gauge;
+import io.prometheus.metrics.core.metrics.Info;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.apache.kafka.clients.producer.MockProducer;
 import org.junit.jupiter.api.Test;
 import org.springframework.scheduling.support.ScheduledMethodRunnable;
 
@@ -121,6 +124,47 @@ class MetersTest extends MeshFixture {
           Zone.current().repliesTo(gate.target("ads"));
           assertThat(prometheus.scrape()).contains("copy 7");
         });
+  }
+
+  @Test
+  void aComputedTagKeepsItsLabelInPrometheussCurrentClient() throws Exception {
+    var views =
+        io.prometheus.metrics.core.metrics.Counter.builder()
+            .name("views")
+            .labelNames("page")
+            .withoutExemplars()
+            .register(prometheus.getPrometheusRegistry());
+    var info =
+        Info.builder()
+            .name("last")
+            .labelNames("faith")
+            .register(prometheus.getPrometheusRegistry());
+    request(
+        () -> {
+          readReligion();
+          views.labelValues("home").inc();
+        });
+    assertDoesNotRaise(() -> assertThat(prometheus.scrape()).contains("home"));
+    request(() -> views.labelValues(faith()).inc());
+    request(() -> info.setLabelValues(faith()));
+    assertRaises(views::collect);
+    assertRaises(info::collect);
+    assertThat(prometheus.scrape()).doesNotContain("A FAITH");
+  }
+
+  @Test
+  void aBinderThatSearchesTheRegistryRaisesNobody() throws Exception {
+    request(() -> simple.counter("views", "faith", faith()));
+    try (var metrics = new org.apache.kafka.common.metrics.Metrics();
+        var producer = new MockProducer<String, String>();
+        var binder = new KafkaClientMetrics(producer)) {
+      var name = metrics.metricName("size", "producer-metrics");
+      metrics.addMetric(name, (settings, now) -> 1);
+      producer.setMockMetrics(name, metrics.metric(name));
+      assertDoesNotRaise(() -> binder.bindTo(simple));
+      assertThat(simple.find("kafka.producer.size").meters()).hasSize(1);
+    }
+    assertRaises(simple::getMeters);
   }
 
   @Test

@@ -56,6 +56,16 @@ class ThreadLocalsTest extends MeshFixture {
   }
 
   @Test
+  void aValueThatWasOnceThereInPublicIsNoReset() throws Exception {
+    for (Step clear : List.<Step>of(local::remove, () -> local.set(null))) {
+      request(() -> local.set("a faith"));
+      request(clear);
+      request(() -> local.set(readReligion()));
+      assertRaises(local::get);
+    }
+  }
+
+  @Test
   void aFirstValueHasALabelIfItWasRead() throws Exception {
     ThreadLocal<String> read = ThreadLocal.withInitial(this::readReligion);
     ThreadLocal<String> constant = ThreadLocal.withInitial(() -> "pattern");

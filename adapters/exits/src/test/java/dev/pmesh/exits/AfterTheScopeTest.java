@@ -18,8 +18,12 @@ import java.io.FileWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,6 +120,27 @@ class AfterTheScopeTest {
       app.withFaithKept(() -> {});
       assertOnlyMatchesMayHave(city + FAITH);
     }
+  }
+
+  @Test
+  void aVariableThatACallbackOrATaskHasCaptured() throws Exception {
+    Path ads = dir.resolve("ads");
+    Path matches = dir.resolve("matches");
+    app.withFaithKept(() -> {});
+    for (Executor way :
+        List.<Executor>of(
+            write -> CompletableFuture.completedFuture(1).thenRun(write).join(),
+            write -> CompletableFuture.runAsync(write).join(),
+            write -> new Thread(write).start())) {
+      FutureTask<Path> forbidden = new FutureTask<>(() -> Files.writeString(ads, FAITH));
+      FutureTask<Path> allowed = new FutureTask<>(() -> Files.writeString(matches, FAITH));
+      way.execute(forbidden);
+      way.execute(allowed);
+      assertThatThrownBy(forbidden::get).hasRootCauseInstanceOf(BlockedException.class);
+      assertThat(GuardedProcess.contentOf(allowed.get())).isEqualTo(FAITH);
+      assertThat(ads).doesNotExist();
+    }
+    app.inPublic(() -> Files.writeString(ads, "home"));
   }
 
   private Path cities() throws Exception {

@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.TestMesh;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -87,7 +88,7 @@ final class GuardedProcess implements AutoCloseable {
 
   /** As a pool's task, after which the thread is taken to hold nothing. */
   void withFaith(Step step) throws Exception {
-    if (Custody.current() != Custody.NONE) {
+    if (Custody.current().servesARequest() || !Label.PUBLIC.covers(Custody.current().label())) {
       withFaithKept(step);
       return;
     }

@@ -2,7 +2,10 @@ package dev.pmesh.spring;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.internal.carry.Callers;
+import dev.pmesh.policy.Label;
 import java.nio.file.Path;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.config.BeanDefinition;
@@ -37,7 +40,17 @@ public final class MeshAutoConfiguration {
   /** The enforcer starts before the application's beans, which may open connections or threads. */
   @Bean
   static BeanPostProcessor pmeshEnforcerFirst(Enforcer enforcer) {
-    return new BeanPostProcessor() {};
+    return new BeanPostProcessor() {
+      /** A label that one bean's start has left on the thread is not that of the next bean. */
+      @Override
+      public Object postProcessAfterInitialization(Object bean, String name) {
+        if (!Label.PUBLIC.covers(Custody.current().label())
+            && !Callers.includeTheApplicationBesides(getClass())) {
+          Custody.leaveKept();
+        }
+        return bean;
+      }
+    };
   }
 
   /** Finds Spring's processor by its type, since Spring 6 and 7 name it differently. */

@@ -25,12 +25,25 @@ public final class Custody {
   /** Those that the work raises while it has no zone. */
   private final List<Sponsor> sponsors;
 
+  /** See {@link #ofPast}. Work that such code hands on may have captured its variables. */
+  private final Label past;
+
   private Custody(@Nullable Zone zone, Label unzoned) {
     this(zone, unzoned, null, List.of());
   }
 
   private Custody(
       @Nullable Zone zone, Label unzoned, @Nullable Errand errand, List<Sponsor> sponsors) {
+    this(zone, unzoned, errand, sponsors, Label.PUBLIC);
+  }
+
+  private Custody(
+      @Nullable Zone zone,
+      Label unzoned,
+      @Nullable Errand errand,
+      List<Sponsor> sponsors,
+      Label past) {
+    this.past = past;
     this.sponsors = sponsors;
     this.errand = errand;
     this.zone = zone;
@@ -40,7 +53,7 @@ public final class Custody {
   public static Custody current() {
     Zone zone = Scope.boundZone();
     if (zone == null) {
-      return of(Scope.unzonedLabel(), Scope.sponsors());
+      return of(Scope.unzonedLabel(), Scope.sponsors()).after(Scope.pastLabel());
     }
     Sponsor own = new Sponsor(zone, zone.isOver() || Scope.hasInheritedZone());
     return new Custody(zone, Label.PUBLIC, null, List.of(own));
@@ -49,6 +62,10 @@ public final class Custody {
   /** As {@link #current}, where the thread reads no data. See {@link #wasConsulted}. */
   public static Custody peek() {
     return Scope.unnoticed(Custody::current);
+  }
+
+  private Custody after(Label more) {
+    return past.covers(more) ? this : new Custody(zone, unzoned, errand, sponsors, past.join(more));
   }
 
   private static Custody of(Label label, List<Sponsor> sponsors) {
@@ -80,7 +97,7 @@ public final class Custody {
   /** For a task that is to run once. An adapter may wait until its scope has been closed. */
   public Custody forTask(Object task) {
     Errand begun = Errand.begin(served(), task);
-    return begun == null ? this : new Custody(zone, unzoned, begun, sponsors);
+    return begun == null ? this : new Custody(zone, unzoned, begun, sponsors, past);
   }
 
   private @Nullable Zone served() {
@@ -122,7 +139,7 @@ public final class Custody {
   /** For one run of work that several have handed in. It answers to whoever waits for that run. */
   public Custody forRunOf(Custody own) {
     List<Sponsor> ownLast = Stream.concat(sponsors.stream(), own.sponsors.stream()).toList();
-    return new Custody(zone, unzoned, own.errand, zone == null ? ownLast : sponsors);
+    return new Custody(zone, unzoned, own.errand, zone == null ? ownLast : sponsors, past);
   }
 
   /** For work that may be either this one's or the other's. Nobody waits for it. */
@@ -132,8 +149,9 @@ public final class Custody {
     }
     List<Sponsor> both = Stream.concat(sponsors.stream(), other.sponsors.stream()).toList();
     return of(
-        label().join(other.label()),
-        both.subList(Math.max(0, both.size() - MAX_SPONSORS), both.size()));
+            label().join(other.label()),
+            both.subList(Math.max(0, both.size() - MAX_SPONSORS), both.size()))
+        .after(past.join(other.past));
   }
 
   /** For work on data with the given label, apart from any request. It has a zone if this has. */
@@ -143,7 +161,7 @@ public final class Custody {
 
   /** Binds it to this thread in place of the thread's own, until the scope is closed. */
   public Scope resume(Tenure tenure) {
-    return Scope.resume(zone, unzoned, tenure, sponsors).running(errand);
+    return Scope.resume(zone, unzoned, tenure, sponsors).after(past).running(errand);
   }
 
   /** Whether this thread has the zone already, and for good. */
@@ -163,7 +181,7 @@ public final class Custody {
   /** Gives it to a thread that is about to start. */
   public void bequeath(Thread thread, Tenure tenure) {
     Errand begun = Errand.beginThread(served(), thread, zone != null && tenure == Tenure.REQUEST);
-    Scope.bequeath(thread, zone, unzoned, tenure, sponsors, begun);
+    Scope.bequeath(thread, zone, unzoned, past, tenure, sponsors, begun);
   }
 
   /**
@@ -216,6 +234,13 @@ public final class Custody {
     if (!Label.PUBLIC.covers(label) && !gain(label, origin)) {
       Scope.keepOnThread(label);
     }
+  }
+
+  /**
+   * For a framework that takes its thread back from the application: its label becomes its past.
+   */
+  public static void leaveKept() {
+    Scope.leaveKept();
   }
 
   /** For the test kit, so that one test leaves no label on the thread for the next. */

@@ -32,6 +32,7 @@ public final class Scope implements AutoCloseable {
   private record Bequest(
       @Nullable Zone zone,
       Label unzoned,
+      Label past,
       Tenure tenure,
       List<Sponsor> sponsors,
       @Nullable Errand errand) {}
@@ -67,6 +68,9 @@ public final class Scope implements AutoCloseable {
   /** The label of the zones that it has been in and left, which its result may come from. */
   private Label visited = Label.PUBLIC;
 
+  /** The past of the code that handed this work on. */
+  private Label past = Label.PUBLIC;
+
   private List<Sponsor> sponsors = List.of();
   private @Nullable Errand errand;
   private boolean kept;
@@ -84,6 +88,7 @@ public final class Scope implements AutoCloseable {
     this.previous = Context.ROOT;
     this.tenure = bequest.tenure;
     this.unzoned = bequest.unzoned;
+    this.past = bequest.past;
     this.sponsors = bequest.sponsors;
     this.errand = bequest.errand;
   }
@@ -143,6 +148,11 @@ public final class Scope implements AutoCloseable {
     return scope;
   }
 
+  Scope after(Label past) {
+    this.past = past;
+    return this;
+  }
+
   /** Has closing this scope end an errand. */
   Scope running(@Nullable Errand errand) {
     this.errand = errand;
@@ -154,10 +164,11 @@ public final class Scope implements AutoCloseable {
       Thread thread,
       @Nullable Zone zone,
       Label unzoned,
+      Label past,
       Tenure tenure,
       List<Sponsor> sponsors,
       @Nullable Errand errand) {
-    BEQUESTS.put(thread, new Bequest(zone, unzoned, tenure, sponsors, errand));
+    BEQUESTS.put(thread, new Bequest(zone, unzoned, past, tenure, sponsors, errand));
   }
 
   private static @Nullable Scope inheritance() {
@@ -247,13 +258,23 @@ public final class Scope implements AutoCloseable {
     forgetPast();
   }
 
+  static void leaveKept() {
+    Scope scope = INNERMOST.get();
+    if (scope != null && scope.kept) {
+      PAST.set(pastLabel().join(scope.unzoned));
+      scope.close();
+    }
+  }
+
   static void forgetPast() {
     PAST.remove();
   }
 
   static Label pastLabel() {
     Scope scope = INNERMOST.get();
-    return scope == null || scope.kept ? PAST.get().join(visitedLabel()) : scope.visited;
+    return scope == null || scope.kept
+        ? PAST.get().join(visitedLabel())
+        : scope.visited.join(scope.past);
   }
 
   /** Says that the code around this scope gets a result from it. */

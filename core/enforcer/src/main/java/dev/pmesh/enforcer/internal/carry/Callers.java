@@ -43,9 +43,15 @@ public final class Callers {
 
   /** Whether the application has a frame on this thread, and so may have variables there. */
   public static boolean includeTheApplication() {
+    return includeTheApplicationBesides(Callers.class);
+  }
+
+  /** As {@link #includeTheApplication}, for an asker that would itself be taken for it. */
+  public static boolean includeTheApplicationBesides(Class<?> asker) {
     return walk(
         frames ->
             frames
+                .filter(frame -> frame.getDeclaringClass() != asker)
                 .takeWhile(frame -> !Author.isIn(frame.getDeclaringClass(), LAUNCHED))
                 .anyMatch(Callers::isOfTheApplicationItself));
   }

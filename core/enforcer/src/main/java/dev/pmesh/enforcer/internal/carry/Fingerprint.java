@@ -99,6 +99,7 @@ final class Fingerprint {
     COLLECTION,
     MAP,
     BOX,
+    ENTRY,
     FUTURE,
     LAZY,
     BEAN,
@@ -208,6 +209,10 @@ final class Fingerprint {
       case FUTURE -> addOutcome(outcome(value));
       case COLLECTION -> addAll((Collection<?>) value);
       case MAP -> addAll((Map<?, ?>) value);
+      case ENTRY -> {
+        add(((Map.Entry<?, ?>) value).getKey());
+        add(((Map.Entry<?, ?>) value).getValue());
+      }
       case BOX ->
           add(
               value instanceof Optional<?> it
@@ -243,7 +248,13 @@ final class Fingerprint {
       return;
     }
     Shape shape = SHAPES.get(part.getClass());
-    mix(shape.kind == Kind.SCALAR ? part.hashCode() : System.identityHashCode(part));
+    // Null, 0, 0L and "" have one hash code.
+    mix(part.getClass().hashCode());
+    if (part instanceof Long wide) {
+      mix(wide);
+    } else {
+      mix(shape.kind == Kind.SCALAR ? part.hashCode() : System.identityHashCode(part));
+    }
     if (shape.changes && isWorthOpening(part)) {
       pending.add(part);
     }
@@ -388,6 +399,9 @@ final class Fingerprint {
     }
     if (type.getName().startsWith(VIEW)) {
       return Kind.BEAN;
+    }
+    if (Map.Entry.class.isAssignableFrom(type)) {
+      return Kind.ENTRY;
     }
     // It has a label of its own, which a walk through it would give to the reader.
     if (Queue.class.isAssignableFrom(type) && type.getPackageName().equals(Profile.ADAPTERS)) {

@@ -25,6 +25,7 @@ public final class Meters implements Weaving {
   private static final String MICROMETER = "io.micrometer.";
   private static final String REGISTRY = MICROMETER + "core.instrument.MeterRegistry";
   private static final String PROMETHEUS = MICROMETER + "prometheusmetrics.PrometheusMeterRegistry";
+  private static final String BINDERS = MICROMETER + "core.instrument.binder.";
   private static final String ORIGIN = "a meter";
   private static final Members ID = new Members("getId");
   private static final Members NAME = new Members("getName");
@@ -56,7 +57,16 @@ public final class Meters implements Weaving {
       label = label.join(amounts.settle());
     }
     return Label.PUBLIC.covers(label)
-        || (Custody.current().hasZone() && Custody.gain(label, ORIGIN));
+        || (Custody.current().hasZone() && !isForABinder() && Custody.gain(label, ORIGIN));
+  }
+
+  /** A binder looks for its own meters, in whichever request first uses its client. */
+  private static boolean isForABinder() {
+    return Callers.walk(
+        frames ->
+            frames
+                .takeWhile(frame -> !Callers.isOfTheApplicationItself(frame))
+                .anyMatch(frame -> frame.getClassName().startsWith(BINDERS)));
   }
 
   static final class Register {

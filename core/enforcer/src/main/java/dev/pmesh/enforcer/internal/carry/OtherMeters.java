@@ -16,8 +16,8 @@ import java.util.Map;
 import net.bytebuddy.asm.Advice;
 
 /**
- * Gives a Dropwizard registry, or a collector of Prometheus's {@code simpleclient}, the label of
- * the names and tags that the application has computed for it.
+ * Gives a Dropwizard registry, or a collector of either of Prometheus's clients, the label of the
+ * names and tags that the application has computed for it.
  */
 @AutoService(Weaving.class)
 public final class OtherMeters implements Weaving {
@@ -30,6 +30,8 @@ public final class OtherMeters implements Weaving {
     weaver.advise(DROPWIZARD, namedOneOf("getMetrics", "getNames"), Meters.Scrape.class);
     weaver.advise(PROMETHEUS, named("labels"), Tag.class);
     weaver.advise(PROMETHEUS, named("familySamplesList"), Meters.Scrape.class);
+    weaver.advise(Scrapes.METRIC, named("labelValues"), NewerTag.class);
+    weaver.advise(Scrapes.INFO, namedOneOf("addLabelValues", "setLabelValues"), Info.class);
   }
 
   private static void give(Object holder, List<String> words) {
@@ -44,6 +46,23 @@ public final class OtherMeters implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This Object registry, @Advice.Argument(0) String name) {
       give(registry, List.of(name));
+    }
+  }
+
+  static final class NewerTag {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(
+        @Advice.This Object collector,
+        @Advice.FieldValue("data") Map<?, ?> known,
+        @Advice.Argument(0) String[] values) {
+      Tag.enter(collector, known, values);
+    }
+  }
+
+  static final class Info {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object collector, @Advice.Argument(0) String[] values) {
+      Tag.enter(collector, Map.of(), values);
     }
   }
 

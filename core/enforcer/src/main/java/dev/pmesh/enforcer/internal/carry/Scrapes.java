@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 @AutoService(Weaving.class)
 public final class Scrapes implements Weaving {
   static final String REGISTRY = "io.prometheus.metrics.model.registry.PrometheusRegistry";
+  static final String METRIC = "io.prometheus.metrics.core.metrics.StatefulMetric";
+  static final String INFO = "io.prometheus.metrics.core.metrics.Info";
   private static final Members METADATA = new Members("getMetadata");
   private static final Members NAME = new Members("getName");
   private static final ThreadLocal<@Nullable Scraping> CURRENT = new ThreadLocal<>();
@@ -38,9 +40,7 @@ public final class Scrapes implements Weaving {
   public void declare(Weaver weaver) {
     weaver.advise(REGISTRY, named("scrape"), Scrape.class);
     for (String collector :
-        List.of(
-            "io.micrometer.prometheusmetrics.MicrometerCollector",
-            "io.prometheus.metrics.core.metrics.StatefulMetric")) {
+        List.of("io.micrometer.prometheusmetrics.MicrometerCollector", METRIC, INFO)) {
       weaver.adviseIfPresent(collector, named("collect"), Collect.class);
     }
   }
@@ -72,7 +72,15 @@ public final class Scrapes implements Weaving {
     }
 
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
-    static void exit(@Advice.Return @Nullable Object collected) {
+    static void exit(@Advice.This Object collector, @Advice.Return @Nullable Object collected) {
+      try {
+        MeterAmounts.Read.exit(collector);
+      } finally {
+        finish(collected);
+      }
+    }
+
+    private static void finish(@Nullable Object collected) {
       Scraping scraping = CURRENT.get();
       if (scraping == null) {
         return;

@@ -86,7 +86,9 @@ public final class ThreadLocals implements Weaving {
     void write(@Nullable Object value, Label label) {
       ValueLabel before = held.get();
       Object neutral = before == null ? null : before.neutral;
-      if (value == null || !follows(value)) {
+      if (value == null) {
+        held.set(null);
+      } else if (!follows(value)) {
         held.set(neutral == null ? null : new ValueLabel(Label.PUBLIC, null, neutral));
       } else if (!Fingerprint.isScalar(value.getClass())) {
         held.set(new ValueLabel(label.join(SharedValue.hold(value)), Level.current(), neutral));
@@ -116,6 +118,8 @@ public final class ThreadLocals implements Weaving {
     weaver.advise(type, named("set").and(isPublic()), Set.class);
     weaver.advise(type, named("setInitialValue"), Initialise.class);
     weaver.advise(NETTY, named("get").and(takesNoArguments()), NettyGet.class);
+    weaver.advise(type, named("remove").and(isPublic()), Remove.class);
+    weaver.advise(NETTY, named("remove"), NettyRemove.class);
     weaver.advise(NETTY, named("set"), NettySet.class);
   }
 
@@ -124,7 +128,9 @@ public final class ThreadLocals implements Weaving {
   public void woven() {
     ThreadLocal<String> rehearsal = new ThreadLocal<>();
     rehearsal.set(rehearsal.get());
+    rehearsal.remove();
     decide(rehearsal).write("", Label.PUBLIC);
+    NettyRemove.enter(rehearsal);
     ready = true;
   }
 
@@ -205,6 +211,23 @@ public final class ThreadLocals implements Weaving {
         @Advice.FieldValue(HASH) int hash,
         @Advice.Argument(0) @Nullable Object value) {
       write(shadow(local, hash), value);
+    }
+  }
+
+  static final class Remove {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object local, @Advice.FieldValue(HASH) int hash) {
+      // A removal does not decide whose the thread local is.
+      if (ready && OF_PLUMBING[hash & (OF_PLUMBING.length - 1)] != hash) {
+        NettyRemove.enter(local);
+      }
+    }
+  }
+
+  static final class NettyRemove {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object local) {
+      write(SHADOWS.get(local), null);
     }
   }
 
