@@ -9,6 +9,11 @@ It was a limit in the manual, with Ehcache as the example.
 
 K55, a value in a field or a plain map, is the same bug. Its test is `OpenBugsTest.aValueInAPlainMap`.
 
-**Why it stays.** This is an argument, and was not tried. A store is any field, and a field's write is an instruction with no method to advise. Rewriting all of them would give each counter, pool
-and lazily filled table the label of the first secret request that touched it, and every later request reads some of those. To spare them needs to know whether the value came from the secret, which is [K8](K8.md).
-A look without a bound through the application's objects showed this in small: see [K13](K13.md).
+## Given up
+
+No fix was built. This shows that none is possible for an agent that advises methods and keeps one label for a zone. Take a request that has read a faith, and two programs:
+`last = faith` and `last = "home"`, where `last` is a field. Neither makes a call, so the agent sees the same in both, and must treat a later reader of `last` alike. Either the first leaks, or every request
+that follows a labelled one is raised. The second was measured for one thread in [K8](K8.md): 83 of 174 tests fail. Advice on maps would only move the line, as a field still holds any value.
+
+Rewriting every write of a field sees the store, but not where the value came from. It would give each counter, pool and lazily filled table the label of the first secret request that touched it.
+To spare those needs a label on each value, through copies, arithmetic and branches, in the JDK and in native code too. That is another system.

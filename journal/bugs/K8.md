@@ -7,6 +7,8 @@ Found by a model that wrote small programs from the manual.
 
 **Open:** a variable that outlives its scope. [Holders](../unknown-holders.md#code-in-no-zone) says why. The test is `OpenBugsTest.aVariableThatOutlivesItsScope` in the test kit, expected to fail.
 
+## Given up
+
 **Tried.** Each zone that a thread enters started with the label of those that it had left. 83 of the test kit's 174 tests then failed, as one faith closes a thread for good.
 
 **Why the agent cannot do better.** `try (a) { x = read(); } try (b) { send(x); }` and the same with `send("home")` make the same calls, but for the value. To tell them apart,
