@@ -503,7 +503,9 @@ class StockThreadsTest extends MeshFixture {
             });
     request(() -> failing.execute(() -> Integer.parseInt(readReligion())));
     assertThat(atHandler.get().label().covers(religion)).isTrue();
-    run(failing, () -> assertThat(Custody.current()).isSameAs(Custody.NONE));
+    try (Scope withNoPast = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+      run(failing, () -> assertThat(Custody.current()).isSameAs(Custody.NONE));
+    }
     failing.shutdown();
   }
 
