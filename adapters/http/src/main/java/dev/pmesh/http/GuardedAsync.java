@@ -109,7 +109,8 @@ record GuardedAsync(AsyncContext container, Reply reply) implements AsyncContext
 
   @Override
   public void addListener(AsyncListener listener) {
-    addListener(listener, getRequest(), getResponse());
+    container.addListener(new Guarded(listener, this));
+    listenLast();
   }
 
   @Override

@@ -223,7 +223,7 @@ public final class MeshFilter extends HttpFilter {
         failed(request, reply, e);
         if (!goesOn(request)) {
           finish(request, reply);
-        } else {
+        } else if (reply.suspension().waits()) {
           request.getAsyncContext().complete();
         }
       }

@@ -105,6 +105,31 @@ class AsWithoutTheFilterTest extends WebFixture {
         });
   }
 
+  /** So Spring's filter for metrics does, when a controller's future is done already. */
+  @Test
+  void aListenerThatIsAddedAfterTheDispatch() throws Exception {
+    answers(
+        "200 []ready",
+        (in, out) -> {
+          if (in.getDispatcherType() == DispatcherType.ASYNC) {
+            out.getWriter().print("ready");
+            return;
+          }
+          in.startAsync().dispatch();
+          in.getAsyncContext().addListener(new OnAsync(event -> {}, event -> {}));
+        });
+  }
+
+  @Test
+  void aFailureAfterTheDispatch() throws Exception {
+    answersBehindTheFilter(
+        "500 []an error page",
+        (in, out) -> {
+          in.startAsync().dispatch();
+          throw new IllegalStateException("the work after the dispatch failed");
+        });
+  }
+
   @Test
   void aTimeoutThatNobodyHandlesCutsABodyThatHasBegun() throws Exception {
     answersBehindTheFilter(
