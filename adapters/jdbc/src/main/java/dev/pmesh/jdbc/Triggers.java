@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc;
 
 import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.policy.Label;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -57,12 +58,12 @@ final class Triggers {
         BEGIN
           EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM %%s', target) INTO held;
           IF held IS NOT NULL
-            AND NOT (SELECT pmesh.covers(high_water || ',-', held) FROM pmesh.tables WHERE rel = target) THEN
+            AND NOT (SELECT pmesh.covers(high_water || ',-,%s', held) FROM pmesh.tables WHERE rel = target) THEN
             PERFORM pmesh.new_epoch();
             PERFORM pmesh.bring(target, held);
           END IF;
         END $$"""
-            .formatted(oid));
+            .formatted(oid, StoredLabel.text(Label.PUBLIC)));
   }
 
   static Optional<String> problem(Connection operator) throws SQLException {

@@ -100,6 +100,9 @@ BEGIN
   ELSIF TG_OP = 'DELETE' THEN
     PERFORM pmesh.remember(own.names, own.columns, own.high_water);
   ELSIF TG_OP = 'TRUNCATE' THEN
+    -- It also removes rows that an old snapshot lacks. This fails if the label has risen since.
+    PERFORM FROM pmesh.tables WHERE id = own.id
+      AND current_setting('transaction_isolation') IN ('repeatable read', 'serializable') FOR SHARE;
     PERFORM pmesh.raise_floor(own.id, own.high_water);
   ELSIF current_setting('pmesh.loading', true) = 'on' THEN
     RETURN NULL;

@@ -126,6 +126,8 @@ class OperationsTest extends OnDatabase {
               "ALTER ROLE \"plain:bi\" REPLICATION",
               "CREATE FUNCTION f() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT 1'",
               "SET log_statement = 'all'",
+              // What ALTER ROLE stores, from version 17 on.
+              "INSERT INTO pg_db_role_setting VALUES (0, 'pg_monitor'::regrole, '{event_triggers=off}')",
               "DROP EVENT TRIGGER pmesh_ddl")) {
         Site.run(operator, opening);
         assertThat(DatabaseCheck.problems(operator, site.mesh.policy())).as(opening).hasSize(1);

@@ -365,7 +365,9 @@ class RecoveryTest {
     CompletableFuture<Boolean> thaw = new CompletableFuture<>();
     Future<Site.Answer> write =
         site.frozenAt(
-            text -> text.contains("pmesh.raise("), thaw, () -> site.write(RAISE, "religion"));
+            text -> text.contains("pmesh.raise(") && text.contains("pmesh.at("),
+            thaw,
+            () -> site.write(RAISE, "religion"));
     try {
       site.mesh.restoreControl(Site.POLICY);
       site.vouch();

@@ -335,6 +335,32 @@ class RestoredTablesTest extends OnDatabase {
   }
 
   @Test
+  void aTruncationOnASnapshotFromBeforeARiseMustRunAgain() throws Exception {
+    try (Connection operator = site.operator()) {
+      operator.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      operator.setAutoCommit(false);
+      Site.run(operator, "TABLE notes");
+      site.write(RAISE, "religion");
+      assertFails("40001", () -> Site.run(operator, "TRUNCATE notes"));
+      operator.rollback();
+      Site.run(operator, "TRUNCATE notes");
+      operator.commit();
+    }
+    assertBlocked(() -> site.ask("ads", NOTE));
+  }
+
+  @Test
+  void aTableOfPublicRowsGetsItsTriggersWithNoNewStamp() throws Exception {
+    site.admin("DROP TRIGGER pmesh_bypass ON t_open");
+    List<String> stamp = site.admin("SELECT pmesh.at(NULL)");
+    try (Connection operator = site.operator()) {
+      Triggers.complete(operator);
+    }
+    assertThat(site.admin("SELECT pmesh.at(NULL) WHERE pmesh.is_watched('t_open')"))
+        .isEqualTo(stamp);
+  }
+
+  @Test
   void enrolmentReplacesATriggerThatMissesUpdates() throws Exception {
     site.admin(
         """
