@@ -58,7 +58,10 @@ class ThreadLocalsTest extends MeshFixture {
   @Test
   void aValueThatWasOnceThereInPublicIsNoReset() throws Exception {
     for (Step clear : List.<Step>of(local::remove, () -> local.set(null))) {
-      request(() -> local.set("a faith"));
+      local.remove();
+      try (Scope open = gate.open(mesh.label(), "home", null).attach()) {
+        local.set("a faith");
+      }
       request(clear);
       request(() -> local.set(readReligion()));
       assertRaises(local::get);
