@@ -17,3 +17,4 @@
 **Cost.** One more statement in each raise, in the same round trip. Such a vouch waits up to 10 s for a transaction that has changed `pmesh.tables`, and then fails.
 
 **Test.** In `RecoveryTest`, `aRiseThatStalledAcrossARestoreOfTheControlPlaneIsNotForgotten` and `aRestoredControlPlaneLearnsOfDroppedTablesToo`.
+The first passed without the fix while it only read the row, for a reason that was not found. It now also looks at the control plane, which lacked the label in that run.

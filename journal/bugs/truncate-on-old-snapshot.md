@@ -13,4 +13,4 @@ A guard whose retries all meet a new stamp still gives 08006 and not 40001.
 
 **Cost.** Such a truncation must run again.
 
-**Not checked.** These tests were not run without their fixes, and nothing ran on version 17.
+**Not checked.** Nothing ran on version 17. Each test failed without its fix.

@@ -375,6 +375,8 @@ class RecoveryTest {
       thaw.complete(true);
     }
     assertThat(write.get().rows()).containsExactly("1");
+    assertThat(site.mesh.registry().labels("sql/pmesh/tables/"))
+        .containsEntry("sql/pmesh/tables/notes", site.mesh.label("religion"));
     site.reconnect();
     onA.kill();
     a.restore(backup);
