@@ -65,14 +65,17 @@ final class ScriptedControl implements AutoCloseable {
   synchronized void restore(String text) {
     Backup from = Objects.requireNonNull(backup, "no backup was taken");
     registry.goBackTo(from.registry);
+    int categories =
+        resumed.rules().categories().names().size()
+            - from.policy.rules().categories().names().size();
+    int purposes =
+        resumed.rules().purposes().names().size() - from.policy.rules().purposes().names().size();
     policy =
         from.policy
             .skip(
                 policy.version() + 1,
-                resumed.rules().categories().names(),
-                resumed.rules().purposes().names(),
-                IDS_SET_ASIDE,
-                IDS_SET_ASIDE)
+                Math.max(0, categories) + IDS_SET_ASIDE,
+                Math.max(0, purposes) + IDS_SET_ASIDE)
             .rollBack(text);
     resumed = policy;
     grant();

@@ -250,7 +250,7 @@ class RecoveryTest {
   }
 
   @Test
-  void aBackupThatIsRestoredTwiceKeepsTheLabelsWrittenBetween() throws Exception {
+  void aBackupThatIsRestoredTwiceClosesOnlyTheRowsOfLostCategories() throws Exception {
     start(false);
     site.mesh.backUpControl();
     String health = "  health: {owner: privacy, allow: [matchmaking]}\n";
@@ -260,7 +260,9 @@ class RecoveryTest {
     String both = health.replace("health", "age") + health;
     site.mesh.restoreControl(Site.POLICY.replace("opt_outs", both + "opt_outs"));
     site.vouch();
-    assertThat(site.labelOf("notes", 1)).containsExactly("health");
+    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 2").rows()).hasSize(1);
+    assertThatThrownBy(() -> site.ask("ads", "SELECT id FROM notes WHERE id = 1"))
+        .isInstanceOf(BlockedException.class);
   }
 
   @Test

@@ -71,23 +71,10 @@ public final class Policy {
    * @throws PolicyException if there are not that many ids left
    */
   public Policy skip(long laterVersion, int categories, int purposes) {
-    return skip(laterVersion, List.of(), List.of(), categories, purposes);
-  }
-
-  /**
-   * As {@link #skip(long, int, int)}, where a lost version is known to have had these names, in the
-   * order of their ids. They keep those ids, and the ones that are set aside follow them.
-   */
-  public Policy skip(
-      long laterVersion,
-      List<String> knownCategories,
-      List<String> knownPurposes,
-      int categories,
-      int purposes) {
     if (laterVersion <= version) {
       throw new IllegalArgumentException(laterVersion + " is not later than " + this);
     }
-    Rules burnt = Succession.burn(rules, knownCategories, knownPurposes, categories, purposes);
+    Rules burnt = Succession.burn(rules, categories, purposes);
     return new Policy(laterVersion, burnt, PolicyCodec.fingerprint(laterVersion, burnt));
   }
 

@@ -3,6 +3,7 @@ package dev.pmesh.policy;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Fits a newly parsed file to the version before it: ids stay, and sources only grow. */
 final class Succession {
@@ -65,20 +66,11 @@ final class Succession {
   }
 
   /** The same rules, with more ids taken by retired entries that nobody owns. */
-  static Rules burn(
-      Rules rules,
-      List<String> knownCategories,
-      List<String> knownPurposes,
-      int categories,
-      int purposes) {
+  static Rules burn(Rules rules, int categories, int purposes) {
     var more =
         new Rules(
-            unnamed(rules.purposes(), knownPurposes, purposes, new Rule.Purpose(true)),
-            unnamed(
-                rules.categories(),
-                knownCategories,
-                categories,
-                new Rule.Category("", null, List.of(), true)),
+            unnamed(rules.purposes(), purposes, new Rule.Purpose(true)),
+            unnamed(rules.categories(), categories, new Rule.Category("", null, List.of(), true)),
             rules.combinations(),
             rules.destinations(),
             rules.sources(),
@@ -89,17 +81,11 @@ final class Succession {
     return new Succession(rules, more).forward();
   }
 
-  private static <R extends Rule> Section<R> unnamed(
-      Section<R> section, List<String> known, int count, R rule) {
+  private static <R extends Rule> Section<R> unnamed(Section<R> section, int count, R rule) {
     var longer = new Section.Builder<R>();
     longer.putAll(section);
-    // Names of a life that went another way cannot follow these.
-    boolean follows =
-        known.size() >= section.size() && known.subList(0, section.size()).equals(section.names());
-    for (int id = section.size(); id < Math.max(section.size(), known.size()) + count; id++) {
-      // No file can declare a name with a star, so these are never brought back.
-      longer.put(follows && id < known.size() ? known.get(id) : Names.STAR + id, rule, 0);
-    }
+    // No file can declare a name with a star, so these are never brought back.
+    IntStream.range(0, count).forEach(i -> longer.put(Names.STAR + (section.size() + i), rule, 0));
     return longer.build();
   }
 

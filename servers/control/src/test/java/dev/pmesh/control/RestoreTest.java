@@ -12,7 +12,9 @@ import com.google.protobuf.Empty;
 import dev.pmesh.control.Policies.Outcome;
 import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.admin.CellRetirement;
@@ -213,18 +215,18 @@ class RestoreTest {
       Policy between = plane.admin.policy();
       await()
           .atMost(Plane.LONG)
-          .until(() -> memoryIn(plane.folder("c0")).getResumedCategoriesCount() > 0);
+          .until(() -> memoryIn(plane.folder("c0")).getResumedCategories() > 0);
 
       restoreRoots(plane, restore);
-      await()
-          .atMost(Plane.LONG)
-          .until(() -> plane.admin.directory().getResumedCategoriesCount() > 0);
+      await().atMost(Plane.LONG).until(() -> plane.admin.directory().getResumedCategories() > 0);
       resume(plane, adding("age", "health", "wealth"));
       Policy after = plane.admin.policy();
       assertThat(after.keepsIdsOf(between)).isTrue();
-      assertThat(after.label(List.of("health"))).isEqualTo(between.label(List.of("health")));
-      assertThat(after.label(List.of("age")))
-          .isNotIn(between.label(List.of("health")), between.label(List.of("wealth")));
+      Destination ranker = after.destination("ranker");
+      for (String category : List.of("health", "wealth")) {
+        assertThat(ranker.check(between.label(List.of(category)))).isNotEqualTo(Verdict.ALLOW);
+        assertThat(ranker.check(after.label(List.of(category)))).isEqualTo(Verdict.ALLOW);
+      }
     }
   }
 

@@ -139,7 +139,7 @@ class MutualTlsTest {
   }
 
   @Test
-  void aChangeOfAuthorityShutsOutAStolenKeyWithNoRestart() throws Exception {
+  void aChangeOfAuthorityTurnsAwayAStolenKeysNextConnection() throws Exception {
     Credentials stolen = Authority.open(dir.resolve("ca")).issue(ADS, dir.resolve("stolen"));
     Credentials server = issue("ca", RANKER);
     assertThat(callerSeenBy(server, stolen, RANKER)).isEqualTo(ADS);

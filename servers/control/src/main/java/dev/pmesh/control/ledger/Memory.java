@@ -12,28 +12,23 @@ public final class Memory {
   public static Directory of(Directory directory) {
     return Directory.newBuilder()
         .addAllCells(directory.getCellsList())
-        .addAllResumedCategories(directory.getResumedCategoriesList())
-        .addAllResumedPurposes(directory.getResumedPurposesList())
+        .setResumedCategories(directory.getResumedCategories())
+        .setResumedPurposes(directory.getResumedPurposes())
         .build();
   }
 
-  /** Each resume sets ids aside after those that it knows of, so the longest list is the latest. */
   public static Directory recall(Directory directory, Directory remembered) {
-    Directory.Builder whole = Cells.recall(directory, remembered.getCellsList()).toBuilder();
-    if (remembered.getResumedCategoriesCount() > directory.getResumedCategoriesCount()) {
-      whole.clearResumedCategories().addAllResumedCategories(remembered.getResumedCategoriesList());
-    }
-    if (remembered.getResumedPurposesCount() > directory.getResumedPurposesCount()) {
-      whole.clearResumedPurposes().addAllResumedPurposes(remembered.getResumedPurposesList());
-    }
-    return whole.build();
+    return Cells.recall(directory, remembered.getCellsList()).toBuilder()
+        .setResumedCategories(
+            Math.max(directory.getResumedCategories(), remembered.getResumedCategories()))
+        .setResumedPurposes(
+            Math.max(directory.getResumedPurposes(), remembered.getResumedPurposes()))
+        .build();
   }
 
   static void noteResume(Directory.Builder directory, Policy resumed) {
     directory
-        .clearResumedCategories()
-        .addAllResumedCategories(resumed.rules().categories().names())
-        .clearResumedPurposes()
-        .addAllResumedPurposes(resumed.rules().purposes().names());
+        .setResumedCategories(resumed.rules().categories().names().size())
+        .setResumedPurposes(resumed.rules().purposes().names().size());
   }
 }

@@ -78,13 +78,13 @@ record Proposal(Policy current, Policy next, String yaml) {
    */
   Policy pastLostVersions(Directory recalled) {
     long version = Seeds.pastAllLost(next.version());
+    int categories = recalled.getResumedCategories() - current.rules().categories().names().size();
+    int purposes = recalled.getResumedPurposes() - current.rules().purposes().names().size();
     return current
         .skip(
             version,
-            recalled.getResumedCategoriesList(),
-            recalled.getResumedPurposesList(),
-            LOST_CATEGORIES,
-            LOST_PURPOSES)
+            Math.max(0, categories) + LOST_CATEGORIES,
+            Math.max(0, purposes) + LOST_PURPOSES)
         .rollBack(yaml);
   }
 
