@@ -8,6 +8,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.SettableFuture;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.testkit.contract.TransferContract.Step;
 import java.util.AbstractMap.SimpleEntry;
 import java.util.ArrayList;
@@ -23,6 +24,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.springframework.util.StopWatch;
 
 /** Changes in place that only a look at all of a value, or at a memoized one, can find. */
@@ -172,5 +175,60 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
   void aMemoizedValue() throws Exception {
     Supplier<List<String>> seen = Suppliers.memoize(ArrayList::new);
     onlyAChangeRaises(seen, list -> list.add(readReligion()));
+  }
+
+  @Test
+  void aLoggerIsNoPartOfAValue() throws Exception {
+    record Page(Logger log, List<String> lines) {}
+    Supplier<Page> shared = cached(new Page(LoggerFactory.getLogger("page"), new ArrayList<>()));
+    AtomicInteger loggers = new AtomicInteger();
+    onlyAChangeRaises(
+        () -> {
+          Page page = shared.get();
+          LoggerFactory.getLogger("page.part" + loggers.incrementAndGet());
+          return page;
+        },
+        page -> page.lines().add(readReligion()));
+  }
+
+  @Test
+  void waitingForAFutureInAField() throws Exception {
+    record Page(CompletableFuture<List<String>> lines) {}
+    Supplier<Page> shared = cached(new Page(new CompletableFuture<>()));
+    request(
+        () -> {
+          readReligion();
+          Page page = shared.get();
+          onForeignThread(() -> page.lines().complete(new ArrayList<>()));
+        });
+    request(
+        () -> {
+          assertThat(shared.get()).isNotNull();
+          boolean raised = Zone.current().label().covers(religion);
+          ExpectedFailure.of("first-read-counts-as-change", () -> assertThat(raised).isFalse());
+        });
+  }
+
+  @Test
+  void valuesThatPointToOneCatalog() throws Exception {
+    record Product(List<?> catalog) {}
+    AtomicInteger looks = new AtomicInteger();
+    List<String> catalog =
+        new ArrayList<>(Collections.nCopies(20_000, "")) {
+          @Override
+          public Iterator<String> iterator() {
+            looks.incrementAndGet();
+            return super.iterator();
+          }
+        };
+    Cache<Integer, Product> products = Caffeine.newBuilder().build();
+    request(
+        () -> {
+          for (int i = 0; i < 20; i++) {
+            products.put(i, new Product(catalog));
+          }
+        });
+    ExpectedFailure.of(
+        "back-reference-makes-cache-slow", () -> assertThat(looks).hasValueLessThan(20));
   }
 }

@@ -83,6 +83,31 @@ class LibraryCallbacksTest extends MeshFixture {
     }
   }
 
+  @Test
+  void aShutdownHookAndACleanerKeepThePastOfCodeInNoZone() throws Exception {
+    for (boolean reads : List.of(false, true)) {
+      FutureTask<Label> atExit = new FutureTask<>(Custody::ofPast);
+      Thread hook = new Thread(atExit);
+      List<Label> seen = new ArrayList<>();
+      List<Cleaner.Cleanable> cleaning = new ArrayList<>();
+      FutureTask<?> main =
+          new FutureTask<>(
+              () -> {
+                request(reads ? this::readReligion : () -> {});
+                Runtime.getRuntime().addShutdownHook(hook);
+                return cleaning.add(
+                    Cleaner.create().register(this, () -> seen.add(Custody.ofPast())));
+              });
+      onForeignThread(main);
+      main.get();
+      assertThat(Runtime.getRuntime().removeShutdownHook(hook)).isTrue();
+      onForeignThread(hook::start);
+      onForeignThread(cleaning.get(0)::clean);
+      request(() -> seen.add(atExit.get()));
+      assertThat(seen).map(label -> label.covers(religion)).containsExactly(reads, reads);
+    }
+  }
+
   /** H2's task starts a thread of its own for each call. */
   private void callBack(Runnable read, Runnable callback) throws Exception {
     FutureTask<?> outcome = new FutureTask<>(callback, null);

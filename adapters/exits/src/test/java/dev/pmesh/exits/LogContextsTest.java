@@ -153,4 +153,21 @@ class LogContextsTest {
       assertThat(written.contains(FAITH)).isEqualTo(purpose.equals("matchmaking"));
     }
   }
+
+  @Test
+  void aKeyWithNoValueHasItsLabelUntilItIsReplaced() throws Exception {
+    try (GuardedProcess app = new GuardedProcess()) {
+      for (boolean replaced : List.of(false, true)) {
+        app.withFaith(() -> MDC.put("user", null));
+        app.inPublic(
+            () -> {
+              if (replaced) {
+                MDC.put("user", "bob");
+              }
+              assertThat(MDC.getCopyOfContextMap()).containsKey("user");
+              assertThat(Label.PUBLIC.covers(Zone.current().label())).isEqualTo(replaced);
+            });
+      }
+    }
+  }
 }

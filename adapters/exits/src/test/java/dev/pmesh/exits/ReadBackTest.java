@@ -26,6 +26,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserDefinedFileAttributeView;
@@ -343,6 +344,39 @@ class ReadBackTest {
       assertThat(raises(() -> assertThat(Files.readString(file.toPath())).isEqualTo(FAITH)))
           .isTrue();
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aChildsOutputThatIsRenamedBeforeItIsFed() throws Exception {
+    for (boolean replaced : List.of(false, true)) {
+      Path output = dir.resolve("matches-" + replaced);
+      Path rolled = dir.resolve("matches-" + replaced + ".1");
+      Process child = new ProcessBuilder("cat").redirectOutput(output.toFile()).start();
+      app.inPublic(() -> Files.move(output, rolled));
+      if (replaced) {
+        app.inPublic(() -> Files.writeString(output, "home"));
+      }
+      app.withFaith(() -> feed(child));
+      assertThat(raises(() -> assertThat(Files.readString(rolled)).isEqualTo(FAITH))).isTrue();
+      assertThat(Files.exists(output)).isEqualTo(replaced);
+      assertThat(replaced && raises(() -> Files.readString(output))).isFalse();
+    }
+  }
+
+  @Test
+  void aFileThatIsInTheWayGainsNothing() throws Exception {
+    Path open = dir.resolve("matches-open");
+    app.inPublic(() -> Files.writeString(open, "home"));
+    app.withFaith(() -> Files.writeString(secret, FAITH));
+    for (Step fails :
+        List.<Step>of(() -> Files.move(secret, open), () -> Files.copy(secret, open))) {
+      assertThatThrownBy(() -> app.inPublic(fails)).isInstanceOf(FileAlreadyExistsException.class);
+      assertThat(raises(() -> Files.readString(open))).isFalse();
+    }
+    app.inPublic(() -> Files.move(secret, secret));
+    app.inPublic(() -> Files.move(secret, open, REPLACE_EXISTING));
+    assertThat(raises(() -> Files.readString(open))).isTrue();
   }
 
   private static void feed(Process child) throws Exception {

@@ -201,6 +201,11 @@ public final class Custody {
     return Scope.pastLabel();
   }
 
+  /** For work that runs long after this code, apart from any request: its label and its past. */
+  public static Custody forLater() {
+    return of(ofResults()).after(Scope.boundZone() == null ? ofPast() : Label.PUBLIC);
+  }
+
   /** Raises this thread's zone, or its running task if it has none. False if it has neither. */
   public static boolean gain(Label label, String origin) {
     Zone zone = Scope.boundZone();

@@ -14,8 +14,13 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.file.CopyOption;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Set;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
@@ -161,8 +166,12 @@ public final class FileNameWeaving implements Weaving {
     static void enter(
         @Advice.Origin("#m") String method,
         @Advice.Argument(0) Path first,
-        @Advice.Argument(1) Path second)
+        @Advice.Argument(1) Path second,
+        @Advice.AllArguments Object[] arguments)
         throws IOException {
+      if (!method.startsWith("create")) {
+        failIfInTheWay(first, second, (CopyOption[]) arguments[2]);
+      }
       switch (method) {
         case "createLink" -> {
           checkNewName(Contents.labelOf(second.toString()), first, null);
@@ -199,6 +208,20 @@ public final class FileNameWeaving implements Weaving {
       }
       if (!method.startsWith("create")) {
         Contents.arrived(second.toString());
+      }
+    }
+
+    /** Fails as the JDK would, before the file that is in the way has been given a label. */
+    private static void failIfInTheWay(Path source, Path target, CopyOption[] options)
+        throws IOException {
+      if (Contents.anyLabel()
+          && !Arrays.asList(options).contains(StandardCopyOption.REPLACE_EXISTING)
+          && !Arrays.asList(options).contains(StandardCopyOption.ATOMIC_MOVE)
+          && Files.exists(target)
+          && Files.exists(source)
+          && !Exits.isPublic(Contents.labelOf(source.toString()))
+          && !Files.isSameFile(source, target)) {
+        throw new FileAlreadyExistsException(target.toString());
       }
     }
 

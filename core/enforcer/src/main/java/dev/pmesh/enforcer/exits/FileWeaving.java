@@ -299,7 +299,7 @@ public final class FileWeaving implements Weaving {
           Exits.uncheckedWriter(input == null ? Label.PUBLIC : Contents.labelOf(input.getPath()));
       // The child's output may come back to this thread.
       Contents.gain(zone == null || input == null ? null : zone.label());
-      LocalExit exit = LocalExit.process(builder);
+      LocalExit exit = LocalExit.process(builder, null);
       if (zone != null) {
         exit.check(zone);
       } else {
@@ -311,7 +311,7 @@ public final class FileWeaving implements Weaving {
     static void exit(@Advice.This ProcessBuilder builder, @Advice.Return Process child)
         throws IOException {
       if (Internals.bottom(child.getOutputStream()) instanceof FileOutputStream input) {
-        LocalExit.process(builder).isBehind(input.getFD());
+        LocalExit.process(builder, child).isBehind(input.getFD());
       }
     }
   }

@@ -48,7 +48,7 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
   private volatile @Nullable LocalExit real;
 
   /** The files that a child process's output goes to. */
-  private volatile List<String> outputs = List.of();
+  private volatile List<ChildOutput> outputs = List.of();
 
   private LocalExit(String name) {
     this(name, name.substring(0, name.indexOf(':') + 1) + "(unlisted)");
@@ -82,14 +82,15 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
     inside.check(zone);
   }
 
-  static LocalExit process(ProcessBuilder builder) {
+  /** The child is null if it has yet to start. */
+  static LocalExit process(ProcessBuilder builder, @Nullable Process child) {
     LocalExit exit = new LocalExit("process:" + builder.command().get(0));
     exit.outputs =
         Stream.of(
                 builder.redirectOutput().file(),
                 builder.redirectErrorStream() ? null : builder.redirectError().file())
             .filter(Objects::nonNull)
-            .map(File::getAbsolutePath)
+            .map(file -> ChildOutput.of(file, child))
             .toList();
     return exit;
   }
@@ -97,11 +98,10 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
   /** What a child is given may come out in the files that it was started with. */
   private void labelOutputs(Zone zone) throws IOException {
     Label label = zone.label();
-    for (String output : outputs) {
-      file(output).check(zone);
+    for (ChildOutput output : outputs) {
+      file(output.path().getPath()).check(zone);
       if (!stored.covers(label)) {
-        boolean unused = !new File(output).exists() && new File(output).createNewFile();
-        Contents.give(output, label);
+        output.give(label);
       }
     }
     stored = stored.join(label);

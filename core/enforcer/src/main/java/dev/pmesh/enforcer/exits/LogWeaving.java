@@ -41,6 +41,7 @@ public final class LogWeaving implements Weaving {
     for (String context :
         List.of("org.slf4j.MDC", "ch.qos.logback.classic.util.LogbackMDCAdapter", LOG4J_CONTEXT)) {
       weaver.advise(context, namedOneOf("put", "putIfNull", "pushByKey"), Put.class);
+      weaver.advise(context, named("put"), Replace.class);
       weaver.advise(context, namedOneOf("setContextMap", "putAll"), PutAll.class);
       weaver.advise(context, namedOneOf("get", "pop", "peek", "popByKey"), Get.class);
       weaver.advise(
@@ -106,7 +107,33 @@ public final class LogWeaving implements Weaving {
 
     /** A map keeps its first key for later values, so a key has a label only for want of one. */
     static @Nullable String keyFor(@Nullable String key, @Nullable String value) {
-      return value == null ? Marks.copy(key) : key;
+      if (value != null) {
+        return key;
+      }
+      String marked = Marks.copy(key);
+      if (Marks.of(marked) != null) {
+        Replace.anyMarkedKey = true;
+      }
+      return marked;
+    }
+  }
+
+  /** Removes the entry that a put replaces, or the map would keep its key and that key's label. */
+  static final class Replace {
+    private static volatile boolean anyMarkedKey;
+
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(
+        @Advice.Origin Class<?> type,
+        @Advice.This(optional = true) @Nullable Object context,
+        @Advice.Argument(0) @Nullable String key) {
+      if (anyMarkedKey && key != null) {
+        try {
+          type.getMethod("remove", String.class).invoke(context, key);
+        } catch (ReflectiveOperationException e) {
+          // The old key stays, and with it a label that is too high.
+        }
+      }
     }
   }
 

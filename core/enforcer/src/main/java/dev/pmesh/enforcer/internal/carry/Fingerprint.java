@@ -89,6 +89,14 @@ final class Fingerprint {
           "values",
           "operationQueue");
 
+  /** A logger leads to all others of the process, which come and go. */
+  private static final Set<String> LOGGERS =
+      Set.of(
+          "org.apache.commons.logging.Log",
+          "org.apache.logging.log4j.Logger",
+          "org.jboss.logging.BasicLogger",
+          "org.slf4j.Logger");
+
   private enum Kind {
     SCALAR,
     TEXT,
@@ -323,11 +331,19 @@ final class Fingerprint {
       List<Field> fields = Members.instanceFields(type);
       return !AutoCloseable.class.isAssignableFrom(type)
           && !type.isHidden()
+          && !isALogger(type)
           && !NOT_HASHED.matcher(type.getName()).matches()
           && fields.stream().noneMatch(Fingerprint::isOfMachinery);
     } catch (LinkageError namesAnAbsentClass) {
       return false;
     }
+  }
+
+  private static boolean isALogger(@Nullable Class<?> type) {
+    return type != null
+        && (LOGGERS.contains(type.getName())
+            || isALogger(type.getSuperclass())
+            || Arrays.stream(type.getInterfaces()).anyMatch(Fingerprint::isALogger));
   }
 
   private static boolean isOfMachinery(Field field) {

@@ -12,7 +12,6 @@ import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
-import dev.pmesh.policy.Label;
 import java.lang.StackWalker.StackFrame;
 import java.util.Iterator;
 import java.util.List;
@@ -155,13 +154,13 @@ public final class Threads implements Weaving {
     }
   }
 
-  /** The JDK starts the thread long after the request, so it gets only the label. */
+  /** The JDK starts the thread long after the request, so it gets no zone. */
   static final class AddHook {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.Argument(0) @Nullable Thread hook) {
       // The JDK's logging adds a hook as it starts, and the first look for a zone needs that.
       if (hook != null && Callers.direct().filter(Callers::isOfTheApplicationItself).isPresent()) {
-        Custody custody = Custody.of(Custody.ofResults());
+        Custody custody = Custody.forLater();
         if (custody != Custody.NONE) {
           custody.bequeath(hook, Tenure.TASK);
         }
@@ -179,13 +178,14 @@ public final class Threads implements Weaving {
           || Author.of(action.getClass()) != Author.APPLICATION) {
         return action;
       }
-      Label label = Custody.ofResults();
-      return Label.PUBLIC.covers(label)
+      Custody kept = Custody.forLater();
+      return kept == Custody.NONE
           ? action
           : () -> {
             // The application may run it early, in a zone of its own.
-            try (Scope own = CacheAccess.scopeForLoader()) {
-              Custody.gain(label, "a cleaning action");
+            Custody now = Custody.current();
+            try (Scope own = now.hasZone() ? null : now.or(kept).resume(Tenure.CALLBACK)) {
+              Custody.gain(kept.label(), "a cleaning action");
               action.run();
             }
           };
