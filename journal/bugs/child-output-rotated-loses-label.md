@@ -12,4 +12,4 @@ descendants. If it finds none, the write is refused. To keep a descriptor of our
 **Cost.** A listing of the child's descriptors each time its label rises. Without `/proc`, a child whose output was renamed can be fed only what it has the label for; that was not tested.
 The identity is read just after the start, so another file that takes the name in that instant would be mistaken for it.
 
-**Test.** `ReadBackTest.aChildsOutputThatIsRenamedBeforeItIsFed`. It failed without the fix. The finder's script was not run again.
+**Test.** `ReadBackTest.aChildsOutputThatIsRenamedBeforeItIsFed`. It failed without the fix. The finder's script passes.

@@ -9,4 +9,4 @@
 **Fix.** The agent throws that exception itself, before it notes anything. To take the note back afterwards could drop the label of another writer.
 A move that fails for another reason, such as a lack of permission, still leaves its label on the target.
 
-**Test.** `ReadBackTest.aFileThatIsInTheWayGainsNothing`. It failed without the fix. The finder's script was not run again.
+**Test.** `ReadBackTest.aFileThatIsInTheWayGainsNothing`. It failed without the fix. The finder's script passes.

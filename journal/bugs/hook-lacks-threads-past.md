@@ -10,4 +10,4 @@
 
 **Cost.** A hook that is registered after such a zone must write public data inside a zone, as a thread that is started there must.
 
-**Test.** `LibraryCallbacksTest.aShutdownHookAndACleanerKeepThePastOfCodeInNoZone`. It failed without the fix. The finder's script was not run again.
+**Test.** `LibraryCallbacksTest.aShutdownHookAndACleanerKeepThePastOfCodeInNoZone`. It failed without the fix. The finder's script passes.

@@ -9,4 +9,4 @@
 **Fix.** Loggers of SLF4J, Log4j, Commons Logging and JBoss Logging are not opened. The finder's idea, to skip `transient` fields and classes with `synchronized` methods,
 was not taken: holders of data have those too, and their changes would lose their labels. The other two cases of the find are open, as [first-read-counts-as-change](first-read-counts-as-change.md).
 
-**Test.** `LargeAndMemoizedValuesTest.aLoggerIsNoPartOfAValue`. It failed without the fix. The finder's script was not run again.
+**Test.** `LargeAndMemoizedValuesTest.aLoggerIsNoPartOfAValue`. It failed without the fix. The logger's case of the finder's script passes.

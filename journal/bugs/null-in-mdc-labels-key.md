@@ -10,4 +10,4 @@
 
 **Cost.** One `remove` for each `put` from then on; not measured. Log4j's `putAll` does not remove first.
 
-**Test.** `LogContextsTest.aKeyWithNoValueHasItsLabelUntilItIsReplaced`. It failed without the fix. The finder's script was not run again.
+**Test.** `LogContextsTest.aKeyWithNoValueHasItsLabelUntilItIsReplaced`. It failed without the fix. The finder's script passes.
