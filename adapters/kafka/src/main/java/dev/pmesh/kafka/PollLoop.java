@@ -188,9 +188,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
           topics,
           call.first(),
           call.attempt().failure());
-      call.first()
-          .keySet()
-          .forEach(at -> lanes.of(at).waryThrough = call.last().getOrDefault(at, Lane.NONE));
+      lanes.unconfirmed.suspects(call).forEach((at, last) -> lanes.of(at).waryThrough = last);
       Map<TopicPartition, OffsetAndMetadata> oldest = new HashMap<>();
       lanes
           .unconfirmed

@@ -1,5 +1,6 @@
 package dev.pmesh.kafka;
 
+import dev.pmesh.enforcer.RefusedException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -53,6 +54,21 @@ final class Unconfirmed {
     forgetConfirmed();
     Call oldest = calls.peek();
     return oldest != null && oldest.attempt.failure() != null ? oldest : null;
+  }
+
+  /**
+   * Each partition's last offset that must come again one call at a time. Calls that share a task
+   * object cost each other its zone, so after that failure the later calls would all fail again.
+   */
+  Map<TopicPartition, Long> suspects(Call failed) {
+    boolean zoneless =
+        failed.attempt.failure() instanceof RefusedException refusal
+            && refusal.reason() == RefusedException.Reason.NO_ZONE;
+    Map<TopicPartition, Long> last = new HashMap<>();
+    for (Call call : zoneless ? calls : List.of(failed)) {
+      call.first.keySet().forEach(at -> last.merge(at, call.last.get(at), Math::max));
+    }
+    return last;
   }
 
   private void forgetConfirmed() {

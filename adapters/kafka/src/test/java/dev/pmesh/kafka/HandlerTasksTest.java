@@ -551,6 +551,93 @@ class HandlerTasksTest extends KafkaScenario {
   }
 
   @Test
+  void aBacklogThatSharedATaskObjectComesAgainOnlyOnce() {
+    int inputs = 20;
+    var producer = producer("worker");
+    var looking = lookingPool(1000);
+    Runnable send = () -> producer.send(new ProducerRecord<>(out, "sent"));
+    Job job = new Job(() -> new FutureTask<>(send, null).run());
+    IntStream.rangeClosed(1, inputs).forEach(i -> emit(i == inputs ? "last" : "earlier"));
+    closing(
+        consumer("worker", events)
+            .start(
+                record -> {
+                  looking.execute(job);
+                  seen.add(record.value());
+                }));
+    until(() -> seen.contains("last"));
+    free.complete(null);
+    awaitCommitted(inputs);
+    assertThat(broker.readRaw(out)).hasSizeGreaterThanOrEqualTo(inputs);
+    assertThat(seen).filteredOn("last"::equals).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pool", "timer"})
+  void aTaskThatKillsItsThreadIsOver(String kind) throws InterruptedException {
+    var runner = new CompletableFuture<Thread>();
+    var fail = new CompletableFuture<Void>();
+    Runnable faulty =
+        () -> {
+          Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> {});
+          runner.complete(Thread.currentThread());
+          fail.join();
+          throw new IllegalArgumentException("a bug");
+        };
+    var timer = new Timer(true);
+    closing(timer::cancel);
+    free.complete(null);
+    Attempt call;
+    try (Scope scope = zone("worker")) {
+      call = new Attempt(scope.zone(), null, false, tasks);
+      if (kind.equals("pool")) {
+        pool.execute(new Job(faulty));
+      } else {
+        timer.schedule(timerTask(faulty), 0);
+      }
+    }
+    Thread thread = runner.join();
+    assertThat(call.isConfirmed()).isFalse();
+    fail.complete(null);
+    thread.join();
+    assertThat(call.isConfirmed()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stage", "guava", "stage sends a shorter one", "handler catches"})
+  void aCallbackOfAFinishedFutureIsATask(String kind) {
+    var producer = producer("worker");
+    Runnable send =
+        () -> Futures.getUnchecked(producer.send(new ProducerRecord<>(out, "x".repeat(2 << 20))));
+    free.complete(null);
+    Attempt call;
+    try (Scope scope = zone("worker")) {
+      call = new Attempt(scope.zone(), null, false, tasks);
+      switch (kind) {
+        case "stage" -> free.thenRun(send);
+        case "guava" -> Futures.immediateVoidFuture().addListener(send, Runnable::run);
+        case "stage sends a shorter one" ->
+            free.thenRun(
+                () -> {
+                  seen.add("caught " + catchThrowable(send::run));
+                  Futures.getUnchecked(producer.send(new ProducerRecord<>(out, "short")));
+                });
+        default -> {
+          free.thenRun(() -> {});
+          seen.add("caught " + catchThrowable(send::run));
+        }
+      }
+    }
+    Throwable lost = catchThrowable(call::confirm);
+    if (kind.equals("stage") || kind.equals("guava")) {
+      assertThat(lost).isInstanceOf(Output.Lost.class).matches(Output::isUnsendable);
+    } else {
+      assertThat(seen).singleElement().asString().contains("RecordTooLarge");
+      assertThat(lost).isNull();
+    }
+  }
+
+  @Test
   void timeInAPoolsQueueDoesNotCountWhileEarlierTasksEnd() throws InterruptedException {
     long limit = Duration.ofSeconds(3).toNanos();
     List<Errands> calls = List.of(new Errands(tasks), new Errands(tasks));

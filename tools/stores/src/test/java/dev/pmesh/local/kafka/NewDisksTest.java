@@ -2,9 +2,14 @@ package dev.pmesh.local.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.local.kafka.StatusPort.Status;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metadata.PartitionRecord;
@@ -28,6 +33,50 @@ class NewDisksTest {
     assertThat(disks.mayServe(metadata, List.of(1, 2, 3), node -> Optional.of(false))).isTrue();
     assertThat(disks.mayServe(metadata, List.of(1, 2, 3), node -> Optional.of(node == 3)))
         .isFalse();
+  }
+
+  @Test
+  void aCopiedClusterThatIsKilledInItsFirstStartIsHeld(@TempDir Path root) throws IOException {
+    List<Path> folders = new ArrayList<>();
+    for (int node = 0; node < 3; node++) {
+      Path copy = Files.createDirectory(root.resolve("node" + node));
+      Files.createFile(copy.resolve("meta.properties"));
+      Files.createFile(copy.resolve("inode-0")); // Named after the original's inode.
+      folders.add(copy);
+    }
+    List<NewDisks> first = start(folders);
+    for (NewDisks node : first) {
+      assertThat(mayVote(node, folders)).isTrue();
+    }
+    first.get(0).mayServe(withAPartitionThatAwaitsNode4(), List.of(1, 2), id -> Optional.of(true));
+    assertThat(NewDisks.isMarked(folders.get(0))).isFalse();
+
+    boolean votes = mayVote(start(folders).get(1), folders);
+    ExpectedFailure.of("kafka-copied-cluster-killed-is-held", () -> assertThat(votes).isTrue());
+  }
+
+  private static List<NewDisks> start(List<Path> folders) throws IOException {
+    List<NewDisks> nodes = new ArrayList<>();
+    for (Path logs : folders) {
+      NewDisks node = new NewDisks(folders.size(), nodes.size(), logs);
+      node.markIfNew();
+      nodes.add(node);
+    }
+    return nodes;
+  }
+
+  private static boolean mayVote(NewDisks node, List<Path> folders) throws IOException {
+    LogEnd end = new LogEnd(1, 7);
+    Status same = new Status(StatusPort.Stage.WAITING, end, end, new Election(1, 0));
+    List<Boolean> copies = new ArrayList<>();
+    for (Path logs : folders) {
+      copies.add(NewDisks.isCopy(logs));
+    }
+    return node.mayVote(
+        end,
+        Map.of(0, same, 1, same, 2, same),
+        id -> Optional.of(NewDisks.isMarked(folders.get(id))),
+        id -> Optional.of(copies.get(id)));
   }
 
   private static MetadataImage withAPartitionThatAwaitsNode4() {

@@ -28,6 +28,9 @@ abstract class Callback {
 
   private volatile @Nullable Errand untilCalled;
 
+  /** For a run that needs no scope. It is a task all the same, as its exception reaches nobody. */
+  private @Nullable Errand inPlace;
+
   private Callback(Object action, Custody custody, Tenure tenure, @Nullable Object input) {
     this.action = action;
     this.custody = custody;
@@ -51,6 +54,10 @@ abstract class Callback {
         tenure == Tenure.CALLBACK && custody.isBound()
             ? null
             : custody.forTask(this).resume(tenure);
+    if (scope == null) {
+      inPlace = Errand.beginCallback(this);
+      Errand.start(inPlace);
+    }
     custody.raise(outcome.settle(), Futures.ORIGIN);
     return scope;
   }
@@ -60,12 +67,13 @@ abstract class Callback {
     if (scope != null) {
       scope.close();
     }
+    Errand.end(inPlace);
     Errand.end(untilCalled);
   }
 
   /** For one that is called however its future ends, so that an adapter may wait for the call. */
   final Callback awaited() {
-    untilCalled = Errand.beginListener(this);
+    untilCalled = Errand.beginCallback(this);
     return this;
   }
 

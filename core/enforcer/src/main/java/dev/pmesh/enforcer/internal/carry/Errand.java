@@ -55,9 +55,9 @@ public final class Errand {
     Errand unused = beginFor(Custody.owner(), stage);
   }
 
-  /** For a listener that this thread adds to a future, and which has to end it. */
-  static @Nullable Errand beginListener(Callback listener) {
-    return beginFor(Custody.owner(), listener);
+  /** For a callback that this thread adds to a future or runs, and which has to end it. */
+  static @Nullable Errand beginCallback(Callback callback) {
+    return beginFor(Custody.owner(), callback);
   }
 
   private static @Nullable Errand beginFor(@Nullable Object owner, Object task) {
@@ -143,8 +143,10 @@ public final class Errand {
   /** Whether the task has run, or was cancelled. One that is merely dropped is never over. */
   public boolean isOver() {
     Future<?> known = result;
+    // A task that throws can take its pool's or timer's thread with it, and nobody ends it then.
+    Thread own = thread == null ? runner : thread;
     return ended
-        || (thread != null && thread.getState() == Thread.State.TERMINATED)
+        || (own != null && own.getState() == Thread.State.TERMINATED)
         || (known != null && known.isDone() && runner == null);
   }
 }
