@@ -14,9 +14,9 @@ That left a gap as long as the wait for the rows' locks, in which the process co
 It is a tombstone under the key's hash less 1, since the transaction may hold the lock of the real one. Reads join both, a row that moves takes them along, and the
 transaction that labels the rows deletes the pledges. A pledge waits for no row.
 
-**What is left is no leak.** If the pledge cannot be written, the process has died or lost its database before anything of the decision was stored. A commit would have
+**What is left.** If the pledge cannot be written, the process has died or lost its database before anything of the decision was stored. A commit would have
 stored nothing either, so the rows are the same whichever end was chosen. The exceptions are a pledge that waits over a second for a lock on the guard's own tables, or behind a
-migration of a table with purposes: the rollback then goes on as it did before.
+migration of a table with purposes: the rollback then goes on as it did before, and the end of the process can lose the label. The README lists that case. It has no test.
 
 **Not taken.** One pending label for the table, which would block all its readers during each such rollback and label their copies for good. An earlier note here
 said that any pending label only moves the gap. It moves it to before the decision, which is the point.

@@ -6,7 +6,8 @@ WHERE pmesh.never_deleted(id) AND EXISTS (SELECT FROM pmesh.tombstones WHERE tbl
 SELECT pmesh.note_delete(pmesh.shared_bit(id)) FROM pmesh.tables
 WHERE pmesh.never_deleted(pmesh.shared_bit(id)) AND EXISTS (SELECT FROM pmesh.tombstones
   WHERE tbl = id AND (slot = -8101243005423321088
-    OR key = 0 AND EXISTS (SELECT FROM pg_index WHERE indrelid = rel AND indisprimary AND indnkeyatts > 1)));
+    OR key BETWEEN 0 AND 2147483647
+      AND EXISTS (SELECT FROM pg_index WHERE indrelid = rel AND indisprimary AND indnkeyatts > 1)));
 
 SELECT setval(counter, newest) FROM (VALUES
   (pg_get_serial_sequence('pmesh.tokens', 'id')::regclass, (SELECT max(id) FROM pmesh.tokens)),

@@ -6,7 +6,7 @@ CREATE TABLE IF NOT EXISTS pmesh.tombstones (
   -- The first key column: an integer itself, text and UUIDs hashed, and 0 for other types.
   slot bigint,
   label text NOT NULL,
-  -- A hash of the whole key, or 0 for a tombstone that stands for every key in the slot.
+  -- A hash of the whole key, or 0 or its writer's process id for one that stands for the whole slot.
   key bigint DEFAULT 0,
   -- The row's label before it was deleted, with its rises, or less. It tells who could see the row.
   had text NOT NULL DEFAULT '-',
@@ -142,7 +142,8 @@ BEGIN
   IF NOT pmesh.never_deleted(pmesh.shared_bit(table_id))
     OR whole_key <> 0 AND (SELECT bool_or(migrated) FROM pmesh.state) THEN
     SELECT nullif(concat_ws(',', buried, string_agg(label, ',')), '') INTO buried FROM (
-      SELECT label FROM pmesh.tombstones WHERE (tbl, slot, key) = (table_id, in_slot, 0) AND whole_key <> 0
+      SELECT label FROM pmesh.tombstones WHERE (tbl, slot) = (table_id, in_slot)
+        AND key BETWEEN 0 AND 2147483647 AND whole_key <> 0
       UNION ALL SELECT label FROM pmesh.tombstones WHERE (tbl, slot) = (table_id, -8101243005423321088)) shared;
   END IF;
   IF buried IS NULL OR pmesh.covers(own, buried) THEN

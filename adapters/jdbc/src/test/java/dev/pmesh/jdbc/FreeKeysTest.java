@@ -1,8 +1,14 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
+import java.math.BigDecimal;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -90,6 +96,116 @@ class FreeKeysTest extends OnDatabase {
     site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
     assertThat(site.ask("ads", "SELECT id FROM notes").rows()).containsExactly("9");
     assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 1").rows()).isEmpty();
+  }
+
+  @Test
+  void insertsUnderOneFirstValueDoNotWaitForEachOther() throws SQLException {
+    String table = table("id int, k bigint, PRIMARY KEY (id, k)");
+    site.connection("app").setAutoCommit(false);
+    try (Scope zone = site.enter("app")) {
+      Site.run(site.connection("app"), "INSERT INTO " + table + " SELECT 1, id + 10" + OTHERS);
+    }
+    try (Scope zone = site.enter("matcher");
+        Statement insert = site.connection("matcher").createStatement()) {
+      insert.setQueryTimeout(10);
+      insert.execute("INSERT INTO " + table + " SELECT 1, id + 20" + OTHERS);
+    }
+    try (Scope zone = site.enter("app")) {
+      site.connection("app").commit();
+      site.connection("app").setAutoCommit(true);
+    }
+    assertThat(labelWhere(table, "id = 1 AND k = 21")).contains("religion");
+    assertThat(labelWhere(table, "id = 2 AND k = 21")).isEmpty();
+  }
+
+  @Test
+  void rowsOfValuesLabelOnlyTheirOwnKeys() throws SQLException {
+    String table = table("id int, day date, k int UNIQUE, PRIMARY KEY (day, id)");
+    site.write("INSERT INTO " + table + " VALUES (1, '2020-01-01', 1)", "religion");
+    site.ask(
+        "app",
+        "INSERT INTO "
+            + table
+            + " VALUES (2, '2021-01-01', 2), (2, '2022-01-01', 3), (?, '2021-01-01', 1) ON CONFLICT DO NOTHING",
+        new BigDecimal("3"));
+    assertThat(labelWhere(table, "day = '2021-01-01' AND id = 3")).contains("religion");
+    assertThat(labelWhere(table, "day = '2022-01-01' AND id = 3")).isEmpty();
+    site.write("INSERT INTO " + table + " VALUES (7, '2025-01-01', 7)");
+    assertThat(labelWhere(table, "day = '2025-01-01' AND id = 7")).isEmpty();
+  }
+
+  @Test
+  void rowWhoseKeyIsSetToItselfKeepsItsLabel() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (8), (9)");
+    site.write("INSERT INTO notes (id) SELECT id" + OTHERS);
+    site.write("INSERT INTO notes (id) VALUES (9) ON CONFLICT (id) DO UPDATE SET id = excluded.id");
+    site.write("UPDATE notes SET id = id, n = 1 WHERE id = 9");
+    assertThat(site.labelOf("notes", 9)).isEmpty();
+    site.write("UPDATE notes SET id = 8, n = 1 WHERE id = 8");
+    site.ask("app", "UPDATE notes SET id = ?, n = 2 WHERE id = ?", 8L, 8L);
+    assertThat(site.labelOf("notes", 8)).isEmpty();
+    site.ask("app", "UPDATE notes SET id = ? WHERE id = ?", 1L, 8L);
+    assertThat(site.labelOf("notes", 1)).contains("religion");
+  }
+
+  @Test
+  void permittedRowsStayOpenAfterALaterInsert() throws SQLException {
+    site.write("INSERT INTO notes (id) SELECT id" + OTHERS);
+    site.write("INSERT INTO notes (id) VALUES (10)");
+    site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+    ExpectedFailure.of(
+        "free-keys-close-permitted-rows",
+        () ->
+            assertThatCode(() -> site.ask("ads", "SELECT id FROM notes"))
+                .doesNotThrowAnyException());
+  }
+
+  @Test
+  void rollbackLabelsTheFreeKeysToo() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (9)", "no_ads");
+    try (Scope zone = site.enter("matcher")) {
+      Connection matcher = site.connection("matcher");
+      matcher.setAutoCommit(false);
+      Site.run(matcher, "INSERT INTO notes (id) SELECT id" + OTHERS);
+      Site.run(matcher, "SELECT id FROM notes WHERE id = 9");
+      matcher.rollback();
+    }
+    assertThat(site.labelOf("notes", 2)).isNotEmpty();
+    List<String> label = site.labelOf("notes", 1);
+    ExpectedFailure.of("rollback-drops-free-keys", () -> assertThat(label).contains("religion"));
+  }
+
+  @Test
+  void keysUnderAConstantDefaultHaveTheLabel() throws SQLException {
+    String table = table("id int DEFAULT 1, k bigint, PRIMARY KEY (id, k)");
+    site.write("INSERT INTO " + table + " (k) SELECT id" + OTHERS);
+    assertThat(labelWhere(table, "id = 1 AND k = 2")).contains("religion");
+    List<String> label = labelWhere(table, "id = 1 AND k = 1");
+    ExpectedFailure.of("free-keys-not-seen", () -> assertThat(label).contains("religion"));
+  }
+
+  @Test
+  void freeKeyThatIsTakenBeforeTheCommitHasTheLabel() throws SQLException {
+    try (Scope zone = site.enter("matcher")) {
+      site.connection("matcher").setAutoCommit(false);
+      Site.run(site.connection("matcher"), "INSERT INTO notes (id) SELECT id" + OTHERS);
+    }
+    site.write("INSERT INTO notes (id) VALUES (1)");
+    try (Scope zone = site.enter("matcher")) {
+      site.connection("matcher").commit();
+    }
+    assertThat(site.labelOf("notes", 2)).contains("religion");
+    List<String> label = site.labelOf("notes", 1);
+    ExpectedFailure.of("free-key-taken-meanwhile", () -> assertThat(label).contains("religion"));
+  }
+
+  @Test
+  void lockTimeoutCanBeRead() {
+    ExpectedFailure.of(
+        "jpa-lock-timeout-refused",
+        () ->
+            assertThatCode(() -> site.write("SELECT current_setting('lock_timeout', true)"))
+                .doesNotThrowAnyException());
   }
 
   private int tables;

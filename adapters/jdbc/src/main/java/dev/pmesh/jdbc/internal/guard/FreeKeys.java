@@ -28,13 +28,16 @@ record FreeKeys(Runner runner, Table table, Parameters parameters) {
    * Call after the insert, in its transaction.
    *
    * @param candidates as in {@code Write}
+   * @param given whether they are the rows of VALUES, cast as they are stored
    */
-  void label(@Nullable KeyRange candidates, Label grounds) throws SQLException {
-    List<KeyRange.Bound> listed = listed(candidates);
+  void label(@Nullable KeyRange candidates, boolean given, Label grounds) throws SQLException {
+    boolean paired = given && candidates != null && hasRows(candidates);
+    List<KeyRange.Bound> listed =
+        paired && candidates != null ? candidates.bounds() : listed(candidates);
     boolean whole = listed.size() == table.relation().primaryKey().size();
     Sql statement = everyKey();
     if (whole) {
-      statement = eachKey(listed);
+      statement = eachKey(listed, paired ? rows(listed) : keys(listed));
     } else if (!listed.isEmpty() && table.slot() != Slot.SHARED) {
       statement = eachSlot(listed.get(0));
     }
@@ -43,6 +46,39 @@ record FreeKeys(Runner runner, Table table, Parameters parameters) {
       runner.runOwn(NOTE_SHARED, table.id());
     }
     runner.run(fits ? statement : everyKey(), parameters, StoredLabel.text(grounds));
+  }
+
+  /** Whether each key column lists one value for each row. */
+  private boolean hasRows(KeyRange range) {
+    List<Integer> sizes =
+        range.bounds().stream()
+            .map(b -> b.values() instanceof KeyRange.OneOf one ? one.values().size() : 0)
+            .toList();
+    return sizes.size() == table.relation().primaryKey().size()
+        && sizes.stream().allMatch(size -> size > 0 && size.equals(sizes.get(0)));
+  }
+
+  /** Like {@link #keys}, with the values paired by their places in the lists. */
+  private Sql rows(List<KeyRange.Bound> bounds) {
+    List<Sql> arrays = new ArrayList<>();
+    StringJoiner columns = new StringJoiner(", ");
+    for (KeyRange.Bound bound : bounds) {
+      arrays.add(array(bound, arrays.size()));
+      columns.add(Sql.quote(bound.column()));
+    }
+    return Sql.builder()
+        .add("(SELECT DISTINCT * FROM unnest(")
+        .join(", ", arrays)
+        .add(") v (%1$s) WHERE ROW(%1$s) IS NOT NULL ORDER BY %1$s) k".formatted(columns))
+        .build();
+  }
+
+  private Sql array(KeyRange.Bound bound, int position) {
+    Sql array =
+        bound.values() instanceof KeyRange.OneOf one
+            ? Sql.builder().add("ARRAY[").join(", ", one.values()).add("]").build()
+            : Sql.concat("(", ((KeyRange.AnyOf) bound.values()).array(), ")");
+    return Sql.concat(array, "::" + new Tombstones(table).hashedType(position) + "[]");
   }
 
   /** The leading bounds that list values. Only the first may have several. */
@@ -66,28 +102,33 @@ record FreeKeys(Runner runner, Table table, Parameters parameters) {
     return listed;
   }
 
-  private Sql eachKey(List<KeyRange.Bound> bounds) {
+  private Sql eachKey(List<KeyRange.Bound> bounds, Sql keys) {
     StringJoiner match = new StringJoiner(" AND ");
     bounds.forEach(bound -> match.add("r.%1$s = k.%1$s".formatted(Sql.quote(bound.column()))));
     return Sql.concat(
         "SELECT count(",
         new Tombstones(table).raise("k", LABEL),
         ") FROM ",
-        keys(bounds),
+        keys,
         " WHERE NOT EXISTS (SELECT FROM %s r WHERE %s)"
             .formatted(table.relation().sqlName(), match));
   }
 
-  /** It looks first, as writers would otherwise queue for the lock of a slot's tombstone. */
+  /** Each connection files under its own number, so that writers never wait for each other. */
   private Sql eachSlot(KeyRange.Bound first) {
     Sql slot = table.slot().of(Sql.of("k." + Sql.quote(first.column())));
     return Sql.concat(
         "SELECT count(",
-        bury(slot, "0"),
+        bury(slot, "pg_backend_pid()"),
         ") FROM ",
         keys(List.of(first)),
-        " WHERE NOT EXISTS (SELECT FROM pmesh.tombstones g WHERE (g.tbl, g.slot, g.key) = (",
-        table.id() + ", " + slot.text() + ", 0) AND pmesh.covers(g.label, ",
+        " WHERE NOT EXISTS (SELECT FROM pmesh.tombstones g WHERE (g.tbl, g.slot) = (",
+        table.id()
+            + ", "
+            + slot.text()
+            + ") AND "
+            + Tombstones.FOR_SLOT
+            + " AND pmesh.covers(g.label, ",
         LABEL,
         "))");
   }
@@ -106,17 +147,12 @@ record FreeKeys(Runner runner, Table table, Parameters parameters) {
   private Sql keys(List<KeyRange.Bound> bounds) {
     List<Sql> lists = new ArrayList<>();
     for (KeyRange.Bound bound : bounds) {
-      String type = new Tombstones(table).hashedType(lists.size());
-      Sql array =
-          bound.values() instanceof KeyRange.OneOf one
-              ? Sql.builder().add("ARRAY[").join(", ", one.values()).add("]").build()
-              : Sql.concat("(", ((KeyRange.AnyOf) bound.values()).array(), ")");
       String column = Sql.quote(bound.column());
       lists.add(
           Sql.concat(
               "(SELECT DISTINCT v AS " + column + " FROM unnest(",
-              array,
-              "::" + type + "[]) v WHERE v IS NOT NULL ORDER BY 1) v" + lists.size()));
+              array(bound, lists.size()),
+              ") v WHERE v IS NOT NULL ORDER BY 1) v" + lists.size()));
     }
     return Sql.builder().add("(SELECT * FROM ").join(", ", lists).add(") k").build();
   }

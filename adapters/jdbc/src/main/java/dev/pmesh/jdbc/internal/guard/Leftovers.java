@@ -7,6 +7,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.Scan.Clause;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.Write.OnConflict;
@@ -80,7 +81,10 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
       grounds = grounds.join(ofOwnRows(policy, rows));
     }
     if (!everyReadHas(policy, grounds)) {
-      new FreeKeys(runner, plan.table(), parameters).label(plan.write().candidates(), grounds);
+      // With no table to read, only VALUES can have listed the keys.
+      boolean given = plan.analysis().scans().stream().allMatch(Scan::target);
+      new FreeKeys(runner, plan.table(), parameters)
+          .label(plan.write().candidates(), given, grounds);
     }
   }
 

@@ -25,6 +25,12 @@ public record Tombstones(Table table) {
   /** The slot of those that stand for all free keys. {@code pmesh.revive} has it too. */
   static final long EVERY_SLOT = -8101243005423321088L;
 
+  /**
+   * Finds those that stand for all free keys of their slot. A hash that falls here can only add a
+   * label. {@code pmesh.revive} has it too.
+   */
+  static final String FOR_SLOT = "key BETWEEN 0 AND 2147483647";
+
   /** Leaves a tombstone for the row under an alias, and gives that row's last label. */
   Sql bury(String alias, Sql writer) {
     return bury(alias, Sql.of(label(alias)), writer);
@@ -125,7 +131,15 @@ public record Tombstones(Table table) {
     }
     List<Sql> key =
         range.bounds().stream().map(b -> ((KeyRange.OneOf) b.values()).values().get(0)).toList();
-    return Sql.concat(slots, " AND key IN (0, ", hash(key), ", ", hash(key), " - 1)");
+    return Sql.concat(
+        slots,
+        " AND key IN (",
+        hash(key),
+        ", ",
+        hash(key),
+        " - 1) UNION ALL SELECT had, label",
+        slots,
+        " AND " + FOR_SLOT);
   }
 
   /** Whether no two keys share a slot. */

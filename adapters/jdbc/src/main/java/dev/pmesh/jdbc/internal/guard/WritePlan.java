@@ -320,11 +320,18 @@ final class WritePlan implements Plan {
   /** The row's label, after it has taken in the tombstone of a key that is new to it. */
   private Sql revived(String own) {
     boolean keyless = write.table().primaryKey().isEmpty();
-    if (keyless || (analysis.kind() == Kind.UPDATE && !write.changesKey())) {
+    boolean mayMove = write.changesKey() && (write.newKey() == null || !write.newKey().isEmpty());
+    if (keyless || (analysis.kind() == Kind.UPDATE && !mayMove)) {
       return Sql.of(own);
     }
     Sql revived = new Tombstones(table()).revive(write.alias());
-    if (write.onConflict() != OnConflict.DO_UPDATE || write.changesKey()) {
+    KeyRange range = oneRow ? footprint.inputs().get(target).range() : null;
+    if (analysis.kind() == Kind.UPDATE && range != null) {
+      // A row that still has the one key that was asked for has not moved.
+      return Sql.concat(
+          "CASE WHEN ", range.predicate(write.alias()), " THEN " + own + " ELSE ", revived, " END");
+    }
+    if (write.onConflict() != OnConflict.DO_UPDATE || mayMove) {
       return revived;
     }
     // An upsert leaves its lock on the rows that it updates, and those have no tombstone to take.

@@ -1,0 +1,14 @@
+# free-keys-close-permitted-rows
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After an `INSERT ... SELECT` that labelled all free keys, (a) any public insert blocked the table's reads of permitted rows, and (b) an old row
+whose key was set to itself took the label.
+
+**Cause.** (a) The new row takes the label as a rise, which reads as a public row that a secret hid. (b) Each write that assigned a key column took in the tombstones of free keys.
+
+**Fix** of (b). They are left out if `SET` plainly keeps the key, or if the row still has the one key that the update asked for.
+
+**Still open:** (a). Nothing was tried. The block may be needed, as the row could exist only because the secret left its key free.
+
+**Test.** `FreeKeysTest.rowWhoseKeyIsSetToItselfKeepsItsLabel`, which failed without the fix, and the expected failure `permittedRowsStayOpenAfterALaterInsert`.
