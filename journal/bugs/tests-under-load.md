@@ -13,3 +13,8 @@ Three of the control plane's fault tests were given a term of 10 s so as to excu
 
 Two Kafka tests had been judged a little easier than those that they replaced. `FailedRecordTest` again wants the exact transactional id in the fencing, and now its producer id and epoch too.
 For `BrokerRecoveryTest.awaitInSync`, see [kafka-mark-outlives-catch-up](kafka-mark-outlives-catch-up.md).
+
+## ProfilesApplicationTest wrote credentials on a thread that had held a faith
+
+Since work that is handed on carries its thread's past, the test's in-process `pmesh why` could not issue itself a certificate, and the test timed out. That block is right, so the test now issues the certificate
+first; no assertion changed. One earlier run passed after about 150 s of the same wait. Why the write was then let through is not known, and is worth a look.

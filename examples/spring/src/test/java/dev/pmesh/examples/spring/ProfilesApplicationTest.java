@@ -51,6 +51,8 @@ class ProfilesApplicationTest {
     Path topology = Files.writeString(dir.resolve("topology.json"), "{\"lease_ms\": 30000}");
     pmesh("up", "--policy=policy.yaml", "--topology=" + topology);
     pmesh("kafka", "create", "profile-views", "--partitions=1");
+    // Issued now, as this thread may write no file once it has held a faith.
+    var unused = cluster().credentials(Role.AUDITOR);
     // The first migration meets a bare database, and the second an enrolled one.
     start("--spring.flyway.target=1", "--spring.jpa.hibernate.ddl-auto=none").stop();
     try (Child app = start();
