@@ -11,3 +11,4 @@
 **Cost.** One more errand for each such callback in a handler, and a look at the zone's owner elsewhere. Not measured. As with any task, a record that is too large must be replaced in the same stage.
 
 **Test.** `HandlerTasksTest.aCallbackOfAFinishedFutureIsATask`. The stage and the listener failed without the fix. Beside them, a stage sends a shorter record and a handler catches its own failure.
+The finder's script passes both of its cases.

@@ -13,3 +13,4 @@
 **Cost.** Those inputs each wait for their outputs.
 
 **Test.** `HandlerTasksTest.aBacklogThatSharedATaskObjectComesAgainOnlyOnce`. It failed without the fix.
+The finder's script stored 200 of 200 outputs in 399 calls, whether the task caught its refusal or threw it.

@@ -14,3 +14,4 @@ The wait ran out, and the place was excused with a witness that never ended. No 
 **Cost.** One look at a thread's state. Tasks that were queued in a timer that has died never run, and are waited for like any dropped task (K3).
 
 **Test.** `HandlerTasksTest.aTaskThatKillsItsThreadIsOver`, for a pool and a timer. Both failed without the fix.
+The finder's script stored 99 of 99 outputs.
