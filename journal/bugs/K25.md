@@ -20,6 +20,9 @@ block their public flows, and give the category for good to unrelated rows that 
 must stop together, so a large fleet will mostly need the owner's waiver. The data then keeps its old label, as in a waived table. The order of a stop and a start is judged by
 two machines' clocks. A file that a process wrote for itself outlives it (K18).
 
+**Still open.** After `--memory`, held data keeps its old label; "Not taken" says why. `EarlierCopiesTest.dataThatAServiceHoldsPastAWaiver` is expected to fail.
+See also [audit-outage-hides-memory](audit-outage-hides-memory.md) and [reopened-enforcer-hides-memory](reopened-enforcer-hides-memory.md).
+
 **Test.** `EarlierCopiesTest.dataThatAServiceHoldsWhenItsSourceGainsACategory` asked that the old job's label rise after the acknowledgement. It now asks that there be none while
 that job runs, and that there be one after a restart. Also `CopiesTest.processesThatMayHoldTheDataAreOpenUntilTheyHaveStopped`, `anOldProcessMayPassTheDataToOneThatHasRestarted` and
 `PrivacyStoryTest`. Five older cases had applied such a change past running services, and now waive first.

@@ -17,7 +17,9 @@ import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class Enforcer implements AutoCloseable {
   private static final Duration FIRST_LEASE = Duration.ofMinutes(1);
   private static final long TALLY_MILLIS = 5000;
+
+  /** By CA file and service. What an enforcer has labelled stays in memory when it closes. */
+  private static final Map<List<Object>, Long> FIRST_VERSIONS = new ConcurrentHashMap<>();
 
   private final Credentials credentials;
   private final ControlLink link;
@@ -123,6 +128,9 @@ public final class Enforcer implements AutoCloseable {
     recognise.run();
     Exits.forgetClosed();
     Enforcer enforcer = new Enforcer(credentials, link, audit);
+    List<Object> key =
+        List.of(credentials.caFile().toAbsolutePath().normalize(), credentials.identity().name());
+    enforcer.gate.lease().follow(version -> FIRST_VERSIONS.merge(key, version, Math::min));
     link.start(enforcer.gate.lease());
     return enforcer;
   }

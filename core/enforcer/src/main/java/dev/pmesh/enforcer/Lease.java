@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The policy that an enforcer holds now, and the transfers in flight under it. */
@@ -20,6 +21,7 @@ final class Lease implements Leaseholder {
   private volatile @Nullable Policy candidate;
   private volatile long rollCall = NO_ROLL_CALL;
   private volatile long firstVersion;
+  private LongUnaryOperator firstOfProcess = LongUnaryOperator.identity();
   private LeasedPolicy longest = held;
   private boolean surrendered;
 
@@ -50,7 +52,7 @@ final class Lease implements Leaseholder {
       return;
     }
     if (firstVersion == 0) {
-      firstVersion = policy.version();
+      firstVersion = firstOfProcess.applyAsLong(policy.version());
     }
     held = new LeasedPolicy(policy, deadlineNanos);
     if (deadlineNanos - longest.deadlineNanos() > 0) {
@@ -69,6 +71,11 @@ final class Lease implements Leaseholder {
   @Override
   public void shadow(@Nullable Policy candidate) {
     this.candidate = candidate;
+  }
+
+  /** Sets what turns this lease's first version into its process's. Call it before any is held. */
+  synchronized void follow(LongUnaryOperator firstOfProcess) {
+    this.firstOfProcess = firstOfProcess;
   }
 
   /** No data in this process was labelled by an older version, unless another one sent it. */

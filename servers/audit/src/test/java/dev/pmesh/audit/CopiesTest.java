@@ -178,7 +178,8 @@ class CopiesTest {
             List.of(),
             new Sightings(Set.of(), Set.of("app")),
             Map.of(),
-            List.of());
+            List.of(),
+            false);
     assertThat(weigh(whole, 0, 0, Map.of("w1", "down")))
         .usingRecursiveComparison()
         .ignoringFields("lives")
@@ -371,6 +372,21 @@ class CopiesTest {
                 stopped("ads", 30),
                 running("ads", 2, 11)))
         .isEmpty();
+  }
+
+  @Test
+  void anyServiceMayHoldTheDataWhileTheAuditIsOutOfReach() {
+    Evidence whole = complete(List.of());
+    Evidence twoAway = whole.doubting(new Completeness(Map.of("w1", "down", "w2", "down")));
+    String grown = TEXT.replace("gps: [precise]", "gps: [precise, religion]");
+    for (Evidence partial : List.of(Evidence.none("no warden answers"), twoAway)) {
+      assertThat(copies(grown, partial.withNames(List.of()).doubting("more"), POLICY).toRestart())
+          .containsExactly("any service (the audit is out of reach)");
+      assertThat(copies(TEXT + "  route: [religion]\n", partial, POLICY).toRestart()).isEmpty();
+    }
+    Evidence oneAway = whole.doubting(new Completeness(Map.of("w1", "down")));
+    assertThat(copies(grown, oneAway, POLICY).toRestart()).isEmpty();
+    assertThat(copies(grown, whole.doubting("past retention"), POLICY).toRestart()).isEmpty();
   }
 
   @Test

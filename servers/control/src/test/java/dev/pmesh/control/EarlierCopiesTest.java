@@ -66,6 +66,7 @@ class EarlierCopiesTest {
         relay: {kind: service, carrier: true}
         importer: {kind: service, carrier: true}
         keeper: {kind: service, carrier: true}
+        reloader: {kind: service, carrier: true}
         clerk: {kind: service, carrier: true}
       declassifiers:
         mistake: {by: [importer], remove: [religion], approved_by: [privacy]}
@@ -82,7 +83,7 @@ class EarlierCopiesTest {
     privacy = plane.client(Role.OWNER, "privacy");
     List.of("profile", "survey", "poll", "quiz", "form", "bio", "essay", "plain-app", "answers")
         .forEach(route -> sources.put(route, ""));
-    List.of("checkup", "diary", "idle").forEach(route -> sources.put(route, ""));
+    List.of("checkup", "diary", "idle", "memo", "notes").forEach(route -> sources.put(route, ""));
     plane.admin.apply(with());
   }
 
@@ -283,20 +284,55 @@ class EarlierCopiesTest {
   @Order(9)
   void dataThatAServiceHoldsWhenItsSourceGainsACategory() {
     String text = with("diary");
-    try (Enforcer keeper = plane.enforcer("keeper");
-        Scope job = keeper.enter("diary")) {
+    plane.credentials(Role.SERVICE, "keeper");
+    Path credentials = plane.credentialsDir(Role.SERVICE, "keeper");
+    try (Child old =
+        plane.launch("keeper", Keeper.class, List.of("" + credentials, plane.seeds().get(0)))) {
+      old.await("its job", Plane.LONG, () -> copies(text).toRestart().contains("keeper"));
       assertThatThrownBy(() -> plane.admin.apply(text))
           .hasMessageContainingAll("is in force", "keeper", "waive --memory");
       assertThatThrownBy(() -> plane.admin.apply(text)).hasMessageContaining("keeper");
       WaiveRequest request = waiver(text).setMemory(true).build();
       assertThatThrownBy(() -> plane.client(Role.OWNER, "geo").waive(request))
           .hasMessageContaining("that geo could waive");
+      old.stop();
     }
     try (Enforcer keeper = plane.enforcer("keeper");
         Scope job = keeper.enter("diary")) {
       apply("diary");
       Gate gate = keeper.gate();
       assertThat(gate.send(gate.target("ranker"))).isEqualTo(keeper.label("religion"));
+    }
+  }
+
+  @Test
+  @Order(9)
+  void aNewEnforcerInTheSameProcessIsNoRestart() {
+    String text = with("memo");
+    try (Enforcer first = plane.enforcer("reloader");
+        Scope job = first.enter("memo")) {
+      assertThatThrownBy(() -> plane.admin.apply(text))
+          .hasMessageContainingAll("is in force", "reloader");
+    }
+    List<String> between = copies(text).toRestart();
+    try (Enforcer second = plane.enforcer("reloader")) {
+      assertThatThrownBy(() -> plane.admin.apply(text))
+          .hasMessageContainingAll("is in force", "reloader");
+      applyOverMemory("memo");
+    }
+    ExpectedFailure.of(
+        "reopened-enforcer-hides-memory", () -> assertThat(between).contains("reloader"));
+  }
+
+  @Test
+  @Order(9)
+  void dataThatAServiceHoldsPastAWaiver() {
+    try (Enforcer clerk = plane.enforcer("clerk");
+        Scope job = clerk.enter("notes")) {
+      applyOverMemory("notes");
+      Label sent = clerk.gate().send(clerk.gate().target("ranker"));
+      Label religion = clerk.label("religion");
+      ExpectedFailure.of("K25", () -> assertThat(sent).isEqualTo(religion));
     }
   }
 
@@ -341,6 +377,19 @@ class EarlierCopiesTest {
     }
     assertThat(copies(with("idle")).gaps())
         .contains("relay: an enforcer started while the audit was down, and never reported");
+  }
+
+  /** Runs one job until its process is asked to end. */
+  static final class Keeper {
+    private Keeper() {}
+
+    public static void main(String[] args) throws InterruptedException {
+      Enforcer keeper = Enforcer.connect(Path.of(args[0]), List.of(args[1]));
+      Runtime.getRuntime().addShutdownHook(new Thread(keeper::close));
+      try (Scope job = keeper.enter("diary")) {
+        Thread.currentThread().join();
+      }
+    }
   }
 
   /** Makes a copy, and dies before it has reported that. */

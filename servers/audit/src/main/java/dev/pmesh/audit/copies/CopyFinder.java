@@ -25,6 +25,9 @@ public final class CopyFinder {
     LABELLED
   }
 
+  /** Stands for the processes that the audit cannot name. */
+  private static final String ANY_SERVICE = "any service (the audit is out of reach)";
+
   private final Policy current;
   private final Policy next;
   private final Aliases aliases;
@@ -32,6 +35,7 @@ public final class CopyFinder {
   private final Lineage lineage;
   private final Set<String> guarded;
   private final List<Life> lives;
+  private final boolean livesMissing;
   private final Map<String, Map<String, State>> memory = new TreeMap<>();
   private final Map<String, Map<String, State>> states = new TreeMap<>();
   private final Map<String, List<String>> paths = new HashMap<>();
@@ -63,6 +67,7 @@ public final class CopyFinder {
                     .forEach(name -> corrected.merge(name, label, Label::join)));
     this.lineage = new Lineage(evidence.flows(), next, allowance::kind, corrected);
     this.lives = evidence.lives();
+    this.livesMissing = evidence.livesMissing();
     this.guarded = evidence.sightings().services();
   }
 
@@ -137,7 +142,11 @@ public final class CopyFinder {
       }
     }
     services.addAll(passed);
+    State held = memoryWaived ? State.WAIVED : State.OPEN;
     if (sources.stream().anyMatch(allowance::exposes)) {
+      if (livesMissing) {
+        note(memory, ANY_SERVICE, category, held);
+      }
       for (String entry : allowance.stores()) {
         note(entry, part, category, gapsWaived || waived.contains(entry));
       }
@@ -147,7 +156,7 @@ public final class CopyFinder {
     }
     for (String service :
         Memory.holders(lives, debt.version(), passed, spread.carriers(), gapsWaived)) {
-      note(memory, service, category, memoryWaived ? State.WAIVED : State.OPEN);
+      note(memory, service, category, held);
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.TreeMap;
  * @param blindToAll causes for which any service may have
  * @param corrected for each table, all that its labels held before a correction lowered them
  * @param lives those of all enforcers
+ * @param livesMissing whether wardens are out of reach, so that running enforcers may be unknown
  */
 public record Evidence(
     List<FlowCount> flows,
@@ -32,17 +33,25 @@ public record Evidence(
     List<String> blindToAll,
     Sightings sightings,
     Map<String, Label> corrected,
-    List<Life> lives) {
+    List<Life> lives,
+    boolean livesMissing) {
 
   /** The evidence of counts alone. */
   public Evidence(
       List<FlowCount> flows, Map<String, String> blindServices, List<String> blindToAll) {
-    this(flows, blindServices, blindToAll, Sightings.of(flows, Set.of()), Map.of(), List.of());
+    this(
+        flows,
+        blindServices,
+        blindToAll,
+        Sightings.of(flows, Set.of()),
+        Map.of(),
+        List.of(),
+        false);
   }
 
   /** No flows at all, for this cause. */
   public static Evidence none(String cause) {
-    return new Evidence(List.of(), Map.of(), List.of(cause));
+    return new Evidence(List.of(), Map.of(), List.of()).outOfReach(cause);
   }
 
   /**
@@ -77,7 +86,7 @@ public record Evidence(
       all.add("the oldest counts are past retention");
     }
     Sightings sightings = Sightings.of(report).withViews(Traces.views(traces));
-    return new Evidence(report.total().flows(), blind, all, sightings, Map.of(), lives)
+    return new Evidence(report.total().flows(), blind, all, sightings, Map.of(), lives, false)
         .doubting(report.completeness());
   }
 
@@ -98,7 +107,13 @@ public record Evidence(
       }
     }
     return new Evidence(
-        more, blindServices, blindToAll, sightings.withStores(stores), lowered, lives);
+        more,
+        blindServices,
+        blindToAll,
+        sightings.withStores(stores),
+        lowered,
+        lives,
+        livesMissing);
   }
 
   /** The same, with the databases and renamings among these keys of the registry. */
@@ -106,19 +121,27 @@ public record Evidence(
     List<FlowCount> more = new ArrayList<>(flows);
     more.addAll(RegisteredNames.asCounts(registryKeys));
     Sightings counted = sightings.withDatabases(RegisteredNames.databases(registryKeys));
-    return new Evidence(more, blindServices, blindToAll, counted, corrected, lives);
+    return new Evidence(more, blindServices, blindToAll, counted, corrected, lives, livesMissing);
   }
 
   /** The same, with a doubt if an answer may lack something. Each record is on two wardens. */
   public Evidence doubting(Completeness answer) {
-    return answer.unreached().size() > 1 ? doubting("the audit is " + answer) : this;
+    return answer.unreached().size() > 1 ? outOfReach("the audit is " + answer) : this;
   }
 
   /** The same, with one more cause for which any flow may be missing. */
   public Evidence doubting(String cause) {
+    return doubting(cause, livesMissing);
+  }
+
+  private Evidence outOfReach(String cause) {
+    return doubting(cause, true);
+  }
+
+  private Evidence doubting(String cause, boolean lacksLives) {
     List<String> all = new ArrayList<>(blindToAll);
     all.add(cause);
-    return new Evidence(flows, blindServices, all, sightings, corrected, lives);
+    return new Evidence(flows, blindServices, all, sightings, corrected, lives, lacksLives);
   }
 
   private static Optional<String> flaw(Reporter reporter, long rollCall) {
