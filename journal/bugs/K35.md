@@ -1,4 +1,4 @@
-# K35 (open while the silence lasts)
+# K35 (open for the console and `policy diff`)
 
 **Found by** the developers, and listed as known.
 
@@ -7,13 +7,13 @@
 **Cause.** Gaps were worked out from the span's own reports.
 
 **Fix.** The reader also asks for the reports after the span. An enforcer that has one there, began over a minute before the span's end, and has none within it, is a gap.
+`audit flows` asks for those before the span too, and shows each enforcer that did not stop in order and has been silent since.
 
-**Still open.** An enforcer that fell silent before the span and has not reported since. Reading all earlier reports would make each enforcer that was ever killed a gap
-in every later span. Telling the dead from the silent needs a record of who held a lease when, which wardens do not keep.
+**Cost.** `audit flows` adds up the whole history, mostly from the files' sums. That was not measured anew: an hour of 1,800 enforcers [took 0.5 s](../audit-flows.md), so a week might take 90 s.
+Each killed enforcer is a gap in every later span, until its reports are past retention.
 
-**Cost.** A query about the past also adds up all that came after it, mostly from the files' sums. Not measured.
-
-**Test.** `AuditCellTest.anEnforcerWhoseCountsForASpanArriveAfterItsEnd`, which was expected to fail before. `anEnforcerThatHasBeenSilentSinceBeforeASpan` still is.
-
-**Weighed, not built.** Reading all earlier reports. `FlowSpeed` takes up to 3.3 s for an hour of 1,800 enforcers, so a few weeks of history would cost each query half an hour. A fix needs wardens to keep,
+**Still open.** The console and the replay of `policy diff` do not look back, as a page cannot wait that long. A fix needs wardens to keep,
 on disk, a running list of the enforcers that have not stopped, and to reconcile it between cells.
+
+**Test.** `AuditCellTest.anEnforcerWhoseCountsForASpanArriveAfterItsEnd`, which was expected to fail before. `anEnforcerThatHasBeenSilentSinceBeforeASpan` passes with
+the look back, and is expected to fail without it.

@@ -1,17 +1,19 @@
 # reopened-enforcer-hides-memory
 
-**Found by** an independent tester (a model), in the fix of [K25](K25.md). It is mended in part.
+**Found by** an independent tester (a model), in the fix of [K25](K25.md).
 
 **How it showed.** A service closed its enforcer and connected another in the same JVM. `apply` took that for a restart, and a value in a static cache went to a forbidden sink.
 
-**Cause.** The first version held belonged to the enforcer, though labelled data outlives it.
+**Cause.** The roots took an enforcer's life for that of its process, though labelled data outlives it.
 
-**Fix.** The JVM keeps the first version, for each service and path of `ca.pem`, and every later enforcer reports that one.
+**Fix.** An enforcer that closes outside the JVM's shutdown says so in its last counts, and leaves a shutdown hook that reports the end of the process. Until then it counts as running.
+A first fix only had the JVM keep the first version for later enforcers. That missed an `apply` between the close and the next connect.
 
-**Still open.** A closed enforcer counts as a stopped process. An `apply` between the close and the next connect is acknowledged. So is one after a connect under another
-name, from another folder of credentials, or through a new class loader's copy of the enforcer. A fix needs a last report that tells the end of a process from a close. None was tried.
+**Cost.** One more field in the counts, which older readers ignore. Such a process makes new connections as it exits, and waits up to 5 s for the audit. If that report is lost, or the process is killed first,
+each later growth of a source that reached its service needs `--memory` ([K67](K67.md)). `--unrecorded` does not do, since an owner may have given it for another enforcer.
+Data that a process hands from one service's enforcer to another's is in no flow, so its onward copies are not followed (K11).
 
-**Test.** `EarlierCopiesTest.aNewEnforcerInTheSameProcessIsNoRestart`, whose last assertion is expected to fail. `dataThatAServiceHoldsWhenItsSourceGainsACategory`
-had "restarted" within one JVM, and so required this bug. Its old service is now a process of its own.
+**Test.** `EarlierCopiesTest.aProcessThatOutlivesItsEnforcerCountsUntilItEnds`, seen to fail without the fix, and `aNewEnforcerInTheSameProcessIsNoRestart`, part of which was expected to fail before.
+Three cases there had taken a close within the test's JVM for a stop. Two now use a service that runs only in a process of its own, and one waives memory.
 
-It was not run without the fix, and the finder's script was not run again.
+The finder's script was not run again.

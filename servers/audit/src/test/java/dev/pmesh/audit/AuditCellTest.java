@@ -264,8 +264,19 @@ class AuditCellTest {
   @Test
   void anEnforcerThatHasBeenSilentSinceBeforeASpan() {
     gateway.report(tally(1_000, 6_000, 5));
-    await().atMost(PATIENCE).until(() -> !flows().reporters().isEmpty());
-    FlowReport report = auditor.flows(Instant.ofEpochSecond(10), Instant.ofEpochSecond(100));
+    AuditClient tidy = cells.writer(Role.SERVICE, "geo");
+    tidy.report(tally(2_000, 3_000, 1));
+    await().atMost(PATIENCE).until(() -> flows().reporters().size() == 2);
+    tidy.close();
+    Instant from = Instant.ofEpochSecond(10);
+    Instant to = Instant.ofEpochSecond(100);
+    assertThat(auditor.flowsWithAllGaps(from, to).gaps())
+        .singleElement()
+        .extracting(FlowReport.Gap::service, FlowReport.Gap::from, FlowReport.Gap::to)
+        .containsExactly("gateway", from, to);
+    assertThat(auditor.flowsWithAllGaps(from, from.plusSeconds(10)).gaps()).isEmpty();
+
+    FlowReport report = auditor.flows(from, to);
     ExpectedFailure.of("K35", () -> assertThat(report.gaps()).isNotEmpty());
   }
 

@@ -323,6 +323,20 @@ class CopiesTest {
   }
 
   @Test
+  void aSourceOpensNoTableThatMayNotHoldItsLabel() {
+    FlowCount read =
+        new FlowCount("old", List.of("old.faith"), "app", Label.PUBLIC, Outcome.UNSOURCED, 2);
+    FlowCount route = flow("signup", "app", "").with(Outcome.UNSOURCED, 1);
+    String text = TEXT + "  old: [religion]\n  signup: [religion]\n";
+    String forAds = text.replace("sources:", "  old: {kind: table, purposes: [ads]}\nsources:");
+    String carrier = text.replace("sources:", "  old: {kind: table, carrier: true}\nsources:");
+    assertThat(ends(replay(text, read, route).opened())).containsExactly("signup -> app 1");
+    assertThat(ends(replay(forAds, read, route).opened())).containsExactly("signup -> app 1");
+    assertThat(ends(replay(carrier, read, route).opened()))
+        .containsExactly("old -> app 2", "signup -> app 1");
+  }
+
+  @Test
   void replaySaysWhenItCannotSeeWherePublicDataWent() {
     assertThat(replay(ANSWER, READ).exitsUnseen()).isTrue();
     assertThat(replay(ANSWER, read("surveys.answer", "app", "clicks")).exitsUnseen()).isFalse();

@@ -23,6 +23,7 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
+import dev.pmesh.protocol.audit.Tally;
 import dev.pmesh.protocol.internal.link.Adoption;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Change;
@@ -30,12 +31,14 @@ import dev.pmesh.protocol.wire.CommitRequest;
 import dev.pmesh.protocol.wire.PolicyQuery;
 import dev.pmesh.protocol.wire.WaiveRequest;
 import dev.pmesh.protocol.wire.Waiver;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -67,6 +70,9 @@ class EarlierCopiesTest {
         importer: {kind: service, carrier: true}
         keeper: {kind: service, carrier: true}
         reloader: {kind: service, carrier: true}
+        lingerer: {kind: service, carrier: true}
+        doomed: {kind: service, carrier: true}
+        latecomer: {kind: service, carrier: true}
         clerk: {kind: service, carrier: true}
       declassifiers:
         mistake: {by: [importer], remove: [religion], approved_by: [privacy]}
@@ -83,7 +89,8 @@ class EarlierCopiesTest {
     privacy = plane.client(Role.OWNER, "privacy");
     List.of("profile", "survey", "poll", "quiz", "form", "bio", "essay", "plain-app", "answers")
         .forEach(route -> sources.put(route, ""));
-    List.of("checkup", "diary", "idle", "memo", "notes").forEach(route -> sources.put(route, ""));
+    List.of("checkup", "diary", "idle", "memo", "notes", "letters")
+        .forEach(route -> sources.put(route, ""));
     plane.admin.apply(with());
   }
 
@@ -147,7 +154,7 @@ class EarlierCopiesTest {
 
     assertThatThrownBy(() -> plane.admin.apply(with("poll", "other")))
         .hasMessageContaining("t_votes");
-    apply("poll");
+    applyOverMemory("poll");
     assertThat(plane.admin.history()).last().matches(v -> v.getWaiversList().contains(waiver));
   }
 
@@ -314,14 +321,31 @@ class EarlierCopiesTest {
       assertThatThrownBy(() -> plane.admin.apply(text))
           .hasMessageContainingAll("is in force", "reloader");
     }
-    List<String> between = copies(text).toRestart();
+    assertThat(copies(text).toRestart()).contains("reloader");
     try (Enforcer second = plane.enforcer("reloader")) {
       assertThatThrownBy(() -> plane.admin.apply(text))
           .hasMessageContainingAll("is in force", "reloader");
       applyOverMemory("memo");
     }
-    ExpectedFailure.of(
-        "reopened-enforcer-hides-memory", () -> assertThat(between).contains("reloader"));
+  }
+
+  @Test
+  @Order(9)
+  void aProcessThatOutlivesItsEnforcerCountsUntilItEnds(@TempDir Path dir) {
+    String text = with("letters");
+    plane.credentials(Role.SERVICE, "lingerer");
+    Path credentials = plane.credentialsDir(Role.SERVICE, "lingerer");
+    Path closed = dir.resolve("closed");
+    List<String> args = List.of("" + credentials, plane.seeds().get(0), "" + closed);
+    try (Child old = plane.launch("lingerer", Lingerer.class, args)) {
+      old.await("its close", Plane.LONG, () -> Files.exists(closed));
+      assertThatThrownBy(() -> plane.admin.apply(text))
+          .hasMessageContainingAll("is in force", "lingerer");
+      assertThat(copies(text).gaps()).isEmpty();
+      old.stop();
+    }
+    assertThat(copies(text).gaps()).isEmpty();
+    apply("letters");
   }
 
   @Test
@@ -339,15 +363,15 @@ class EarlierCopiesTest {
   @Test
   @Order(10)
   void afterAnEnforcerDiedAllThatThePolicyAllowedIsOpenButNotForANewRoute() {
-    Path credentials = plane.credentialsDir(Role.SERVICE, "gateway");
-    plane.credentials(Role.SERVICE, "gateway");
+    Path credentials = plane.credentialsDir(Role.SERVICE, "doomed");
+    plane.credentials(Role.SERVICE, "doomed");
     Child doomed =
         plane.launch("doomed", ShortLived.class, List.of("" + credentials, plane.seeds().get(0)));
     await().atMost(Plane.LONG).until(() -> !doomed.alive());
 
     String text = with("form");
     CopiesView copies = copies(text);
-    assertThat(copies.gaps()).singleElement().asString().startsWith("gateway: an enforcer died");
+    assertThat(copies.gaps()).singleElement().asString().startsWith("doomed: an enforcer died");
     assertThat(copies.stores().get(0).names()).containsExactly("t_*");
     assertThatThrownBy(() -> plane.admin.apply(text)).hasMessageContaining("gaps: t_*");
 
@@ -379,6 +403,25 @@ class EarlierCopiesTest {
         .contains("relay: an enforcer started while the audit was down, and never reported");
   }
 
+  @Test
+  @Order(9)
+  void anEnforcerThatReportsAfterItHasSignedInIsNoGap() {
+    AtomicBoolean auditUp = new AtomicBoolean();
+    String never = "latecomer: an enforcer started while the audit was down, and never reported";
+    var cells = plane.admin.cells();
+    try (var late =
+        new AuditClient(
+            plane.credentials(Role.SERVICE, "latecomer"),
+            () -> auditUp.get() ? cells : List.of())) {
+      late.signIn(new RemoteRegistry(plane.admin.registry()), Plane.LONG);
+      assertThat(copies(with("idle")).gaps()).contains(never);
+      auditUp.set(true);
+      late.report(new Tally(1, 2, 1, List.of(), 0, Map.of()));
+      await().atMost(Plane.LONG).until(() -> !copies(with("idle")).gaps().contains(never));
+    }
+    assertThat(copies(with("idle")).gaps()).doesNotContain(never);
+  }
+
   /** Runs one job until its process is asked to end. */
   static final class Keeper {
     private Keeper() {}
@@ -389,6 +432,20 @@ class EarlierCopiesTest {
       try (Scope job = keeper.enter("diary")) {
         Thread.currentThread().join();
       }
+    }
+  }
+
+  /** Reads a public and a labelled source, closes its enforcer, and lives on. */
+  static final class Lingerer {
+    private Lingerer() {}
+
+    public static void main(String[] args) throws Exception {
+      try (Enforcer enforcer = Enforcer.connect(Path.of(args[0]), List.of(args[1]))) {
+        enforcer.enter("letters").close();
+        enforcer.enter("letters", enforcer.label("city")).close();
+      }
+      Files.createFile(Path.of(args[2]));
+      Thread.currentThread().join();
     }
   }
 

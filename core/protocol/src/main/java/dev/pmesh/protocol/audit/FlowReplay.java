@@ -85,7 +85,12 @@ public record FlowReplay(Policy current, Policy candidate) {
    */
   private Optional<Supplier<String>> atSource(Policy policy, FlowCount flow, Label label) {
     Kind kind = current.destination(flow.source()).kind();
-    return kind == Kind.UNKNOWN || kind == Kind.SINK
+    // A read that failed for want of a source may be of a table that has no entry either.
+    boolean table =
+        flow.outcome() == FlowCount.Outcome.UNSOURCED
+            && (!flow.through().isEmpty()
+                || policy.destination(flow.source()).kind() == Kind.TABLE);
+    return !table && (kind == Kind.UNKNOWN || kind == Kind.SINK)
         ? Optional.empty()
         : verdict(policy.destination(flow.source()), label);
   }

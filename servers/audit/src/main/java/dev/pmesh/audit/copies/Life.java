@@ -1,5 +1,6 @@
 package dev.pmesh.audit.copies;
 
+import dev.pmesh.protocol.audit.wire.Afterlife;
 import dev.pmesh.protocol.audit.wire.Reporter;
 
 /**
@@ -13,6 +14,7 @@ public record Life(
 
   /** What it did when the roots called the roll. */
   public enum State {
+    /** It answered, or it has closed its enforcer and not yet reported its own end. */
     RUNNING,
     /** It stopped in order. */
     STOPPED,
@@ -26,12 +28,18 @@ public record Life(
   }
 
   static Life of(Reporter reporter, long rollCall) {
-    State alive = reporter.getRollCall() >= rollCall ? State.RUNNING : State.SILENT;
     return new Life(
         reporter.getService(),
         reporter.getFirstVersion(),
         reporter.getSawFirst() ? reporter.getSpans(0) : 0,
         reporter.getSpans(reporter.getSpansCount() - 1),
-        reporter.getSawLast() ? State.STOPPED : alive);
+        state(reporter, rollCall));
+  }
+
+  private static State state(Reporter reporter, long rollCall) {
+    if (reporter.getSawLast() || reporter.getAfterlife() == Afterlife.AFTERLIFE_OVER) {
+      return reporter.getAfterlife() == Afterlife.AFTERLIFE_BEGUN ? State.RUNNING : State.STOPPED;
+    }
+    return reporter.getRollCall() >= rollCall ? State.RUNNING : State.SILENT;
   }
 }

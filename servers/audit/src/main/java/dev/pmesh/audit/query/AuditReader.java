@@ -93,6 +93,19 @@ public final class AuditReader implements AutoCloseable {
 
   /** Adds up the enforcers' tallies that end in {@code [from, to)}. */
   public FlowReport flows(Instant from, Instant to) {
+    return report(from, to, false);
+  }
+
+  /**
+   * As {@link #flows}, with a gap also for each enforcer that fell silent before the span. That
+   * takes reading all earlier tallies.
+   */
+  public FlowReport flowsWithAllGaps(Instant from, Instant to) {
+    return report(from, to, from.toEpochMilli() > 0);
+  }
+
+  private FlowReport report(Instant from, Instant to, boolean lookBack) {
+    FlowTotal earlier = new FlowTotal();
     FlowTotal total = new FlowTotal();
     FlowTotal later = new FlowTotal();
     boolean past = to.toEpochMilli() < System.currentTimeMillis();
@@ -101,12 +114,15 @@ public final class AuditReader implements AutoCloseable {
         wardens.askInTurn(
             warden -> {
               addUp(warden, from.toEpochMilli(), to.toEpochMilli(), total);
+              if (lookBack) {
+                addUp(warden, 0, from.toEpochMilli(), earlier);
+              }
               if (past) {
                 addUp(warden, to.toEpochMilli(), Long.MAX_VALUE, later);
               }
             });
     long endMillis = Math.min(to.toEpochMilli(), System.currentTimeMillis());
-    return total.toReport(from.toEpochMilli(), endMillis, later, completeness);
+    return total.toReport(from.toEpochMilli(), endMillis, earlier, later, completeness);
   }
 
   private static void addUp(AuditBlockingStub warden, long from, long to, FlowTotal total) {

@@ -3,6 +3,7 @@ package dev.pmesh.audit.query;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import dev.pmesh.protocol.audit.wire.Afterlife;
 import dev.pmesh.protocol.audit.wire.Batch;
 import dev.pmesh.protocol.audit.wire.Counts;
 import dev.pmesh.protocol.audit.wire.Reporter;
@@ -29,9 +30,16 @@ final class Coverage {
     long rollCall;
     long uncounted;
     long firstVersion;
+    int afterlife;
 
     Seen(String service) {
       this.service = service;
+    }
+
+    boolean isSilentAt(long millis) {
+      return !last
+          && afterlife != Afterlife.AFTERLIFE_OVER_VALUE
+          && millis - spans.span().upperEndpoint() > SILENCE_MILLIS;
     }
   }
 
@@ -48,6 +56,7 @@ final class Coverage {
             .setSawFirst(batch.getFirstSequence() == 0)
             .setSawLast(counts.getLast())
             .setFirstVersion(counts.getFirstVersion())
+            .setAfterlifeValue(counts.getAfterlifeValue())
             .setUncounted(counts.getUncounted());
     if (counts.hasRollCall()) {
       reporter.setRollCall(counts.getRollCall());
@@ -66,6 +75,7 @@ final class Coverage {
     seen.coarse |= !reporter.hasRollCall();
     seen.rollCall = Math.max(seen.rollCall, reporter.getRollCall());
     seen.firstVersion = Math.max(seen.firstVersion, reporter.getFirstVersion());
+    seen.afterlife = Math.max(seen.afterlife, reporter.getAfterlifeValue());
     seen.uncounted += reporter.getUncounted();
   }
 
@@ -80,6 +90,7 @@ final class Coverage {
                   .setSawFirst(seen.first)
                   .setSawLast(seen.last)
                   .setFirstVersion(seen.firstVersion)
+                  .setAfterlifeValue(seen.afterlife)
                   .setUncounted(seen.uncounted);
           if (!seen.coarse) {
             reporter.setRollCall(seen.rollCall);
@@ -96,10 +107,19 @@ final class Coverage {
   /**
    * The times within a span at which an enforcer may have run without its counts being here.
    *
+   * @param earlier the reports before the span, which tell of enforcers that are silent since
    * @param later the reports after the span, which tell of enforcers that have none within it
    */
-  List<FlowReport.Gap> gaps(long fromMillis, long toMillis, Coverage later) {
+  List<FlowReport.Gap> gaps(long fromMillis, long toMillis, Coverage earlier, Coverage later) {
     List<FlowReport.Gap> gaps = new ArrayList<>();
+    earlier.enforcers.forEach(
+        (incarnation, seen) -> {
+          if (!enforcers.containsKey(incarnation)
+              && !later.enforcers.containsKey(incarnation)
+              && seen.isSilentAt(toMillis)) {
+            gaps.add(gap(incarnation, seen, fromMillis, toMillis));
+          }
+        });
     later.enforcers.forEach(
         (incarnation, seen) -> {
           long began = seen.first ? seen.spans.span().lowerEndpoint() : 0;
@@ -110,9 +130,8 @@ final class Coverage {
     enforcers.forEach(
         (incarnation, seen) -> {
           Range<Long> known = seen.spans.span();
-          boolean silent = !seen.last && toMillis - known.upperEndpoint() > SILENCE_MILLIS;
           long from = seen.first ? Math.max(fromMillis, known.lowerEndpoint()) : fromMillis;
-          long to = silent ? toMillis : known.upperEndpoint();
+          long to = seen.isSilentAt(toMillis) ? toMillis : known.upperEndpoint();
           Range<Long> alive = Range.closed(from, Math.max(from, to));
           for (Range<Long> hole : seen.spans.complement().subRangeSet(alive).asRanges()) {
             gaps.add(gap(incarnation, seen, hole.lowerEndpoint(), hole.upperEndpoint()));

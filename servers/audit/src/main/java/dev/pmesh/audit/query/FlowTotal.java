@@ -43,11 +43,16 @@ final class FlowTotal {
         .addAllReporters(coverage.reporters());
   }
 
-  FlowReport toReport(long fromMillis, long toMillis, FlowTotal later, Completeness completeness) {
+  FlowReport toReport(
+      long fromMillis,
+      long toMillis,
+      FlowTotal earlier,
+      FlowTotal later,
+      Completeness completeness) {
     return new FlowReport(
         sum.total(),
         coverage.reporters(),
-        coverage.gaps(fromMillis, toMillis, later.coverage),
+        coverage.gaps(fromMillis, toMillis, earlier.coverage, later.coverage),
         keptFromMillis > fromMillis ? keptFromMillis : 0,
         completeness);
   }

@@ -27,6 +27,7 @@ import dev.pmesh.protocol.wire.StoredPolicy;
 import dev.pmesh.protocol.wire.VersionInfo;
 import dev.pmesh.protocol.wire.WaiveRequest;
 import dev.pmesh.protocol.wire.Waiver;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
@@ -137,7 +138,21 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     List<NodeStatus> nodes = survey.take(directory, SURVEY_PATIENCE).join();
     long fenced =
         Rosters.fenced(directory.getRoster(), nodes.stream().map(NodeStatus::getRoot).toList());
+    status.setUnsettled(isUnsettled(status.getVersion(), nodes));
     return status.setFenced(Math.min(fenced, status.getVersion())).addAllNodes(nodes).build();
+  }
+
+  /** This root may not have heard yet of what another has settled, so a leader is asked. */
+  private boolean isUnsettled(long version, List<NodeStatus> nodes) {
+    if (consensus.local().map(ledger -> ledger.unsettled(version).isEmpty()).orElse(true)) {
+      return false;
+    }
+    try {
+      return nodes.stream().noneMatch(node -> node.getRoot().getLeader() && !node.getStalled())
+          || !consensus.read().unsettled(version).isEmpty();
+    } catch (IOException | StatusRuntimeException noMajority) {
+      return true;
+    }
   }
 
   /** A ledger that has applied the version, without asking the leader if this root's has. */

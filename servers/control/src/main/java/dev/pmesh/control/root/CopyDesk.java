@@ -78,10 +78,20 @@ final class CopyDesk implements Closeable {
 
   /** Rejects a change that leaves a copy open, and otherwise says what it does not cover. */
   List<String> admit(long requestId, Ledger ledger, Proposal proposal) throws IOException {
-    EarlierCopies copies =
-        search(requestId + proposal.digest(), IN_COMMIT, () -> find(ledger, proposal))
-            .orElseThrow(CopyDesk::unfinished);
+    EarlierCopies copies = beforeCommit(requestId, ledger, proposal);
     requireNoneOpen(copies, "a source gains a category, and earlier copies would not have it");
+    return notes(copies);
+  }
+
+  /** What a change that adds to no source leaves uncovered, by a waiver for an earlier one. */
+  List<String> notes(long requestId, Ledger ledger, Proposal proposal) throws IOException {
+    if (ledger.waivers(proposal.digest()).stream().noneMatch(Waiver::getMemory)) {
+      return List.of();
+    }
+    return notes(beforeCommit(requestId, ledger, proposal));
+  }
+
+  private static List<String> notes(EarlierCopies copies) {
     List<String> waived =
         copies.getMemoryList().stream()
             .filter(some -> some.getOpenCount() == 0)
@@ -92,6 +102,12 @@ final class CopyDesk implements Closeable {
         : List.of(
             "Data that these services still have in memory keeps its label until they restart: "
                 + listed(waived));
+  }
+
+  private EarlierCopies beforeCommit(long requestId, Ledger ledger, Proposal proposal)
+      throws IOException {
+    return search(requestId + proposal.digest(), IN_COMMIT, () -> find(ledger, proposal))
+        .orElseThrow(CopyDesk::unfinished);
   }
 
   /** Call it once a version is fenced. False means that it is still looking, and throws if open. */

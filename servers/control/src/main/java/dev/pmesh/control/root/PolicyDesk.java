@@ -76,8 +76,11 @@ final class PolicyDesk {
     proposal.requireApproval(approvers);
     boolean grows = proposal.growsSources();
     // With no leases nobody can answer for the flows, and the look after the fence still follows.
-    List<String> notes =
-        grows && !view.suspended() ? copies.admit(request.getId(), ledger, proposal) : List.of();
+    List<String> notes = List.of();
+    if (!view.suspended()) {
+      long id = request.getId();
+      notes = grows ? copies.admit(id, ledger, proposal) : copies.notes(id, ledger, proposal);
+    }
     Policy next = view.suspended() ? proposal.pastLostVersions(view.directory()) : proposal.next();
     NewVersion.Builder version =
         NewVersion.newBuilder()

@@ -24,6 +24,7 @@ final class StatusText {
   static boolean healthy(ClusterStatus status) {
     return !status.getSuspended()
         && status.getFenced() == status.getVersion()
+        && !status.getUnsettled()
         && !noWardenGrants(status)
         && status.getNodesList().stream()
             .allMatch(
@@ -51,6 +52,11 @@ final class StatusText {
   static String of(ClusterStatus status) {
     List<String> lines = new ArrayList<>();
     lines.add(headline(status));
+    if (status.getUnsettled() && !status.getSuspended()) {
+      lines.add(
+          "It is not acknowledged: earlier copies may lack a category that their source has gained."
+              + " See 'pmesh policy diff', and apply again.");
+    }
     if (!status.getSuspended() && noWardenGrants(status)) {
       lines.add("No warden can grant a lease, so all traffic is refused.");
     }

@@ -152,9 +152,12 @@ class PrivacyStoryTest {
     pmesh(1, "policy", "waive", grown, "--owner=geo", "--all", "-m", "not mine");
     pmesh(0, "policy", "waive", grown, "--owner=privacy", "--store=visits", "-m", "emptied");
     assertThat(pmesh(1, "policy", "apply", grown)).contains("is in force", "gained: gateway");
+    assertThat(pmesh(1, "status")).contains("It is not acknowledged");
     assertThat(pmesh(0, "policy", "diff", grown)).contains("gateway: OPEN for religion");
     pmesh(0, "policy", "waive", grown, "--owner=privacy", "--memory", "-m", "no cache");
-    assertThat(pmesh(0, "policy", "apply", grown)).contains("was fenced");
+    assertThat(pmesh(0, "policy", "apply", grown))
+        .contains("was fenced", "keeps its label until they restart: gateway");
+    assertThat(pmesh(0, "status")).doesNotContain("acknowledged");
 
     assertThat(pmesh(0, "policy", "history")).contains("privacy waived religion", "emptied");
     assertThat(pmesh(0, "audit", "--kind=waiver"))

@@ -50,9 +50,8 @@ public final class AuditWriter implements AuditSink {
     tallies.report(tally);
   }
 
-  /** Completes once the audit has some counts of this writer, and so would miss later ones. */
-  CompletableFuture<Void> firstCountsStored() {
-    return tallies.firstStored();
+  TallyQueue tallies() {
+    return tallies;
   }
 
   /** Takes nothing more. The result completes when all that came before is stored or has failed. */

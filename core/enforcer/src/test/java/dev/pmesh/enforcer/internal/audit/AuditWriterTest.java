@@ -107,7 +107,7 @@ class AuditWriterTest implements AuditEnvironment {
     pass(0);
     assertThat(Counts.parseFrom(calls.get(0).batch.getTally()).getUncounted()).isEqualTo(7);
     answer("a0", "a1");
-    assertThat(writer.firstCountsStored()).isCompleted();
+    assertThat(writer.tallies().firstStored()).isCompleted();
   }
 
   @Test
