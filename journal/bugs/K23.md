@@ -15,8 +15,13 @@ It is a tombstone under the key's hash less 1, since the transaction may hold th
 transaction that labels the rows deletes the pledges. A pledge waits for no row.
 
 **What is left.** If the pledge cannot be written, the process has died or lost its database before anything of the decision was stored. A commit would have
-stored nothing either, so the rows are the same whichever end was chosen. The exceptions are a pledge that waits over a second for a lock on the guard's own tables, or behind a
-migration of a table with purposes: the rollback then goes on as it did before, and the end of the process can lose the label. The README lists that case. It has no test.
+stored nothing either, so the rows are the same whichever end was chosen. The exception is a pledge that waits over a second for a lock on the guard's own tables. The rollback then goes on, and the end of the process can lose the label.
+Waiting longer would not help: a commit would have gone through, and the rollback has nowhere else to store anything. The expected failure
+`IndirectLabelsTest.rollbackBehindALockOnTheTombstonesLabelsItsRowsThoughItsGuardEnds` shows it.
+
+**Behind a migration.** For a table with purposes the pledge first reads the rows' labels, and gave up if a waiting migration kept it from that. It now pledges all the same, and
+one table's lock no longer stops the pledges of others. A row that may not hold the label together with its own then reaches nobody until it is corrected.
+The test is `rollbackBehindAMigrationLabelsItsRowsThoughItsGuardEnds`.
 
 **Not taken.** One pending label for the table, which would block all its readers during each such rollback and label their copies for good. An earlier note here
 said that any pending label only moves the gap. It moves it to before the decision, which is the point.

@@ -6,6 +6,15 @@
 
 **Cause.** `pmesh.revive` looks for the tombstones of many free keys on the caller's snapshot, and a lookup that finds a row does not read them.
 
-**Still open.** Nothing was tried. The tombstone could be committed first, over the spare connection, and an older snapshot made to fail with 40001.
+**Fix.** Those tombstones are committed before the insert runs. A row that does not see them was in the index before it began. A transaction above `READ COMMITTED` that gave
+rows keys compares, at its commit, the tombstones on its snapshot with the present ones, and fails with 40001 if its keys have gained a label.
 
-**Test.** The expected failure `FreeKeysTest.freeKeyThatIsTakenBeforeTheCommitHasTheLabel`. None for the older snapshot.
+**Not taken.** A check inside `pmesh.revive` would have failed the labelling transaction itself, whose snapshot is older than its own tombstone.
+
+**Cost.** The label stays if the insert fails or is rolled back. Such an insert takes a short transaction more, over the spare connection if its own is busy. The check is one round trip for each table,
+or three if it has had such tombstones. In auto-commit mode it reads all of the table's. None of this was measured.
+
+**Limit.** Nothing is committed ahead until the guards of format 1 are shut out: a slot then has one tombstone, which the caller may have locked. Those guards label no free keys at all.
+
+**Test.** `FreeKeysTest.freeKeyThatIsTakenBeforeTheCommitHasTheLabel`, the former expected failure, `freeKeyThatIsTakenWhileTheInsertRunsHasTheLabel` and
+`olderSnapshotThatTakesAFreeKeyMustRunAgain`.

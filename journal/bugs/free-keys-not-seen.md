@@ -6,6 +6,10 @@
 
 **Cause.** (a) Only keys of literals and parameters count as given. (b) Every default is exempt, not only those that nobody can guess.
 
-**Still open.** Nothing was tried. Treating each such key as "any other" would label all later rows of ordinary tables, so the key's value has to be worked out.
+**Fix.** The analysis knows the defaults of key columns, and the statement that labels free keys computes them and the expressions of `VALUES` again. Keys from
+a sequence, a random source or the running clock stay exempt, as in [K22](K22.md). Treating each computed key as "any other" would have labelled all later rows of ordinary tables.
 
-**Test.** The expected failure `FreeKeysTest.keysUnderAConstantDefaultHaveTheLabel`, for (b). None for (a).
+**Cost.** A function in such a key runs twice. A generator of the user's own in `VALUES` therefore leaves a needless tombstone, and one that returns a set fails the statement.
+
+**Test.** `FreeKeysTest.keysUnderAConstantDefaultHaveTheLabel`, the former expected failure, `defaultThatIsComputedLeavesOtherKeysOpen` and
+`computedKeyWhoseRowMeetsASecretOneElsewhereHasItsLabel`.

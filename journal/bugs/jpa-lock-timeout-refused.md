@@ -6,6 +6,8 @@
 
 **Cause.** Hibernate reads `current_setting('lock_timeout')` before it sets the timeout, and the guard does not trace that function.
 
-**Still open.** Nothing was tried. The guard would have to accept that call, and `SET LOCAL lock_timeout`.
+**Fix.** The analysis accepts that one setting's name, and `SET LOCAL lock_timeout = N`. Another zone could read the value, so the setter's label joins each later statement of the transaction.
 
-**Test.** The expected failure `FreeKeysTest.lockTimeoutCanBeRead`, which sends the call without Hibernate.
+**Cost.** None for other statements.
+
+**Test.** `FreeKeysTest.lockTimeoutCanBeReadAndSetAsHibernateDoes`, which sends the two texts of Hibernate 7.4's `PostgreSQLLockingSupport`. No test runs Hibernate with the hint.

@@ -6,6 +6,9 @@
 
 **Cause.** The labels of what a write leaves alone are undone with the transaction, and the rollback pays only for the written keys.
 
-**Still open.** Nothing was tried. The debt would have to keep the range or the candidates, with their grounds.
+**Fix.** The transaction keeps the keys that each write left alone, with the label of its choice, and a rollback pledges and pays for them as for written ones, also
+if no row was written. If the write had no range, the table takes the label. Tombstones for many keys are [committed ahead](free-key-taken-meanwhile.md), so no rollback undoes them.
 
-**Test.** The expected failure `FreeKeysTest.rollbackLabelsTheFreeKeysToo`.
+**Cost.** Those keys stay in memory until the transaction ends. Such a rollback can label a whole table, as the commit would have. It does so too if the keys exceed the query engine's limit.
+
+**Test.** `FreeKeysTest.rollbackLabelsTheFreeKeysToo`, the former expected failure, and `rollbackLabelsAllThatAWriteCouldHaveChosen`.

@@ -1,16 +1,17 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.expected.ExpectedFailure;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key that an insert leaves free tells of what the insert read. Member 1 is a Quaker. */
 class FreeKeysTest extends OnDatabase {
@@ -150,14 +151,56 @@ class FreeKeysTest extends OnDatabase {
 
   @Test
   void permittedRowsStayOpenAfterALaterInsert() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (9)");
     site.write("INSERT INTO notes (id) SELECT id" + OTHERS);
     site.write("INSERT INTO notes (id) VALUES (10)");
     site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
-    ExpectedFailure.of(
-        "free-keys-close-permitted-rows",
-        () ->
-            assertThatCode(() -> site.ask("ads", "SELECT id FROM notes"))
-                .doesNotThrowAnyException());
+    assertThat(site.ask("ads", "SELECT id FROM notes").rows()).containsExactly("9");
+    assertThat(site.labelOf("notes", 10)).contains("religion");
+  }
+
+  @Test
+  void rowThatIsHiddenBecauseASecretRanTheInsertClosesPermittedRows() throws SQLException {
+    site.write("INSERT INTO notes (id) SELECT id" + OTHERS, "religion");
+    site.write("INSERT INTO notes (id) VALUES (10)");
+    site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM notes"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK", "ROLLBACK TO s"})
+  void rollbackLabelsAllThatAWriteCouldHaveChosen(String end) throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (9)", "no_ads");
+    for (String write :
+        List.of(
+            "INSERT INTO %s SELECT id" + OTHERS + " AND id IN (1, 2, 9999999999)",
+            "INSERT INTO %s SELECT id" + OTHERS + " AND id = 1",
+            "DELETE FROM %s WHERE id BETWEEN 1 AND 2 AND id IN (SELECT id" + OTHERS + ")",
+            "UPDATE %s SET n = 1 WHERE id = 1 AND id IN (SELECT id" + OTHERS + ")",
+            "DELETE FROM %s WHERE id IN (SELECT id" + OTHERS + ")")) {
+      String table = table("id int PRIMARY KEY, n int");
+      site.write(
+          "INSERT INTO "
+              + table
+              + " VALUES (7)"
+              + (write.startsWith("INSERT") ? "" : ", (1), (2)"));
+      String sql = write.replace("%s", table);
+      run("matcher", "BEGIN", sql, "ROLLBACK");
+      assertThat(site.labelOf(table, 1)).as(sql).isEmpty();
+      assertThat(site.labelOf(table, 2)).as(sql).isEmpty();
+      run(
+          "matcher",
+          "BEGIN",
+          "SAVEPOINT s",
+          sql,
+          "SELECT id FROM notes WHERE id = 9",
+          end,
+          "COMMIT");
+      assertThat(site.labelOf(table, 1)).as(sql).contains("religion").doesNotContain("no_ads");
+      assertThat(site.labelOf(table, 7).isEmpty())
+          .as(sql)
+          .isEqualTo(!write.contains("WHERE id IN"));
+    }
   }
 
   @Test
@@ -172,7 +215,7 @@ class FreeKeysTest extends OnDatabase {
     }
     assertThat(site.labelOf("notes", 2)).isNotEmpty();
     List<String> label = site.labelOf("notes", 1);
-    ExpectedFailure.of("rollback-drops-free-keys", () -> assertThat(label).contains("religion"));
+    assertThat(label).contains("religion");
   }
 
   @Test
@@ -181,7 +224,34 @@ class FreeKeysTest extends OnDatabase {
     site.write("INSERT INTO " + table + " (k) SELECT id" + OTHERS);
     assertThat(labelWhere(table, "id = 1 AND k = 2")).contains("religion");
     List<String> label = labelWhere(table, "id = 1 AND k = 1");
-    ExpectedFailure.of("free-keys-not-seen", () -> assertThat(label).contains("religion"));
+    assertThat(label).contains("religion");
+    assertThat(labelWhere(table, "id = 2 AND k = 1")).isEmpty();
+  }
+
+  @Test
+  void defaultThatIsComputedLeavesOtherKeysOpen() throws SQLException {
+    String table = table("id varchar(3) DEFAULT lower('A'), k bigint, PRIMARY KEY (id, k)");
+    site.write("INSERT INTO " + table + " (k) SELECT id" + OTHERS + " AND id = 1");
+    assertThat(labelWhere(table, "id = 'a' AND k = 1")).contains("religion");
+    assertThat(labelWhere(table, "id = 'a' AND k = 2")).isEmpty();
+  }
+
+  @Test
+  void computedKeyWhoseRowMeetsASecretOneElsewhereHasItsLabel() throws SQLException {
+    for (String rows :
+        List.of(
+            "VALUES (lower(?), 1)",
+            "(k, id) VALUES (1, lower(?))",
+            "VALUES (gen_random_uuid(), 2), (lower(?), 1), ('c' || 'd', 3)",
+            "VALUES (coalesce(lower(?), gen_random_uuid()::text), 1)",
+            "VALUES (DEFAULT, length(?))",
+            "(k) VALUES (length(?))")) {
+      String table = table("id text PRIMARY KEY DEFAULT 'b', k int UNIQUE");
+      site.write("INSERT INTO " + table + " VALUES ('a', 1)", "religion");
+      site.ask("app", "INSERT INTO " + table + " " + rows + " ON CONFLICT (k) DO NOTHING", "B");
+      assertThat(labelWhere(table, "id = 'b'")).as(rows).contains("religion");
+      assertThat(labelWhere(table, "id = 'c'")).as(rows).isEmpty();
+    }
   }
 
   @Test
@@ -196,19 +266,74 @@ class FreeKeysTest extends OnDatabase {
     }
     assertThat(site.labelOf("notes", 2)).contains("religion");
     List<String> label = site.labelOf("notes", 1);
-    ExpectedFailure.of("free-key-taken-meanwhile", () -> assertThat(label).contains("religion"));
+    assertThat(label).contains("religion");
   }
 
   @Test
-  void lockTimeoutCanBeRead() {
-    ExpectedFailure.of(
-        "jpa-lock-timeout-refused",
-        () ->
-            assertThatCode(() -> site.write("SELECT current_setting('lock_timeout', true)"))
-                .doesNotThrowAnyException());
+  void freeKeyThatIsTakenWhileTheInsertRunsHasTheLabel() throws Exception {
+    String table = table("id int, k bigint, PRIMARY KEY (id, k)");
+    run("app", "BEGIN", "INSERT INTO " + table + " VALUES (1, 2)");
+    String copy = "INSERT INTO " + table + " SELECT 1, id" + OTHERS + " ON CONFLICT DO NOTHING";
+    Future<Site.Answer> held = site.waiting(() -> site.ask("matcher", copy));
+    run("app", "INSERT INTO " + table + " VALUES (1, 1), (2, 1)", "COMMIT");
+    try (Scope zone = site.enter("matcher")) {
+      held.get();
+    }
+    assertThat(labelWhere(table, "id = 1 AND k = 1")).contains("religion");
+    assertThat(labelWhere(table, "id = 2 AND k = 1")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"REPEATABLE READ", "SERIALIZABLE"})
+  void olderSnapshotThatTakesAFreeKeyMustRunAgain(String isolation) throws SQLException {
+    String begin = "BEGIN ISOLATION LEVEL " + isolation;
+    for (String first : List.of("1", "id")) {
+      String table = table("id int, k bigint, PRIMARY KEY (id, k)");
+      String take = "INSERT INTO " + table + " VALUES (1, 1)";
+      run("app", begin, "SELECT id FROM notes");
+      run(
+          "matcher",
+          begin,
+          "INSERT INTO " + table + " SELECT " + first + ", id" + OTHERS,
+          "COMMIT");
+      assertFails("40001", () -> run("app", take, "COMMIT"));
+      run("app", "ROLLBACK", begin, take, "COMMIT");
+      assertThat(labelWhere(table, "id = 1 AND k = 1")).contains("religion");
+    }
+    String table = table("id text, k bigint, PRIMARY KEY (id, k)");
+    run("app", begin, "SELECT id FROM notes");
+    site.connection("matcher").setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    run("matcher", "INSERT INTO " + table + " SELECT 'a', id" + OTHERS);
+    run("app", "INSERT INTO " + table + " VALUES ('b', 1)", "COMMIT");
+    assertThat(labelWhere(table, "id = 'b' AND k = 1")).isEmpty();
+  }
+
+  @Test
+  void lockTimeoutCanBeReadAndSetAsHibernateDoes() throws SQLException {
+    String read = "select current_setting('lock_timeout', true)";
+    List<String> usual = site.write(read).rows();
+    site.write("INSERT INTO notes (id) VALUES (9)");
+    String lock = "SELECT id FROM notes WHERE id = 9 FOR UPDATE";
+    run("matcher", "BEGIN", lock);
+    run("app", "BEGIN");
+    site.write("set local lock_timeout = 20", "religion");
+    assertThat(site.write(read)).isEqualTo(new Site.Answer(List.of("20ms"), List.of("religion")));
+    assertFails("55P03", () -> site.write(lock));
+    run("app", "ROLLBACK");
+    assertThat(site.write(read)).isEqualTo(new Site.Answer(usual, List.of()));
+    assertFails("42000", () -> site.write("SET lock_timeout = 20"));
+    assertFails("42000", () -> site.write("SELECT current_setting('pmesh.label', true)"));
   }
 
   private int tables;
+
+  private void run(String service, String... statements) throws SQLException {
+    try (Scope zone = site.enter(service)) {
+      for (String sql : statements) {
+        Site.run(site.connection(service), sql);
+      }
+    }
+  }
 
   private String table(String columns) throws SQLException {
     String name = "t_" + ++tables;

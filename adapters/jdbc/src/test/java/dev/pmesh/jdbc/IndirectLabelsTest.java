@@ -2,9 +2,11 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -168,6 +170,49 @@ class IndirectLabelsTest extends OnDatabase {
     assertThat(site.labelOf("notes", 2)).isEmpty();
     site.write("UPDATE notes SET id = 3 WHERE id = 1");
     assertThat(site.labelOf("notes", 3)).contains("religion");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ALTER TABLE members ADD x int; "})
+  void rollbackBehindAMigrationLabelsItsRowsThoughItsGuardEnds(String earlier) throws Exception {
+    assertThat(afterRollbackBehind(earlier + "ALTER TABLE ads_picks ADD x int"))
+        .contains("location");
+    assertThat(site.ask("ads", "SELECT id FROM ads_picks WHERE id = 2").label()).isEmpty();
+  }
+
+  @Test
+  void rollbackBehindALockOnTheTombstonesLabelsItsRowsThoughItsGuardEnds() throws Exception {
+    List<String> label = afterRollbackBehind("LOCK pmesh.tombstones, ads_picks IN SHARE MODE");
+    ExpectedFailure.of("K23", () -> assertThat(label).contains("location"));
+  }
+
+  /** The label of a row whose rollback a location chose, if the guard ends before the lock does. */
+  private List<String> afterRollbackBehind(String migration) throws Exception {
+    site.write("INSERT INTO ads_picks VALUES (1, ''), (2, '')");
+    site.write("INSERT INTO notes (id) VALUES (2)", "location");
+    Connection app = site.connection("app");
+    app.setAutoCommit(false);
+    Future<Connection> lock;
+    Future<String> rollback;
+    try (Scope scope = site.enter("app")) {
+      Site.run(app, "UPDATE ads_picks SET body = 'a' WHERE id = 1");
+      Site.run(app, "SELECT id FROM notes WHERE id = 2");
+      lock = site.waiting(() -> site.lock(migration));
+      rollback =
+          site.inBackground(
+              () -> {
+                try (Scope same = scope.zone().bind()) {
+                  return catchThrowableOfType(SQLException.class, app::rollback).getSQLState();
+                }
+              });
+    }
+    try (Connection holder = outcome(lock)) {
+      site.source("app").close();
+      String end = "SELECT pg_terminate_backend(pid) FROM pg_locks WHERE NOT granted";
+      Site.patiently().until(() -> !site.admin(end).isEmpty());
+      assertThat(outcome(rollback)).isEqualTo("08007");
+    }
+    return site.ask("ads", "SELECT id FROM ads_picks WHERE id = 1").label();
   }
 
   @ParameterizedTest

@@ -60,6 +60,8 @@ public record Analysis(
     BEGIN,
     COMMIT,
     ROLLBACK,
+    /** SET LOCAL lock_timeout. */
+    SETTING,
     /** SAVEPOINT, RELEASE and ROLLBACK TO. */
     SAVEPOINT
   }

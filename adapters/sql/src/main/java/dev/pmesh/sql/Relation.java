@@ -1,6 +1,7 @@
 package dev.pmesh.sql;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param primaryKey empty if there is none
  * @param uniqueColumns those that unique indexes and exclusion constraints depend on, apart from
  *     that key
+ * @param keyDefaults the defaults of key columns, except those that give a new value each time
  * @param definition a view's query, or null for a table
  * @param unreadable why no statement may touch it (row security, say), or null
  * @param unwritable why no statement may write it (a trigger, say), or null
@@ -22,6 +24,7 @@ public record Relation(
     List<Column> columns,
     List<String> primaryKey,
     List<String> uniqueColumns,
+    Map<String, String> keyDefaults,
     @Nullable String definition,
     @Nullable String unreadable,
     @Nullable String unwritable) {
@@ -32,16 +35,17 @@ public record Relation(
     columns = List.copyOf(columns);
     primaryKey = List.copyOf(primaryKey);
     uniqueColumns = List.copyOf(uniqueColumns);
+    keyDefaults = Map.copyOf(keyDefaults);
   }
 
   public static Relation table(String schema, String name, List<Column> columns, List<String> key) {
-    return new Relation(schema, name, columns, key, List.of(), null, null, null);
+    return new Relation(schema, name, columns, key, List.of(), Map.of(), null, null, null);
   }
 
   /** A view. Columns that are not listed take their names from the query. */
   public static Relation view(String schema, String name, List<Column> columns, String definition) {
     return new Relation(
-        schema, name, columns, List.of(), List.of(), definition, null, "it is a view");
+        schema, name, columns, List.of(), List.of(), Map.of(), definition, null, "it is a view");
   }
 
   /** The same, with these columns not {@linkplain Column#exact exact}. */
@@ -55,7 +59,15 @@ public record Relation(
                         : c)
             .toList();
     return new Relation(
-        schema, name, marked, primaryKey, uniqueColumns, definition, unreadable, unwritable);
+        schema,
+        name,
+        marked,
+        primaryKey,
+        uniqueColumns,
+        keyDefaults,
+        definition,
+        unreadable,
+        unwritable);
   }
 
   /** The name in a policy and in reports: with its schema, unless that is {@code public}. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param flat whether it has no query or other table, inserts one row at most, and has parameters
  *     only where {@link Rewrite#entries} would be in scope
  * @param choosesKeys whether rows decide which keys it inserts and which it leaves free. Not if a
- *     default gives the first key column.
+ *     sequence or a random default gives the first key column.
  * @param candidates the keys among which it chooses so, or null if they could be any
  */
 public record Write(

@@ -50,6 +50,7 @@ final class TableDraft {
         columns,
         key,
         unique ? columns.stream().map(Column::name).toList() : List.of(),
+        Map.of(),
         definition,
         unreadable,
         definition == null ? unwritable : "it is a view");

@@ -311,7 +311,8 @@ final class Outliner {
       if (inCatalog && name.equals(Vocabulary.NEXTVAL)) {
         sequence(tokens.inside(open));
         inside = tokens.partner(open);
-      } else if (!inCatalog || !Vocabulary.FUNCTIONS.contains(name)) {
+      } else if (!inCatalog
+          || !(Vocabulary.FUNCTIONS.contains(name) || readsLockTimeout(name, inside))) {
         // Nothing says that a pure function is not an aggregate, or gives one row.
         sketch.outline.regroupsRows = true;
         if (!inCatalog || !Vocabulary.isHarmlessFunction(name)) {
@@ -326,6 +327,14 @@ final class Outliner {
     sketch.open(name.equals("position") ? Place.POSITION_ARGUMENTS : Place.ARGUMENTS, ")");
     String opening = sketch.leaf(Role.OPAQUE, open, name) + " (";
     sketch.write(opening + (padded ? sketch.leaf(Role.OPAQUE, open) + " +" : ""), inside, false);
+  }
+
+  /** The one setting that a statement may change, and so read. */
+  private boolean readsLockTimeout(String function, int argument) {
+    return function.equals("current_setting")
+        && tokens.get(argument).isText()
+        && tokens.get(argument).text().equals("'lock_timeout'")
+        && (tokens.is(argument + 1, ",") || tokens.is(argument + 1, ")"));
   }
 
   private void sequence(Span argument) {

@@ -84,7 +84,7 @@ public final class Vocabulary {
           """);
 
   /** As harmless, but each gives any number of rows. */
-  static final Set<String> SET_FUNCTIONS =
+  public static final Set<String> SET_FUNCTIONS =
       words(
           """
           generate_series generate_subscripts json_array_elements json_array_elements_text json_each

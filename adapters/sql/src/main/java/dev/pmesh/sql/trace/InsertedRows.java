@@ -13,7 +13,6 @@ import dev.pmesh.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
@@ -27,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * The column list and the rows of an INSERT, with room in both for a guard's own columns.
  *
  * @param keys null unless all rows give their keys as literals and parameters
+ * @param guessable whether it is VALUES with a key that somebody could ask for
+ * @param computed what can be worked out of such keys, if {@code keys} is null
  * @param single whether it is one row of VALUES that a SELECT could give as well
  * @param chosen whether a query has a say in which keys there are
  * @param select the query that gives the rows, if it is one SELECT
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 record InsertedRows(
     List<String> columns,
     @Nullable KeyRange keys,
+    boolean guessable,
+    @Nullable KeyRange computed,
     boolean single,
     boolean chosen,
     @Nullable Select select) {
@@ -43,7 +46,10 @@ record InsertedRows(
     int at = target.end();
     if (tokens.is(at, "default", "values") && at + 2 == end) {
       template.replace(new Span(at, end), InsertedRows::printDefaults);
-      return new InsertedRows(List.of(), null, false, false, null);
+      ComputedKeys computed = new ComputedKeys(template, target, List.of());
+      List<List<Span>> row = computed.guessable(List.of(List.of()));
+      return new InsertedRows(
+          List.of(), null, !row.isEmpty(), computed.of(row), false, false, null);
     }
     int open = at;
     boolean listed =
@@ -76,7 +82,13 @@ record InsertedRows(
     }
     List<String> columns =
         given.subList(0, width).stream().map(c -> target.column(c).name()).toList();
-    boolean givesKey = target.table().primaryKey().stream().limit(1).anyMatch(columns::contains);
+    List<String> key = target.table().primaryKey();
+    boolean givesKey =
+        !key.isEmpty()
+            && (columns.contains(key.get(0))
+                || key.stream()
+                    .allMatch(
+                        c -> columns.contains(c) || target.table().keyDefaults().containsKey(c)));
     if (listed) {
       template.replace(new Span(target.end(), listEnd), "");
     }
@@ -100,7 +112,17 @@ record InsertedRows(
         template.append(row.to(), Writes.entries("FROM "));
       }
       boolean chosen = givesKey && hasQueryInKey(tokens, new Span(at + 1, end), target, columns);
-      return new InsertedRows(columns, keys, single, chosen, null);
+      if (keys != null) {
+        return new InsertedRows(columns, keys, true, null, single, chosen, null);
+      }
+      ComputedKeys computed = new ComputedKeys(template, target, columns);
+      List<List<Span>> rows =
+          computed.guessable(
+              tokens.split(new Span(at + 1, end)).stream()
+                  .map(each -> tokens.split(tokens.inside(each.from())))
+                  .toList());
+      return new InsertedRows(
+          columns, null, !rows.isEmpty(), computed.of(rows), single, chosen, null);
     }
     if (isPlainSelect(parsed.query()) && parsed.selectListEnd() > 0) {
       // Not through a subquery, where literals would become text before they meet their columns.
@@ -115,7 +137,7 @@ record InsertedRows(
       template.append(end - 1, (rewrite, out) -> out.add(") AS source"));
     }
     Select select = isPlainSelect(parsed.query()) ? queries.lastSelect : null;
-    return new InsertedRows(columns, null, false, givesKey, select);
+    return new InsertedRows(columns, null, false, null, false, givesKey, select);
   }
 
   /** Limits the key columns of a stand-in for the table to what the SELECT can give them. */
@@ -126,7 +148,10 @@ record InsertedRows(
       Field.Origin inserted = new Field.Origin(standIn, column);
       Field.Origin source = Objects.requireNonNull(select).origin(columns.indexOf(key));
       SqlNode value = select.expression(columns.indexOf(key));
-      if (source != null && ranges.mergeAlike(source.column(), column)) {
+      Sql byDefault = columns.contains(key) ? null : ComputedKeys.byDefault(target, key);
+      if (byDefault != null) {
+        ranges.limit(inserted, new KeyRange.OneOf(List.of(byDefault)), List.of());
+      } else if (source != null && ranges.mergeAlike(source.column(), column)) {
         ranges.follow(source, inserted);
       } else if (value != null) {
         KeyValues reader = ranges.reader(queries.outline, column);
@@ -144,8 +169,7 @@ record InsertedRows(
       List<Span> cells = tokens.split(tokens.inside(row.from()));
       for (int i = 0; i < cells.size() && i < columns.size(); i++) {
         if (target.table().primaryKey().contains(columns.get(i))
-            && IntStream.range(cells.get(i).from(), cells.get(i).to())
-                .anyMatch(at -> tokens.is(at, "select") || tokens.is(at, "table"))) {
+            && ComputedKeys.hasQuery(tokens, cells.get(i))) {
           return true;
         }
       }

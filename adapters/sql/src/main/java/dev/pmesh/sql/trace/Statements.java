@@ -101,7 +101,7 @@ public final class Statements {
         int at = tokens.skip(tokens.skip(1, "work"), "transaction");
         yield tokens.is(at, "to") ? savepoint(at + 1) : transaction(Kind.ROLLBACK);
       }
-      case "set" -> throw refusedSetting();
+      case "set" -> setting();
       default -> throw refused(0, 1);
     };
   }
@@ -239,6 +239,16 @@ public final class Statements {
         throw tokens.get(i).isName() ? refused(0, i + 1) : tokens.errorAt(i);
       }
     }
+  }
+
+  /** Hibernate sends this for a lock with a timeout. */
+  private Kind setting() {
+    if (tokens.size() != 5
+        || !tokens.is(1, "local", "lock_timeout", "=")
+        || tokens.get(4).type() != Token.Type.NUMBER) {
+      throw refusedSetting();
+    }
+    return Kind.SETTING;
   }
 
   private UntraceableException refusedSetting() {

@@ -140,7 +140,7 @@ final class Writes {
     boolean flat =
         rows.single() && isFlat(1) && !tokens.hasParameter(new Span(conflict, tokens.size()));
     // A given key stays free if its row meets another in some other index.
-    boolean mayMiss = rows.keys() != null && onConflict != OnConflict.FAIL && !onKey;
+    boolean mayMiss = rows.guessable() && onConflict != OnConflict.FAIL && !onKey;
     return () ->
         new Write(
             target.table(),
@@ -154,7 +154,9 @@ final class Writes {
             returning,
             flat,
             rows.chosen() || mayMiss,
-            rows.keys() != null ? rows.keys() : queries.trace.ranges.of(inserted));
+            rows.keys() != null
+                ? rows.keys()
+                : rows.guessable() ? rows.computed() : queries.trace.ranges.of(inserted));
   }
 
   /** Whether all clauses before RETURNING have only so many queries, and one row gives one row. */

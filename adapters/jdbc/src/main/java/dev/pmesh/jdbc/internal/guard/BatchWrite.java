@@ -170,7 +170,7 @@ final class BatchWrite {
     writes.requireSuitable(whole);
     for (int i = 0; i < counts.length; i++) {
       if (counts[i] == 0) {
-        writes.leftovers().label(labels, entries.get(i));
+        writes.leftovers().label(labels, entries.get(i), label);
       }
     }
   }

@@ -6,10 +6,12 @@ import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Queries.RowMapper;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.sql.Analysis.Kind;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,25 +30,35 @@ final class Conflicts {
   private final Map<Table, Set<String>> columns = new HashMap<>();
   private final Set<Table> views = new HashSet<>();
   private final Set<Table> locked = new HashSet<>();
+
+  /** The tables in which rows got keys on a snapshot that may be old. */
+  private final Set<Table> keyed = new HashSet<>();
+
   private boolean serializableByDefault;
   private boolean begunSerializable;
+  private boolean repeatableByDefault;
+  private boolean begunRepeatable;
 
   Conflicts(Session session) {
     this.session = session;
   }
 
-  void setSerializableByDefault(boolean serializable) {
-    serializableByDefault = serializable;
+  void setDefaultIsolation(int level) {
+    serializableByDefault = level == Connection.TRANSACTION_SERIALIZABLE;
+    repeatableByDefault = level == Connection.TRANSACTION_REPEATABLE_READ;
   }
 
   /** Call with the text of each statement that controls a transaction. */
   void noteControl(String statement) {
     begunSerializable |= Ascii.toLowerCase(statement).contains("serializable");
+    begunRepeatable |= Ascii.toLowerCase(statement).contains("repeatable");
   }
 
   /** Call once a transaction is over. */
   void forget() {
     begunSerializable = false;
+    begunRepeatable = false;
+    keyed.clear();
     if (!columns.isEmpty() || !views.isEmpty()) {
       columns.clear();
       views.clear();
@@ -60,6 +72,12 @@ final class Conflicts {
     plan.footprint().sources(session.readers().gate().policy());
     if (!session.transaction().isAbsent()) {
       remember(plan);
+    }
+    if ((isSerializable() || repeatableByDefault || begunRepeatable)
+        && plan instanceof WritePlan write
+        && !write.table().relation().primaryKey().isEmpty()
+        && (plan.analysis().kind() == Kind.INSERT || write.write().changesKey())) {
+      keyed.add(write.table());
     }
     labelHeldLocks(plans, plan);
     // The high-water label covers a write that reads no other row.
@@ -87,6 +105,43 @@ final class Conflicts {
           held.stream().filter(t -> t != written && !t.highWater().covers(label)).toList(),
           label);
     }
+  }
+
+  /**
+   * Call before a commit. It stops a transaction whose rows took {@link FreeKeys} that have a label
+   * which its snapshot does not show.
+   */
+  void requireFreeKeysUnchanged() throws SQLException {
+    Transaction transaction = session.transaction();
+    for (Table table : keyed) {
+      Access own = session.own().within(session.runner().timeoutSeconds);
+      if (own.run("SELECT 1 WHERE pmesh.never_deleted(pmesh.shared_bit(?))", table.id())
+          .isEmpty()) {
+        String keys = transaction.isCallers() ? transaction.decision().keysOf(table) : null;
+        Map<Long, Label> seen = ofFreeKeys(own, table, keys);
+        Label everywhere = seen.getOrDefault(Tombstones.EVERY_SLOT, Label.PUBLIC);
+        for (Map.Entry<Long, Label> now : ofFreeKeys(session.access(), table, keys).entrySet()) {
+          if (!everywhere
+              .join(seen.getOrDefault(now.getKey(), Label.PUBLIC))
+              .covers(now.getValue())) {
+            throw Stop.INPUT_ROSE.exception();
+          }
+        }
+      }
+    }
+  }
+
+  /** By slot, for some keys or else for all. */
+  private static Map<Long, Label> ofFreeKeys(Access access, Table table, @Nullable String keys)
+      throws SQLException {
+    Map<Long, Label> labels = new HashMap<>();
+    RowMapper<Map.Entry<Long, Label>> read =
+        row -> Map.entry(row.getLong(1), StoredLabel.parse(row.getString(2)).label());
+    (keys == null
+            ? access.list(new Tombstones(table).shared(), read)
+            : access.list(new WrittenKeys(table).sharedTombstones().text(), read, keys))
+        .forEach(found -> labels.merge(found.getKey(), found.getValue(), Label::join));
+    return labels;
   }
 
   private boolean isSerializable() {

@@ -314,8 +314,7 @@ final class ConnectionFacade extends Facade {
 
   private void noteIsolation(int level) {
     isolation = level;
-    boolean serializable = level == Connection.TRANSACTION_SERIALIZABLE;
-    session.transaction().conflicts().setSerializableByDefault(serializable);
+    session.transaction().conflicts().setDefaultIsolation(level);
   }
 
   private void setTimeZone(String name) throws SQLException {

@@ -1,11 +1,15 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.sql.Script;
 import dev.pmesh.sql.syntax.Tokens;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +30,21 @@ final class Decision {
    * @param keys a JSON array of {@link WrittenKeys}, or null if some are not known
    * @param undone whether a rollback to a savepoint has already taken the writes back
    */
-  record Debt(Input table, Label label, @Nullable String keys, boolean undone) {}
+  record Debt(Input table, Label label, @Nullable String keys, boolean undone, Extent extent) {
+    /**
+     * What a write left alone has its label, unless that was undone. No savepoint undoes a table's.
+     */
+    boolean isDueAtCommit() {
+      return extent == Extent.WRITTEN || (undone && extent == Extent.LEFT_ALONE);
+    }
+  }
+
+  /** Whom a debt is owed. */
+  enum Extent {
+    WRITTEN,
+    LEFT_ALONE,
+    TABLE
+  }
 
   private record Savepoint(Object name, int writes) {}
 
@@ -37,6 +55,12 @@ final class Decision {
     final Author author;
     final StringBuilder keys = new StringBuilder();
     boolean unknown;
+
+    /** The keys that these writes left alone, by the label of what chose so. */
+    final Map<Label, StringJoiner> leftAlone = new LinkedHashMap<>();
+
+    /** The same where that could be any row. */
+    Label ofTable = Label.PUBLIC;
 
     /** The label under which a rollback to a savepoint undid them. */
     @Nullable Label undone;
@@ -64,6 +88,39 @@ final class Decision {
    * @param keys with commas between, or null if they are not known
    */
   void wrote(Input table, Label covered, Zone zone, @Nullable String keys) {
+    Written last = latest(table, covered, zone);
+    if (keys == null) {
+      last.unknown = true;
+    } else {
+      last.keys.append(last.keys.isEmpty() ? "" : ",").append(keys);
+    }
+  }
+
+  /**
+   * The same for {@link Leftovers}. A rollback that labelled only the written rows would tell which
+   * were chosen.
+   *
+   * @param keys null if the table must stand in for them
+   */
+  void leftAlone(Input table, Label covered, Zone zone, Label grounds, @Nullable String keys) {
+    Written last = latest(table, covered, zone);
+    StringJoiner known = last.leftAlone.computeIfAbsent(grounds, first -> new StringJoiner(","));
+    if (keys == null) {
+      last.ofTable = last.ofTable.join(grounds);
+    } else if (!keys.isEmpty()) {
+      known.add(keys);
+    }
+  }
+
+  /** A JSON array of all that was written to a table, or null if that is not known. */
+  @Nullable String keysOf(Table table) {
+    List<Written> all = written.stream().filter(w -> w.table.table().id() == table.id()).toList();
+    StringJoiner keys = new StringJoiner(",", "[", "]");
+    all.stream().filter(w -> !w.keys.isEmpty()).forEach(w -> keys.add(w.keys));
+    return all.stream().anyMatch(w -> w.unknown) ? null : keys.toString();
+  }
+
+  private Written latest(Input table, Label covered, Zone zone) {
     Author author = new Author(zone, zone.label());
     Written last = written.size() > lastSavepoint() ? written.get(written.size() - 1) : null;
     if (last == null
@@ -74,11 +131,7 @@ final class Decision {
       last = new Written(table, covered, author);
       written.add(last);
     }
-    if (keys == null) {
-      last.unknown = true;
-    } else {
-      last.keys.append(last.keys.isEmpty() ? "" : ",").append(keys);
-    }
+    return last;
   }
 
   /** Call after SAVEPOINT, RELEASE or ROLLBACK TO has run. */
@@ -128,11 +181,29 @@ final class Decision {
       Written rows = written.get(i);
       Label label = deciding(i, known, hasFailed);
       if (!rows.covered.covers(label)) {
-        String keys = rows.unknown ? null : rows.keys.toString();
-        debts.add(new Debt(rows.table, label, keys, rows.undone != null));
+        owe(rows, label, debts);
       }
     }
     return debts;
+  }
+
+  private static void owe(Written rows, Label deciding, List<Debt> debts) {
+    boolean undone = rows.undone != null;
+    if (!rows.ofTable.equals(Label.PUBLIC)) {
+      debts.add(new Debt(rows.table, rows.ofTable, "", undone, Extent.TABLE));
+    }
+    rows.leftAlone.forEach(
+        (grounds, keys) -> {
+          if (keys.length() > 0) {
+            debts.add(new Debt(rows.table, grounds, keys.toString(), undone, Extent.LEFT_ALONE));
+          }
+        });
+    if (rows.unknown || !rows.keys.isEmpty()) {
+      // The zone that decides need not be the one that chose.
+      Label label = rows.leftAlone.keySet().stream().reduce(deciding, Label::join);
+      String keys = rows.unknown ? null : rows.keys.toString();
+      debts.add(new Debt(rows.table, label, keys, undone, Extent.WRITTEN));
+    }
   }
 
   void forget() {

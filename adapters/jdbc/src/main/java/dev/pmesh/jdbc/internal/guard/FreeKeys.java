@@ -1,6 +1,8 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Slot;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
@@ -16,8 +18,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Labels the keys that an insert leaves free. After {@code INSERT ... SELECT id ... WHERE faith <>
  * 'quaker'}, they are the Quakers'. They get tombstones, so rows that are there keep their labels.
+ *
+ * @param candidates as in {@code Write}
+ * @param given whether they are the rows of VALUES, cast as they are stored
  */
-record FreeKeys(Runner runner, Table table, Parameters parameters) {
+record FreeKeys(
+    Runner runner,
+    Table table,
+    Parameters parameters,
+    @Nullable KeyRange candidates,
+    boolean given) {
+  /** How many numbers each of the next two starts. A label's hash picks one. */
+  private static final int SPAN = 1 << 29;
+
+  /** Where tombstones that are committed ahead are filed. */
+  private static final int AHEAD = 2 * SPAN;
+
+  /** The same if no secret decided to run the insert. {@code pmesh.born_with} has it too. */
+  private static final int AHEAD_IN_PUBLIC = 3 * SPAN;
+
   private static final Sql LABEL = Sql.of("?::text", -1);
   private static final Sql NOTE_SHARED =
       Sql.of(
@@ -25,27 +44,97 @@ record FreeKeys(Runner runner, Table table, Parameters parameters) {
           -1);
 
   /**
+   * Call before the insert. It commits the tombstones that stand for many keys, since a row takes
+   * those in only when it gets its key, and nothing makes it wait for the insert.
+   *
+   * @param inPublic whether all who may read the table may know that the insert was run
+   */
+  void expect(Access access, String stamp, Label grounds, boolean inPublic) throws SQLException {
+    if (eachKey("") != null) {
+      return;
+    }
+    String key =
+        "%d + (hashtext(?::text) & %d)".formatted(inPublic ? AHEAD_IN_PUBLIC : AHEAD, SPAN - 1);
+    Sql statement = shared(Sql.of(key, -1), inPublic ? AHEAD_IN_PUBLIC : 0);
+    // Beside guards of format 1 a slot has one tombstone, which the caller may have locked.
+    String isDue = "SELECT 1 WHERE pmesh.at(?) IS NULL AND pmesh.filed_under(1) = 1";
+    access.call(
+        idle ->
+            Queries.inTransaction(
+                idle,
+                () -> {
+                  Runner own = new Runner(idle);
+                  own.timeoutSeconds = access.timeoutSeconds();
+                  try {
+                    Queries.run(idle, Relabelling.ON_ITS_OWN);
+                    if (!Access.on(idle).within(own.timeoutSeconds).run(isDue, stamp).isEmpty()) {
+                      share(own, statement, grounds);
+                    }
+                    return true;
+                  } finally {
+                    own.release();
+                  }
+                }));
+  }
+
+  /**
    * Call after the insert, in its transaction.
    *
-   * @param candidates as in {@code Write}
-   * @param given whether they are the rows of VALUES, cast as they are stored
+   * @param listing as from {@link WrittenKeys#listing}, for the alias {@code k}
+   * @return its value for the keys that have a tombstone of their own
    */
-  void label(@Nullable KeyRange candidates, boolean given, Label grounds) throws SQLException {
+  @Nullable String label(Label grounds, String listing) throws SQLException {
+    Sql each = eachKey(listing);
+    if (each == null) {
+      // For a snapshot that lacks those committed ahead, under a number that nobody waits for.
+      String any = "hashtext(gen_random_uuid()::text) & " + (AHEAD - 1);
+      share(runner, shared(Sql.of(any), 0), grounds);
+      return "";
+    }
+    return Runner.text(runner.run(each, parameters, StoredLabel.text(grounds)).getResultSet());
+  }
+
+  private void share(Runner on, Sql statement, Label grounds) throws SQLException {
+    on.runOwn(NOTE_SHARED, table.id());
+    on.run(statement, parameters, StoredLabel.text(grounds));
+  }
+
+  /** Null unless the keys can be listed. */
+  private @Nullable Sql eachKey(String listing) throws SQLException {
     boolean paired = given && candidates != null && hasRows(candidates);
     List<KeyRange.Bound> listed =
         paired && candidates != null ? candidates.bounds() : listed(candidates);
-    boolean whole = listed.size() == table.relation().primaryKey().size();
-    Sql statement = everyKey();
-    if (whole) {
-      statement = eachKey(listed, paired ? rows(listed) : keys(listed));
-    } else if (!listed.isEmpty() && table.slot() != Slot.SHARED) {
-      statement = eachSlot(listed.get(0));
+    if (listed.size() != table.relation().primaryKey().size()) {
+      return null;
     }
-    boolean fits = statement.parameters().size() <= Limits.PARAMETERS;
-    if (!whole || !fits) {
-      runner.runOwn(NOTE_SHARED, table.id());
+    Sql statement = eachKey(listed, paired ? rows(listed) : keys(listed), listing);
+    return statement.parameters().size() <= Limits.PARAMETERS ? statement : null;
+  }
+
+  private Sql eachKey(List<KeyRange.Bound> bounds, Sql keys, String listing) {
+    StringJoiner match = new StringJoiner(" AND ");
+    bounds.forEach(bound -> match.add("r.%1$s = k.%1$s".formatted(Sql.quote(bound.column()))));
+    return Sql.concat(
+        "SELECT " + listing + ", count(",
+        new Tombstones(table).raise("k", LABEL),
+        ") FROM ",
+        keys,
+        " WHERE NOT EXISTS (SELECT FROM %s r WHERE %s)"
+            .formatted(table.relation().sqlName(), match));
+  }
+
+  /** Files tombstones for many keys under a number, unless one from the least number on will do. */
+  private Sql shared(Sql number, int least) throws SQLException {
+    List<KeyRange.Bound> listed = listed(candidates);
+    if (!listed.isEmpty() && table.slot() != Slot.SHARED) {
+      Sql slot = table.slot().of(Sql.of("k." + Sql.quote(listed.get(0).column())));
+      Sql statement =
+          inSlots(slot, Sql.concat(" FROM ", keys(listed.subList(0, 1))), number, least);
+      if (statement.parameters().size() <= Limits.PARAMETERS) {
+        return statement;
+      }
     }
-    runner.run(fits ? statement : everyKey(), parameters, StoredLabel.text(grounds));
+    return inSlots(Sql.of("" + Tombstones.EVERY_SLOT), Sql.of(""), number, least);
   }
 
   /** Whether each key column lists one value for each row. */
@@ -102,45 +191,15 @@ record FreeKeys(Runner runner, Table table, Parameters parameters) {
     return listed;
   }
 
-  private Sql eachKey(List<KeyRange.Bound> bounds, Sql keys) {
-    StringJoiner match = new StringJoiner(" AND ");
-    bounds.forEach(bound -> match.add("r.%1$s = k.%1$s".formatted(Sql.quote(bound.column()))));
+  private Sql inSlots(Sql slot, Sql from, Sql number, int least) {
     return Sql.concat(
-        "SELECT count(",
-        new Tombstones(table).raise("k", LABEL),
-        ") FROM ",
-        keys,
-        " WHERE NOT EXISTS (SELECT FROM %s r WHERE %s)"
-            .formatted(table.relation().sqlName(), match));
-  }
-
-  /** Each connection files under its own number, so that writers never wait for each other. */
-  private Sql eachSlot(KeyRange.Bound first) {
-    Sql slot = table.slot().of(Sql.of("k." + Sql.quote(first.column())));
-    return Sql.concat(
-        "SELECT count(",
-        bury(slot, "pg_backend_pid()"),
-        ") FROM ",
-        keys(List.of(first)),
-        " WHERE NOT EXISTS (SELECT FROM pmesh.tombstones g WHERE (g.tbl, g.slot) = (",
-        table.id()
-            + ", "
-            + slot.text()
-            + ") AND "
-            + Tombstones.FOR_SLOT
-            + " AND pmesh.covers(g.label, ",
+        Sql.concat("SELECT count(pmesh.bury(" + table.id() + ", ", slot, ", ", number),
+        Sql.concat(", ", LABEL, ", ", LABEL, "))"),
+        from,
+        " WHERE NOT EXISTS (SELECT FROM pmesh.tombstones g WHERE (g.tbl, g.slot) = (%d, %s) AND %s AND key >= %d AND pmesh.covers(g.label, "
+            .formatted(table.id(), slot.text(), Tombstones.FOR_SLOT, least),
         LABEL,
         "))");
-  }
-
-  /** With no key of its own, each label gets a tombstone that nobody waits for. */
-  private Sql everyKey() {
-    return Sql.concat("SELECT ", bury(Sql.of("" + Tombstones.EVERY_SLOT), "NULL"));
-  }
-
-  private Sql bury(Sql slot, String key) {
-    return Sql.concat(
-        "pmesh.bury(" + table.id() + ", ", slot, ", " + key + ", ", LABEL, ", ", LABEL, ")");
   }
 
   /** The values of some leading key columns, as {@code k}, in the order in which to lock them. */

@@ -1,5 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.guard.Footprint.Sources;
 import dev.pmesh.jdbc.internal.store.Table;
@@ -38,15 +40,37 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
   }
 
   /**
+   * Call before a write that reads other rows, and again once their labels are final.
+   *
+   * @param asker the zone's label before the statement
+   * @param done what an earlier call gave
+   */
+  @CanIgnoreReturnValue
+  Label expectFreeKeys(RowLabels rows, Parameters parameters, Label asker, Label done)
+      throws SQLException {
+    if (!plan.write().choosesKeys()) {
+      return done;
+    }
+    Policy policy = session.readers().gate().policy();
+    Label grounds = ofFreeKeys(policy, rows);
+    if (!done.covers(grounds) && !everyReadHas(policy, grounds)) {
+      freeKeys(parameters)
+          .expect(session.access(), plans.schema().stamp(), grounds, everyReadHas(policy, asker));
+    }
+    return grounds;
+  }
+
+  /**
    * Call after a write that may have left rows in its range alone. They take the label of what it
    * read in order to choose. With no range that is every row, so the table takes it.
    *
    * @param rows the labels of the statement's inputs
+   * @param held what a row that it writes holds at least
    */
-  void label(RowLabels rows, Parameters parameters) throws SQLException {
+  void label(RowLabels rows, Parameters parameters, Label held) throws SQLException {
     Policy policy = session.readers().gate().policy();
     if (plan.write().choosesKeys()) {
-      labelFreeKeys(policy, rows, parameters);
+      labelFreeKeys(policy, rows, parameters, held);
     }
     boolean moves = mayMove(parameters) && readsMoreThanALookup(policy);
     if (!chooses() && !moves) {
@@ -66,25 +90,52 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
         () -> {
           boolean raised =
               range != null
-                  && Rechecks.pass(runner, table, () -> raise(range, parameters, grounds));
+                  && Rechecks.pass(
+                      runner,
+                      table,
+                      () -> leaveToCaller(held, grounds, raise(range, parameters, grounds)));
           if (!raised) {
             transaction.raiseFloorAtCommit(table, grounds);
+            leaveToCaller(held, grounds, null);
           }
           return raised;
         });
   }
 
-  private void labelFreeKeys(Policy policy, RowLabels rows, Parameters parameters)
+  private void labelFreeKeys(Policy policy, RowLabels rows, Parameters parameters, Label held)
       throws SQLException {
-    Label grounds = ofOtherInputs(policy, rows);
-    if (plan.write().onConflict() != OnConflict.FAIL && !plan.write().conflictOnKey()) {
-      grounds = grounds.join(ofOwnRows(policy, rows));
-    }
+    Label grounds = ofFreeKeys(policy, rows);
     if (!everyReadHas(policy, grounds)) {
-      // With no table to read, only VALUES can have listed the keys.
-      boolean given = plan.analysis().scans().stream().allMatch(Scan::target);
-      new FreeKeys(runner, plan.table(), parameters)
-          .label(plan.write().candidates(), given, grounds);
+      leaveToCaller(held, grounds, freeKeys(parameters).label(grounds, listing("k")));
+    }
+  }
+
+  private Label ofFreeKeys(Policy policy, RowLabels rows) throws SQLException {
+    Label grounds = ofOtherInputs(policy, rows);
+    return plan.write().onConflict() != OnConflict.FAIL && !plan.write().conflictOnKey()
+        ? grounds.join(ofOwnRows(policy, rows))
+        : grounds;
+  }
+
+  private FreeKeys freeKeys(Parameters parameters) {
+    // With no table to read, only VALUES can have listed the keys.
+    boolean given = plan.analysis().scans().stream().allMatch(Scan::target);
+    return new FreeKeys(runner, plan.table(), parameters, plan.write().candidates(), given);
+  }
+
+  /** Only a rollback of the caller's needs the keys. */
+  private String listing(String alias) throws SQLException {
+    Transaction transaction = session.transaction();
+    return transaction.isCallers()
+        ? new WrittenKeys(plan.table()).listing(alias, transaction.mostKeyBytes())
+        : "''";
+  }
+
+  private void leaveToCaller(Label held, Label grounds, @Nullable String keys) throws SQLException {
+    if (session.transaction().isCallers()) {
+      Gate gate = session.readers().gate();
+      Label covered = plan.whole().held(gate.policy(), held);
+      session.transaction().decision().leftAlone(plan.whole(), covered, gate.zone(), grounds, keys);
     }
   }
 
@@ -92,21 +143,29 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
     return plan.whole().held(policy, Label.PUBLIC).covers(label);
   }
 
-  private void raise(KeyRange range, Parameters parameters, Label grounds) throws SQLException {
+  private @Nullable String raise(KeyRange range, Parameters parameters, Label grounds)
+      throws SQLException {
     Sql label = Sql.of("?::text", -1);
+    List<String> key = plan.table().relation().primaryKey().stream().map(Sql::quote).toList();
     String own = "r." + StoredLabel.COLUMN;
-    runner.run(
+    Sql update =
         Sql.concat(
-            "UPDATE " + plan.table().relation().sqlName() + " r SET " + StoredLabel.COLUMN,
+            "WITH w AS (UPDATE "
+                + plan.table().relation().sqlName()
+                + " r SET "
+                + StoredLabel.COLUMN,
             " = pmesh.joined(" + own + ", ",
             label,
             ") WHERE ",
             range.predicate("r"),
             " AND NOT pmesh.covers(" + own + ", ",
             label,
-            ")"),
-        parameters,
-        StoredLabel.text(grounds));
+            ") RETURNING "
+                + String.join(", ", key)
+                + ") SELECT "
+                + listing("w")
+                + ", count(*) FROM w");
+    return Runner.text(runner.run(update, parameters, StoredLabel.text(grounds)).getResultSet());
   }
 
   /** An insert, and an upsert of given rows with no condition, write whatever the table holds. */

@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.guard.Decision.Debt;
+import dev.pmesh.jdbc.internal.guard.Decision.Extent;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Table;
@@ -32,7 +33,7 @@ record Relabelling(Session session, List<Debt> debts) {
           + " FROM pmesh.tables, CAST(? AS text) given"
           + " WHERE id = ? AND NOT pmesh.covers(high_water, given)";
 
-  private static final String ON_ITS_OWN =
+  static final String ON_ITS_OWN =
       "SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; " + Transaction.LIMIT_IDLING;
 
   /** Others wait for the spare connection meanwhile. */
@@ -40,7 +41,7 @@ record Relabelling(Session session, List<Debt> debts) {
 
   private static final Logger log = LoggerFactory.getLogger(Relabelling.class);
 
-  private record Rise(Table table, Label label) {}
+  private record Rise(Table table, Label label, boolean whole) {}
 
   /** In the transaction, so that the labels and the rows take effect together. */
   void beforeCommit() throws SQLException {
@@ -78,14 +79,8 @@ record Relabelling(Session session, List<Debt> debts) {
   void pledge() {
     try {
       Access access = impatient(session.access());
-      for (Map.Entry<Rise, StringJoiner> keys : rises(allowed(access)).entrySet()) {
-        Rise rise = keys.getKey();
-        String label = StoredLabel.text(rise.label);
-        access.run(COVER, label, rise.table.id());
-        WrittenKeys written = new WrittenKeys(rise.table);
-        if (!written.byPlace()) {
-          access.run(written.pledge().text(), label, label, keys.getValue().toString());
-        }
+      for (Map.Entry<Rise, StringJoiner> keys : rises(mayBeAllowed(access)).entrySet()) {
+        pledge(access, keys.getKey(), keys.getValue().toString());
       }
     } catch (SQLException e) {
       log.debug("Could not pledge a transaction's labels: SQLSTATE {}", e.getSQLState());
@@ -96,6 +91,41 @@ record Relabelling(Session session, List<Debt> debts) {
         // This has opened the spare connection again.
         session.database().close();
       }
+    }
+  }
+
+  /** One that meets a lock does not stop the others. */
+  private static void pledge(Access access, Rise rise, String keys) throws SQLException {
+    String label = StoredLabel.text(rise.label);
+    WrittenKeys written = new WrittenKeys(rise.table);
+    try {
+      access.run(COVER, label, rise.table.id());
+      if (rise.whole) {
+        access.run(Transaction.RAISE_FLOOR, rise.table.id(), label);
+      } else if (!written.byPlace()) {
+        access.run(written.pledge().text(), label, label, keys);
+      }
+    } catch (SQLException e) {
+      throwUnlessLocked(e);
+    }
+  }
+
+  /** If a migration keeps the rows from being read, they are taken to suit the label. */
+  private List<Debt> mayBeAllowed(Access impatient) throws SQLException {
+    try {
+      return allowed(impatient);
+    } catch (SQLException e) {
+      throwUnlessLocked(e);
+      Policy policy = session.readers().gate().policy();
+      return debts.stream()
+          .filter(d -> d.keys() != null && d.table().mayHold(policy, d.label()))
+          .toList();
+    }
+  }
+
+  private static void throwUnlessLocked(SQLException e) throws SQLException {
+    if (!"55P03".equals(e.getSQLState())) {
+      throw e;
     }
   }
 
@@ -218,7 +248,9 @@ record Relabelling(Session session, List<Debt> debts) {
       Table table = debt.table().table();
       session.raiseHighWater(table, debt.label());
       rises
-          .computeIfAbsent(new Rise(table, debt.label()), rise -> new StringJoiner(",", "[", "]"))
+          .computeIfAbsent(
+              new Rise(table, debt.label(), debt.extent() == Extent.TABLE),
+              rise -> new StringJoiner(",", "[", "]"))
           .add(debt.keys());
     }
     return rises;
@@ -257,8 +289,9 @@ record Relabelling(Session session, List<Debt> debts) {
       Rise rise = keys.getKey();
       Sql raise = new WrittenKeys(rise.table).raise();
       String label = StoredLabel.text(rise.label);
-      if (!Rechecks.pass(
-          runner, rise.table, () -> runner.runOwn(raise, label, keys.getValue().toString()))) {
+      if (rise.whole
+          || !Rechecks.pass(
+              runner, rise.table, () -> runner.runOwn(raise, label, keys.getValue().toString()))) {
         left.add(rise);
       }
     }

@@ -179,6 +179,10 @@ final class Session {
                 yield Outcome.count(0);
               }
               case BEGIN, SAVEPOINT -> control((ReadPlan) plan);
+              case SETTING -> {
+                transaction.noteSetting(gate.zone().label());
+                yield control((ReadPlan) plan);
+              }
               default -> {
                 requireListedTypes(plans, parameters);
                 boolean keyed = plan.footprint().rangesHold(parameters, runner);
@@ -215,6 +219,7 @@ final class Session {
           }
           Zone zone = gate.zone();
           entries.forEach(entry -> entry.joinInto(zone, readers));
+          transaction.joinSettings();
           runner.unprepared = plan.analysis().readsClock();
           requirePrimary();
           database().requireCurrent(plans.schema());
@@ -290,6 +295,7 @@ final class Session {
 
   private Outcome touchData(Plans plans, Plan plan, Parameters parameters) throws SQLException {
     runner.unprepared = plan.analysis().readsClock();
+    transaction.joinSettings();
     if (needsNoZone(plan) && parameters.holdNoZonesData()) {
       awaitReplayIfIdle();
       ResultSet rows =

@@ -108,6 +108,17 @@ public record Tombstones(Table table) {
         : Sql.concat(table.slot().of(key.get(0)), ", ", hash(key));
   }
 
+  /** A query for the slots and labels of those that stand for many keys. It ends in a condition. */
+  String shared() {
+    String all = "SELECT slot, label FROM pmesh.tombstones WHERE tbl = " + table.id();
+    return all
+        + " AND slot = "
+        + EVERY_SLOT
+        + " UNION "
+        + all
+        + (slotIsWholeKey() ? " AND false" : " AND " + FOR_SLOT);
+  }
+
   /** The tombstones in a range, or all, as {@code g}: a query from its FROM on. */
   Sql in(@Nullable KeyRange range) {
     Sql all = Sql.of(" FROM pmesh.tombstones g WHERE tbl = " + table.id());

@@ -52,6 +52,7 @@ final class Transaction {
   private final Map<Target, Input> tables = new HashMap<>();
   private final Map<Table, Label> floors = new HashMap<>();
   private @Nullable List<String> opening = new ArrayList<>();
+  private Label settings = Label.PUBLIC;
   private boolean guards;
   private boolean brief;
   private @Nullable Duration longestRest;
@@ -109,6 +110,7 @@ final class Transaction {
       labels.clear();
       tables.clear();
       floors.clear();
+      settings = Label.PUBLIC;
       decision.forget();
       holdings.forget();
       opening = new ArrayList<>();
@@ -147,6 +149,18 @@ final class Transaction {
   void noteControl(String statement) {
     if (opening != null && session.isOnStandby()) {
       opening.add(statement);
+    }
+  }
+
+  /** Call before the caller changes a setting for the rest of the transaction. */
+  void noteSetting(Label setter) {
+    settings = settings.join(setter);
+  }
+
+  /** Call before a statement, which another zone may run, and which can tell what was set. */
+  void joinSettings() {
+    if (!settings.equals(Label.PUBLIC)) {
+      session.readers().gate().zone().join(settings, "a transaction's setting");
     }
   }
 
@@ -351,8 +365,10 @@ final class Transaction {
       if (hasFailed()) {
         throw new SQLException("the transaction had failed, and was rolled back", "25P02");
       }
-      if (!debts.isEmpty()) {
-        new Relabelling(session, debts).beforeCommit();
+      conflicts.requireFreeKeysUnchanged();
+      List<Debt> due = debts.stream().filter(Debt::isDueAtCommit).toList();
+      if (!due.isEmpty()) {
+        new Relabelling(session, due).beforeCommit();
       }
       if (tables.values().stream().anyMatch(written -> written.table().defers())) {
         // These may wait for a lock, and nothing that waits may come after the last check.

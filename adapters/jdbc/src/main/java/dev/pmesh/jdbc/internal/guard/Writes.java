@@ -25,13 +25,21 @@ import org.jspecify.annotations.Nullable;
 record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   Outcome run(Parameters parameters) throws SQLException {
     Transaction transaction = session.transaction();
-    Label label = plan.isRowLocal() ? prepareRowLocal() : prepareCopy(parameters);
+    Label asker = gate().zone().label();
+    RowLabels before = plan.isRowLocal() ? null : probe(parameters);
+    Label label = before == null ? prepareRowLocal() : prepareCopy(before);
     leftovers().expect(label);
+    Label ahead =
+        before == null
+            ? Label.PUBLIC
+            : leftovers().expectFreeKeys(before, parameters, asker, Label.PUBLIC);
     return transaction.atomically(
         () -> {
           transaction.wrote(plan.whole(), label);
           Outcome outcome =
-              plan.isSelfLabelled() ? selfLabelled(parameters, label) : probed(parameters, label);
+              plan.isSelfLabelled()
+                  ? selfLabelled(parameters, label)
+                  : probed(parameters, label, ahead);
           if (outcome.count() == 0) {
             transaction.confirmAtCommit();
           }
@@ -76,10 +84,14 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     return label;
   }
 
+  private RowLabels probe(Parameters parameters) throws SQLException {
+    RowLabels own = session.transaction().ownWrites(plan.footprint());
+    return own.addList(runner.probe(plan.footprint(), parameters));
+  }
+
   /** New rows take the label of those that they are derived from, as these are now. */
-  private Label prepareCopy(Parameters parameters) throws SQLException {
-    RowLabels before = session.transaction().ownWrites(plan.footprint());
-    Clearance inputs = clearance(before.addList(runner.probe(plan.footprint(), parameters)));
+  private Label prepareCopy(RowLabels before) throws SQLException {
+    Clearance inputs = clearance(before);
     Label label = prepare(inputs.check(gate().zone()));
     inputs.countInto(plan.whole().store());
     return label;
@@ -117,10 +129,11 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
       }
       outcome = Outcome.of(plan, rows, clearance(labels).deliver(), count);
       requireSuitable(written);
-      if (count == 0) {
-        leftovers().label(labels, parameters);
-      } else if (count == 1) {
+      if (count <= 1) {
         held = label.join(labels.get(plan.target()).label());
+      }
+      if (count == 0) {
+        leftovers().label(labels, parameters, held);
       }
     }
     if (tracked) {
@@ -177,7 +190,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     return keys.toString();
   }
 
-  private Outcome probed(Parameters parameters, Label label) throws SQLException {
+  private Outcome probed(Parameters parameters, Label label, Label ahead) throws SQLException {
     String text = StoredLabel.text(label);
     boolean tracked = session.transaction().isCallers();
     boolean listed = tracked || plan.hasRisingInputs();
@@ -208,7 +221,8 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
         requireSuitable(held.join(StoredLabel.parse(row).label()));
       }
     }
-    leftovers().label(labels, parameters);
+    leftovers().expectFreeKeys(labels, parameters, held, ahead);
+    leftovers().label(labels, parameters, held);
     if (tracked) {
       leaveToCaller(held, keys);
     }

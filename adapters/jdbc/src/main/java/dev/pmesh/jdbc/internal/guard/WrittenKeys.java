@@ -3,6 +3,7 @@ package dev.pmesh.jdbc.internal.guard;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.sql.Column;
+import dev.pmesh.sql.KeyType;
 import dev.pmesh.sql.Sql;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,25 @@ record WrittenKeys(Table table) {
                 .formatted(of(alias), former())
             : of(alias);
     return keys + (batched ? "::varchar(" + (BATCH_LENGTH + 1) + ")" : "") + " AS " + COLUMN;
+  }
+
+  /**
+   * An aggregate of the names of the rows under an alias, with commas between.
+   *
+   * @param bytes beyond which it is null, or 0 for no limit
+   */
+  String listing(String alias, long bytes) {
+    String all = "coalesce(string_agg(" + of(alias) + ", ','), '')";
+    return bytes == 0
+        ? all
+        : "CASE WHEN octet_length(%1$s) <= %2$d THEN %1$s END".formatted(all, bytes);
+  }
+
+  /** Like {@link Tombstones#shared}, for the keys that the guard's first parameter lists. */
+  Sql sharedTombstones() {
+    Sql slot = table.slot().of(Sql.of("k." + Sql.quote(columns().get(0).name())));
+    return Sql.concat(
+        new Tombstones(table).shared(), " AND slot IN (SELECT ", slot, " FROM ", listed(-1), ")");
   }
 
   /**
@@ -108,8 +128,12 @@ record WrittenKeys(Table table) {
   private Sql listed(int parameter) {
     List<String> values = new ArrayList<>();
     for (Column column : columns()) {
-      values.add(
-          "(e ->> " + values.size() + ")::" + column.type() + " AS " + Sql.quote(column.name()));
+      // A key that was left free may be too large for its column.
+      String type =
+          byPlace() || KeyType.of(column) == null
+              ? column.type()
+              : new Tombstones(table).hashedType(values.size());
+      values.add("(e ->> " + values.size() + ")::" + type + " AS " + Sql.quote(column.name()));
     }
     return Sql.of(
         "(SELECT DISTINCT " + String.join(", ", values) + " FROM json_array_elements(?::json) e) k",

@@ -16,7 +16,9 @@ import java.util.function.Consumer;
  * that span, and statements that carry it fail outside it.
  */
 public final class Schema {
-  private static final String RELATION = Queries.resource(Schema.class, "relation.sql");
+  private static final String RELATION =
+      Queries.resource(Schema.class, "key-defaults.sql")
+          .replace("{relation.sql}", Queries.resource(Schema.class, "relation.sql"));
 
   /**
    * By the version of its rule, as a transaction's snapshot may show one that is replaced. It may

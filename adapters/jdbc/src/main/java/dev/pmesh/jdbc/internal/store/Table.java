@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,8 @@ public final class Table {
                 columns,
                 primaryKey,
                 uniqueColumns,
+                pairs(row.getArray("key_defaults")).stream()
+                    .collect(Collectors.toMap(pair -> pair.get(0), pair -> pair.get(1))),
                 null,
                 row.getString("unreadable"),
                 row.getString("unwritable"));
