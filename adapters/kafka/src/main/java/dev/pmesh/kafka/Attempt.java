@@ -62,6 +62,7 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   private final Errands errands;
   private final Thread caller = Thread.currentThread();
   private @Nullable RefusedException refusal;
+  private Outbox.@Nullable Items items;
   private boolean aborted;
   private int pending;
 
@@ -190,6 +191,21 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   @Override
   public synchronized void sentOn(Errand errand) {
     errands.add(errand);
+  }
+
+  @Override
+  public synchronized Runnable queued() {
+    if (items == null) {
+      items = new Outbox.Items();
+    }
+    return items.add();
+  }
+
+  /** The sealed items queued so far. A task that is left running cannot add to them for ever. */
+  synchronized Outbox.@Nullable Items takeItems() {
+    Outbox.Items taken = items;
+    items = null;
+    return taken;
   }
 
   /**

@@ -221,6 +221,7 @@ final class Delivery<K, V> implements AutoCloseable {
     }
     List<Attempt.Draft> drafts = attempt.returned();
     if (drafts.isEmpty() && attempt.isConfirmed()) {
+      lanes.unconfirmed.addConfirmed(attempt, batch);
       return true;
     }
     if (drafts.isEmpty() && attempt.failure() == null && mayGoOnBefore(attempt)) {
@@ -232,8 +233,11 @@ final class Delivery<K, V> implements AutoCloseable {
       return false;
     }
     attempt.confirm();
-    return drafts.isEmpty()
-        || Transaction.run(lanes, lanes.stateWriter(), attempt, batch, () -> true);
+    if (drafts.isEmpty()) {
+      lanes.unconfirmed.addConfirmed(attempt, batch);
+      return true;
+    }
+    return Transaction.run(lanes, lanes.stateWriter(), attempt, batch, () -> true);
   }
 
   /** If an earlier input has to come again, so does this one, and it must not count twice. */

@@ -85,8 +85,12 @@ final class Lanes implements AutoCloseable {
     }
   }
 
-  /** Waits for a commit that is under way, which could else move a transaction's offsets back. */
+  /**
+   * Waits for a commit that is under way, which could else move a transaction's offsets back. So
+   * could a later one that stayed behind queued items.
+   */
   void awaitCommit() {
+    unconfirmed.outbox.drop(held.keySet());
     try {
       if (committing) {
         commitNow();
@@ -136,6 +140,7 @@ final class Lanes implements AutoCloseable {
   void release(Collection<TopicPartition> partitions) {
     partitions.forEach(held::remove);
     unconfirmed.drop(partitions);
+    unconfirmed.outbox.drop(partitions);
   }
 
   /** Stops fetching a partition. It will start again with this record. */
@@ -205,6 +210,9 @@ final class Lanes implements AutoCloseable {
       return;
     }
     Map<TopicPartition, OffsetAndMetadata> offsets = progress();
+    long now = System.nanoTime();
+    offsets.replaceAll(
+        (at, next) -> of(at).at(Math.min(next.offset(), unconfirmed.outbox.oldest(at, now))));
     offsets.entrySet().removeIf(next -> next.getValue().offset() == of(next.getKey()).sent);
     if (offsets.isEmpty()) {
       return;
@@ -226,8 +234,10 @@ final class Lanes implements AutoCloseable {
     }
   }
 
+  /** Goes past queued items, or a member that never stays for long might never commit. */
   void commitNow() {
     Map<TopicPartition, OffsetAndMetadata> offsets = progress();
+    unconfirmed.outbox.drop(held.keySet());
     consumer.commitSync(offsets, COMMIT_LIMIT);
     offsets.forEach((partition, next) -> of(partition).sent = next.offset());
   }

@@ -31,6 +31,7 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
   private final Zone zone;
   private final @Nullable Callback callback;
   private @Nullable Attempt attempt;
+  private Outbox.@Nullable Job job;
   private boolean inTransaction;
   private volatile @Nullable Future<RecordMetadata> sent;
   private volatile @Nullable Exception unheard;
@@ -72,6 +73,10 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
     if (attempt != null) {
       attempt.sending(hasCallback());
     }
+    job = Outbox.Job.current();
+    if (job != null) {
+      job.unanswered.incrementAndGet();
+    }
     try {
       sent = wire.send(record, this);
     } catch (RuntimeException | Error thrownAtTheSender) {
@@ -112,6 +117,10 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
     synchronized (this) {
       waiting = attempt;
       attempt = null;
+      if (job != null) {
+        job.unanswered.decrementAndGet();
+        job = null;
+      }
     }
     if (waiting != null) {
       waiting.answered(this);

@@ -22,6 +22,7 @@ final class Unconfirmed {
   /** The first and the last offset of a call's input in each partition. */
   record Call(Attempt attempt, Map<TopicPartition, Long> first, Map<TopicPartition, Long> last) {}
 
+  final Outbox outbox = new Outbox();
   private final Deque<Call> calls = new ArrayDeque<>();
 
   void add(Attempt attempt, List<Fetched> input) {
@@ -31,6 +32,14 @@ final class Unconfirmed {
       call.last.put(record.lane.partition, record.raw.offset());
     }
     calls.add(call);
+  }
+
+  /** For a call that was confirmed before the consumer went on. */
+  void addConfirmed(Attempt attempt, List<Fetched> input) {
+    Outbox.Items items = attempt.takeItems();
+    if (items != null) {
+      input.forEach(record -> outbox.add(record.lane.partition, record.raw.offset(), items));
+    }
   }
 
   /**
@@ -73,7 +82,11 @@ final class Unconfirmed {
 
   private void forgetConfirmed() {
     while (!calls.isEmpty() && calls.element().attempt.isConfirmed()) {
-      calls.remove();
+      Call call = calls.remove();
+      Outbox.Items items = call.attempt.takeItems();
+      if (items != null) {
+        call.first.forEach((at, offset) -> outbox.add(at, offset, items));
+      }
     }
   }
 

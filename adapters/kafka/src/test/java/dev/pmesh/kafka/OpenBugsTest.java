@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.admin.Calls;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,36 @@ class OpenBugsTest extends KafkaScenario {
             .start(record -> heard.add("delivered")));
     until(() -> heard.size() == 2);
     ExpectedFailure.of("K29", () -> assertThat(heard).containsExactly("delivered", "stopped"));
+  }
+
+  /** Why no reader can mend K29 while it opens the stored records that have headers. */
+  @Test
+  void aSendersOwnHeaderLeavesNoTraceInTheSeal() {
+    emit("weather");
+    var traced = new ProducerRecord<>(events, "key", "weather");
+    traced.headers().add("trace", "7".getBytes(UTF_8));
+    emit(traced);
+    List<byte[]> seals =
+        broker.readRaw(events).stream()
+            .map(record -> record.headers().lastHeader(LabelHeader.NAME).value())
+            .toList();
+    assertThat(seals).hasSize(2);
+    ExpectedFailure.of("K29", () -> assertThat(seals.get(0)).isNotEqualTo(seals.get(1)));
+  }
+
+  @Test
+  void aClientThatPosesAsTheAdapterReadsWhatItsServiceMayNot() {
+    emit("faith", RELIGION);
+    List<String> read = new CopyOnWriteArrayList<>();
+    try (var stock = kafka("ads").clients().reader()) {
+      var partition = new TopicPartition(events, 0);
+      stock.assign(List.of(partition));
+      stock.seek(partition, 0);
+      while (stock.position(partition) == 0) {
+        stock.poll(Duration.ofMillis(200)).forEach(one -> read.add(new String(one.value(), UTF_8)));
+      }
+    }
+    ExpectedFailure.of("K49", () -> assertThat(read).isEmpty());
   }
 
   @Test

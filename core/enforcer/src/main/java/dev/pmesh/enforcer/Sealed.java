@@ -1,5 +1,6 @@
 package dev.pmesh.enforcer;
 
+import dev.pmesh.enforcer.internal.carry.Parcels;
 import dev.pmesh.policy.Label;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,7 @@ public final class Sealed<T extends @Nullable Object> {
       maker.openIn(zone);
     }
     zone.join(label(), "a sealed value");
+    Parcels.opened(this);
     return value;
   }
 

@@ -6,6 +6,7 @@ import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Launch;
 import dev.pmesh.local.Ports;
+import dev.pmesh.local.kafka.KafkaCluster;
 import dev.pmesh.local.keeper.Shard;
 import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.protocol.tls.Credentials;
@@ -13,13 +14,16 @@ import dev.pmesh.protocol.tls.Role;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One machine's share of a cluster, running as child processes of this JVM. */
 public final class Cluster implements AutoCloseable {
@@ -85,17 +89,40 @@ public final class Cluster implements AutoCloseable {
    * broker here is whole.
    */
   public void awaitReady() {
+    awaitReady(reason -> {});
+  }
+
+  /** As {@link #awaitReady()}, and tells of each broker that waits for an operator, and why. */
+  public void awaitReady(Consumer<String> held) {
     for (Place place : places(Kind.DATABASE)) {
       topology.copies(place.group()).ifPresent(shard -> awaitServing(place, shard));
     }
     folder.noteDatabasesMade();
-    children.forEach((place, child) -> child.await("listening", START_LIMIT, () -> up(place)));
+    Set<String> told = new HashSet<>();
+    children.forEach(
+        (place, child) ->
+            child.await(
+                "listening",
+                START_LIMIT,
+                () -> {
+                  whyBrokersAreHeld().filter(told::add).forEach(held);
+                  return up(place);
+                }));
     Credentials operator = folder.credentials(Role.OPERATOR);
     for (int queue : places(Kind.BROKER).stream().map(Place::group).distinct().toList()) {
       try (Brokers brokers = Brokers.connect(operator, topology.queue(queue).bootstrap())) {
         brokers.awaitReady(topology.group(Kind.BROKER, queue).size(), START_LIMIT);
       }
     }
+  }
+
+  private Stream<String> whyBrokersAreHeld() {
+    return children.entrySet().stream()
+        .filter(node -> node.getKey().kind() == Kind.BROKER)
+        .flatMap(
+            node ->
+                node.getValue().says(KafkaCluster.HELD).stream()
+                    .map(why -> node.getKey().name() + ": " + why));
   }
 
   public Topology topology() {

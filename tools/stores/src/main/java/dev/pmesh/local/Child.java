@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -19,8 +20,12 @@ public final class Child implements AutoCloseable {
   private final Launch launch;
   private volatile Process process;
 
+  /** Where the present process began to write its log. */
+  private volatile long logStart;
+
   private Child(Launch launch) {
     this.launch = launch;
+    this.logStart = launch.log().toFile().length();
     this.process = spawn(launch);
   }
 
@@ -31,6 +36,7 @@ public final class Child implements AutoCloseable {
   /** Starts the node again, unless it is running. */
   public synchronized void start() {
     if (!alive()) {
+      logStart = launch.log().toFile().length();
       process = spawn(launch);
     }
   }
@@ -101,8 +107,20 @@ public final class Child implements AutoCloseable {
 
   /** The end of the node's log. */
   public String logTail() {
+    return logTailFrom(0);
+  }
+
+  /** The rest of a whole line from these words on, if the present process has just logged one. */
+  public Optional<String> says(String words) {
+    String tail = logTailFrom(logStart);
+    int start = tail.indexOf(words);
+    int end = start < 0 ? -1 : tail.indexOf('\n', start);
+    return end < 0 ? Optional.empty() : Optional.of(tail.substring(start, end));
+  }
+
+  private String logTailFrom(long earliest) {
     try (var in = Files.newInputStream(launch.log())) {
-      in.skipNBytes(Math.max(0, Files.size(launch.log()) - LOG_TAIL_BYTES));
+      in.skipNBytes(Math.max(earliest, Files.size(launch.log()) - LOG_TAIL_BYTES));
       return new String(in.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       return "(cannot read " + launch.log() + ": " + e + ")";

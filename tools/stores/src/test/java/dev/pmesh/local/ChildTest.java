@@ -39,6 +39,16 @@ class ChildTest {
     }
   }
 
+  @Test
+  void whatAnEarlierProcessLoggedIsNotSaidByThisOne() throws Exception {
+    Files.writeString(dir.resolve("node.log"), "ERROR held by an old cause\n");
+    try (Child child = shell("echo ERROR held by a new cause; printf 'half a line'")) {
+      assertThat(child.exitCode()).isZero();
+      assertThat(child.says("held")).contains("held by a new cause");
+      assertThat(child.says("half")).isEmpty();
+    }
+  }
+
   private Child shell(String script) {
     return Child.start(new Launch("node", List.of("sh", "-c", script), dir));
   }

@@ -82,7 +82,7 @@ public final class UpCommand implements Subcommand {
       nodes.recordProcesses();
       output.note("Starting " + nodes.places().size() + " nodes in " + folder.dir());
       nodes.start();
-      nodes.awaitReady();
+      nodes.awaitReady(output::note);
       if (!fresh && topology.shape().hosts().size() == 1) {
         migrate(folder);
       }

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 
 /** A Kafka cluster whose nodes are each a broker and a KRaft controller. Node ids are indexes. */
 public record KafkaCluster(String name, List<BrokerAddress> brokers) {
+  /** Begins the line in which a node logs why it waits for an operator. */
+  public static final String HELD = "Not starting, because nodes";
 
   public KafkaCluster {
     brokers = List.copyOf(brokers);

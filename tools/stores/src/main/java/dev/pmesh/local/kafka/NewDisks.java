@@ -1,5 +1,6 @@
 package dev.pmesh.local.kafka;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -41,11 +42,13 @@ import org.slf4j.LoggerFactory;
  * deleting the marks.
  *
  * <p>A mark is empty, or says "copy". Once the broker starts, it holds the metadata's offset then.
+ * If all folders are copies, it is renamed, and then says only that this one is a copy too.
  */
 final class NewDisks {
   private static final Logger LOG = LoggerFactory.getLogger(NewDisks.class);
   private static final String MARK = "new-disk";
   private static final String COPY = "copy";
+  private static final String ALL_COPIED = "copied-cluster";
   private static final int FIRST_LOG_ROUND = 10;
   private static final int LOG_EVERY_ROUNDS = 100;
 
@@ -60,7 +63,6 @@ final class NewDisks {
   private final Set<Partition> caughtUp = new HashSet<>();
 
   private boolean recalled;
-  private boolean allAreCopies;
   private int heldRounds;
 
   interface Marks {
@@ -81,6 +83,7 @@ final class NewDisks {
       Path mark = Files.createDirectories(logs).resolve(MARK);
       Files.writeString(mark, empty ? "" : COPY, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
       Utils.flushDir(logs);
+      delete(ALL_COPIED);
     }
     Birthmark.put(logs);
     Utils.flushDir(logs);
@@ -88,7 +91,7 @@ final class NewDisks {
 
   /** Whether the folder is a copy that has yet to serve. */
   static boolean isCopy(Path logs) throws IOException {
-    return readMark(logs).equals(COPY);
+    return readMark(logs).equals(COPY) || Files.exists(logs.resolve(ALL_COPIED));
   }
 
   private static String readMark(Path logs) throws IOException {
@@ -118,15 +121,27 @@ final class NewDisks {
     List<Integer> copied = ends.keySet().stream().filter(id -> copies.of(id).orElse(true)).toList();
     List<Integer> lost =
         ends.keySet().stream()
-            .filter(
-                id ->
-                    copied.contains(id)
-                        || (LogEnd.EMPTY.equals(ends.get(id)) && marks.of(id).orElse(true)))
+            .filter(id -> copied.contains(id) || LogEnd.EMPTY.equals(ends.get(id)))
+            .filter(id -> marks.of(id).orElse(true))
             .toList();
     // The operator has moved or restored the whole cluster.
-    allAreCopies =
-        copied.size() == size && copied.stream().allMatch(id -> copies.of(id).orElse(false));
-    return allAreCopies || 2 * lost.size() <= size || hold(lost);
+    if (copied.size() == size && copied.stream().allMatch(id -> copies.of(id).orElse(false))) {
+      noteThatAllAreCopies();
+      return true;
+    }
+    return 2 * lost.size() <= size || hold(lost);
+  }
+
+  /** On the disk, since after a kill some of the others may no longer look like copies. */
+  private void noteThatAllAreCopies() {
+    try {
+      Files.move(logs.resolve(MARK), logs.resolve(ALL_COPIED), ATOMIC_MOVE);
+      Utils.flushDir(logs);
+    } catch (NoSuchFileException noted) {
+      // In an earlier round or start.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**
@@ -142,8 +157,11 @@ final class NewDisks {
       note(peer, mark);
     }
     BrokerRegistration last = metadata.cluster().broker(self);
+    if (!metadata.isEmpty()) {
+      delete(ALL_COPIED);
+    }
     // A node that has never served has lost nothing.
-    if (!metadata.isEmpty() && (last == null || allAreCopies || hadCaughtUp(metadata))) {
+    if (!metadata.isEmpty() && (last == null || hadCaughtUp(metadata))) {
       unmark();
     }
     note(self, isMarked(logs));
@@ -188,6 +206,7 @@ final class NewDisks {
 
   /** Call before the broker registers. From here on, it is this disk that the metadata tells of. */
   void beginCatchUp(MetadataImage metadata) throws IOException {
+    delete(ALL_COPIED);
     if (isMarked(logs) && Longs.tryParse(readMark(logs)) == null) {
       Files.writeString(
           logs.resolve(MARK), "" + metadata.offset(), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
@@ -199,9 +218,12 @@ final class NewDisks {
     // Not at once, since in a new cluster the first leader's log is for a moment the only one.
     if (heldRounds++ % LOG_EVERY_ROUNDS == FIRST_LOG_ROUND) {
       LOG.error(
-          "Not starting, because nodes {} have lost their disks, which may have held the only"
-              + " copies of acknowledged records: their folders are empty, or were copied. Stop those nodes and give one of them its disk"
-              + " back. To go on without those records, delete logs/{} in their folders",
+          KafkaCluster.HELD
+              + " {} have lost their disks, which may have held the only"
+              + " copies of acknowledged records: their folders are empty, or were copied."
+              + " Stop those nodes and give one of them its disk"
+              + " back. To go on without those records, delete logs/{} in their folders."
+              + " If you copied all folders, just start the other nodes",
           lost,
           MARK);
     }
@@ -253,8 +275,12 @@ final class NewDisks {
   }
 
   private void unmark() {
+    delete(MARK);
+  }
+
+  private void delete(String file) {
     try {
-      if (Files.deleteIfExists(logs.resolve(MARK))) {
+      if (Files.deleteIfExists(logs.resolve(file))) {
         Utils.flushDir(logs);
       }
     } catch (IOException e) {

@@ -2,7 +2,6 @@ package dev.pmesh.local.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.kafka.StatusPort.Status;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,14 +35,8 @@ class NewDisksTest {
   }
 
   @Test
-  void aCopiedClusterThatIsKilledInItsFirstStartIsHeld(@TempDir Path root) throws IOException {
-    List<Path> folders = new ArrayList<>();
-    for (int node = 0; node < 3; node++) {
-      Path copy = Files.createDirectory(root.resolve("node" + node));
-      Files.createFile(copy.resolve("meta.properties"));
-      Files.createFile(copy.resolve("inode-0")); // Named after the original's inode.
-      folders.add(copy);
-    }
+  void aCopiedClusterThatIsKilledInItsFirstStartStartsAgain(@TempDir Path root) throws IOException {
+    List<Path> folders = threeCopies(root);
     List<NewDisks> first = start(folders);
     for (NewDisks node : first) {
       assertThat(mayVote(node, folders)).isTrue();
@@ -51,8 +44,38 @@ class NewDisksTest {
     first.get(0).mayServe(withAPartitionThatAwaitsNode4(), List.of(1, 2), id -> Optional.of(true));
     assertThat(NewDisks.isMarked(folders.get(0))).isFalse();
 
-    boolean votes = mayVote(start(folders).get(1), folders);
-    ExpectedFailure.of("kafka-copied-cluster-killed-is-held", () -> assertThat(votes).isTrue());
+    NewDisks second = start(folders).get(1);
+    assertThat(mayVote(second, folders)).isTrue();
+    NewDisks.Marks marks = id -> Optional.of(NewDisks.isMarked(folders.get(id)));
+    assertThat(second.mayServe(withAPartitionThatAwaitsNode4(), List.of(0, 2), marks)).isTrue();
+  }
+
+  @Test
+  void copiesOfFoldersThatWereAllCopiesAreLostDisksBesideOneThatHasServed(@TempDir Path root)
+      throws IOException {
+    List<Path> folders = threeCopies(root);
+    List<NewDisks> first = start(folders);
+    for (NewDisks node : first) {
+      assertThat(mayVote(node, folders)).isTrue();
+    }
+    first.get(0).beginCatchUp(withAPartitionThatAwaitsNode4());
+    for (Path copiedAgain : folders.subList(1, 3)) {
+      Files.createFile(copiedAgain.resolve("inode-0"));
+    }
+    for (NewDisks node : start(folders)) {
+      assertThat(mayVote(node, folders)).isFalse();
+    }
+  }
+
+  private static List<Path> threeCopies(Path root) throws IOException {
+    List<Path> folders = new ArrayList<>();
+    for (int node = 0; node < 3; node++) {
+      Path copy = Files.createDirectory(root.resolve("node" + node));
+      Files.createFile(copy.resolve("meta.properties"));
+      Files.createFile(copy.resolve("inode-0")); // Named after the original's inode.
+      folders.add(copy);
+    }
+    return folders;
   }
 
   private static List<NewDisks> start(List<Path> folders) throws IOException {

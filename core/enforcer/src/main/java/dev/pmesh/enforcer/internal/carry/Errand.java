@@ -23,6 +23,11 @@ public final class Errand {
 
     /** That task could not do its work for now, and may tell nobody. */
     default void refused(RefusedException refusal) {}
+
+    /** Its work puts a sealed item in a queue. Gives what to run in the zone that opens that. */
+    default Runnable queued() {
+      return () -> {};
+    }
   }
 
   private volatile @Nullable Future<?> result;

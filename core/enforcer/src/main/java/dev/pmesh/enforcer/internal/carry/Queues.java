@@ -17,6 +17,7 @@ import static net.bytebuddy.matcher.ElementMatchers.takesNoArguments;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.enforcer.internal.weave.Kind;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
@@ -216,6 +217,8 @@ public final class Queues implements Weaving {
     static void enter(@Advice.This Object queue, @Advice.Argument(0) @Nullable Object item) {
       if (Profile.isBare(item)) {
         give(queue);
+      } else if (item instanceof Sealed<?> sealed) {
+        Parcels.queued(sealed);
       }
     }
   }
@@ -242,6 +245,11 @@ public final class Queues implements Weaving {
       List<?> read = new ArrayList<>(items);
       if (read.stream().anyMatch(Profile::isBare)) {
         give(queue);
+      }
+      for (Object item : read) {
+        if (item instanceof Sealed<?> sealed) {
+          Parcels.queued(sealed);
+        }
       }
       return read;
     }
