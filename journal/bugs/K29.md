@@ -6,11 +6,12 @@
 
 **Cause.** The seal covers the topic, the key and the value.
 
-**Fix.** None, and no code was tried. Two designs were worked through, and each stops partitions of sound records during an upgrade:
+**Fix.** None is possible without a new format. In formats 1 and 2, `pm` does not depend on the other headers. So a record whose sender gave it a header, and one to which that header was added later,
+are the same bytes. A reader that opens the first, as it must, opens the second. Only something that writers add can tell them apart. Two such designs were worked through, not built, and each stops partitions of sound records during an upgrade:
 
 - A new format of `pm`. Released consumers check every byte of it, so they would read each new record as damaged. It needs one release that only reads it.
 - A second header with a checksum of the others. Released consumers hand it to the application and copy it into retries, whose other headers change. New consumers would read those as damaged.
 
 Either would also stop at a tracing header that an agent adds inside Kafka's client, after the seal.
 
-**Test.** `OpenBugsTest.aHeaderThatIsAddedToASealedRecordGoesUnnoticed` is expected to fail.
+**Test.** `OpenBugsTest.aHeaderThatIsAddedToASealedRecordGoesUnnoticed` is expected to fail. So is `aSendersOwnHeaderLeavesNoTraceInTheSeal`, which shows the equal bytes.

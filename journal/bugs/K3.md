@@ -33,7 +33,7 @@ A third tester found kafka-backlog-outruns-wait: time in a pool's queue counted,
 tasks end, and a consumer that is 10,000 calls ahead polls while it waits. A thread that inherits the zone is now waited for too, which covers the virtual threads of
 kafka-virtual-or-grpc-not-awaited. An ordinary thread has its zone only while the call lasts, so the call lasts until it ends.
 
-Still open: queue items, periodic tasks and tasks of over 30 s are not waited for. Nothing tells a late one from an endless one.
+Still open: bare queue items, periodic tasks and tasks of over 30 s are not waited for. Nothing tells a late one from an endless one.
 Tasks in no zone and gRPC's callbacks have files of their own: kafka-zoneless-task-loses-output and kafka-virtual-or-grpc-not-awaited.
 
 **Cost.** With transactions or state, tasks of different calls no longer overlap, and a delayed task holds up the consumer for its delay. A thread holds up the consumer while it runs, an endless one for 30 s. Each task costs a stack trace.
@@ -48,5 +48,15 @@ A rebalance waits up to 10 s for a dropped task, and then repeats those inputs.
   and its partition then stops for good. A handler that starts a timer or a worker on first use is ordinary. So there has to be a limit, and any limit has this gap.
 - **Bare items in a queue.** The same holds, and more often. An outbox, a pool of buffers and a list of recent events all get the same `add`, and nothing tells when whoever takes an item is done with it.
 
-Sealed items are not given up, and no code was tried. Their worker opens them in a zone, whose end could end the wait. That zone may hold items of many calls and has one owner, so its sends would need a record of their own.
-With transactions or state, each call would wait for a worker that sends in batches. A task from `Zone.current().wrap` is waited for, also in a queue.
+## Sealed items
+
+**Fix.** The agent tells a call of each `Sealed` that it queues, and `open()` tells of the zone that takes it. `Outbox` keeps the regular commits behind that input until the zone has ended and its sends are answered.
+
+Treating an item as a task was turned down without being built. A call waits for tasks when it has transactions or state, after a failure, and when it is 10,000 ahead. A list of recent events, or a worker that waits for a full batch, would then stall
+its consumer. So no thread waits for an item, and only the committed offset stays behind.
+
+**Still open.** A transaction commits past the items, as it has to carry its offset. So do closing and a rebalance, or a short-lived member with a queue that nobody empties would never commit. A worker's failed send does not bring the input back.
+
+**Cost.** With a queue of sealed items that nobody opens, commits lag by 30 s, and a crash repeats that much more.
+
+**Test.** `QueuedItemsTest`. The kill and the three ways of queueing failed without the fix. `aQueueThatNobodyEmptiesHoldsUpNeitherTheHandlerNorTheLastCommit` passes either way, and guards against a stall.

@@ -16,10 +16,11 @@ shares its process and key with the application, so brokers cannot tell it from 
 **Cost.** One more edit of Kafka's classes.
 
 **Test.** `AccessTest.anAdapterCannotChangeATopicsSettingsAndAnOperatorCan`, whose first case was the expected failure. Kafka's older `AlterConfigs` request is refused too, with no test.
-`OpenBugsTest.anAdapterMayKeepAnyTopicFromExpiring` is expected to fail.
+`OpenBugsTest.anAdapterMayKeepAnyTopicFromExpiring` and `aClientThatPosesAsTheAdapterReadsWhatItsServiceMayNot` are expected to fail.
 
 ## Given up
 
 - **Posing as the adapter.** All that the adapter knows and sends is in the application's process, so the application can send the same bytes. No check by a broker can tell them apart. Only an enforcer in another process could.
 - **Unlimited retention, on the brokers that `pmesh` starts.** Only code that poses as the adapter can ask for it on a topic that it does not open as a state. That code may also read the topic and write its records again before they expire,
-  so refusing would keep nothing from it.
+  so refusing would keep nothing from it. Nor can a broker tell the request from that of a first `state` on a new changelog: principal and bytes are the same.
+  That takes a list of changelogs in the policy, without which each program that follows the manual would stop.

@@ -23,4 +23,4 @@ If all folders are copies, the operator has moved or restored the cluster, and i
 
 - **The records are gone if both disks are.** Only a third copy could keep them. With three nodes, that stops all writes whenever one is down, which breaks the promise that one may fail.
 - **A disk that is rolled back in place,** as to a snapshot. Roll both back to a moment at which the third was already away. Every byte and inode of all three disks is then as after a power cut
-  at that moment, from which brokers must start by themselves. So no rule on the nodes can tell the two apart, and no test can show a right answer. A consumer that has committed past the loss and still runs does stop.
+  at that moment, from which brokers must start by themselves. So no rule on the nodes can tell the two apart. `BrokerRecoveryTest.twoDisksThatAreRolledBackInPlaceServeWithoutTheirLastRecords` shows the loss, and is expected to fail. A consumer that has committed past the loss and still runs does stop.

@@ -1,13 +1,14 @@
-# A copied cluster that is killed in its first start is held
+# A copied cluster that was killed in its first start was held
 
-Open. No fix has been tried.
+**Found by** an independent tester (a model), in the fix for [K5](K5.md).
 
-**Found by** an independent tester (a model).
+**How it showed.** All three folders were copies. The nodes were killed when the first had taken its `new-disk` mark away. The next start said that two nodes had lost their disks.
 
-**How it shows.** All three folders are copies. The nodes are killed when the first has taken its `new-disk` mark away. The next start says that two nodes have lost their disks. Deleting the marks brings all records back.
+**Cause.** That all were copies was known only in memory, and each node unmarked on its own. The other two were then a majority of copies beside an original.
 
-**Cause.** `NewDisks.allAreCopies` lives only in memory, and each node unmarks on its own. The other two are then a majority of copies beside an original.
+**Fix.** Before it votes, a node that finds only copies renames its mark to `copied-cluster`. That is no lost disk, but still tells a slower peer that this folder is a copy. It goes when the node has the metadata.
+A copy of such a folder is marked anew.
 
-**A possible fix.** Write the verdict into the mark before voting, and do not count such a mark as a lost disk. A copy of that folder must still count as a copy. It needs `BrokerRecoveryTest`.
+**Cost.** One rename and sync.
 
-**Test.** `NewDisksTest.aCopiedClusterThatIsKilledInItsFirstStartIsHeld`, an expected failure.
+**Test.** `NewDisksTest.aCopiedClusterThatIsKilledInItsFirstStartStartsAgain`, which was the expected failure, and fails without the fix.

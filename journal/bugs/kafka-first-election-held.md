@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Test.** `MetadataLogTest`. The kill was run on real brokers once without the fix, which were held, and once with it, which started. It is no test, since it cannot force its moment.
-The tester's script passes. `pmesh up` still does not print why brokers are held: their logs do.
+The tester's script passes.

@@ -62,6 +62,7 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   private final Errands errands;
   private final Thread caller = Thread.currentThread();
   private @Nullable RefusedException refusal;
+  private @Nullable RuntimeException notTaken;
   private Outbox.@Nullable Items items;
   private boolean aborted;
   private int pending;
@@ -167,6 +168,13 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   @Override
   public synchronized void refused(RefusedException e) {
     refusal = e;
+  }
+
+  /** Kafka's client has thrown at a send, as when it is closed. A task would tell nobody. */
+  synchronized void notTaken(RuntimeException thrown) {
+    if (mayBeInTask()) {
+      notTaken = thrown;
+    }
   }
 
   /** Whether the call is not over yet. A task that it leaves behind writes on its own. */
@@ -326,6 +334,9 @@ final class Attempt implements AutoCloseable, Errand.Sender {
     }
     if (refusal != null) {
       return refusal;
+    }
+    if (notTaken != null) {
+      return notTaken;
     }
     for (Output output : failed) {
       Exception failure = output.unheardFailure();

@@ -75,6 +75,10 @@ final class Lanes implements AutoCloseable {
    */
   GuardedProducer<?, ?> stateWriter() {
     awaitCommit();
+    return ownProducer();
+  }
+
+  private GuardedProducer<?, ?> ownProducer() {
     try {
       if (stateWriter == null) {
         stateWriter = kafka.ownProducer(GuardedKafka.newTransactionalId(), Map.of());
@@ -217,14 +221,35 @@ final class Lanes implements AutoCloseable {
     if (offsets.isEmpty()) {
       return;
     }
-    if (transactions != null || stateWriter != null) {
-      // One that arrived after the next transaction would move its offsets back.
-      consumer.commitSync(offsets, COMMIT_LIMIT);
+    if (countsOnce()) {
+      commitInTransaction(offsets);
     } else {
       consumer.commitAsync(offsets, (committed, failure) -> answered(failure));
       committing = true;
     }
     offsets.forEach((partition, next) -> of(partition).sent = next.offset());
+  }
+
+  private boolean countsOnce() {
+    return transactions != null || stateWriter != null || tasks.expectsState();
+  }
+
+  /**
+   * A plain commit that timed out may still arrive after later transactions, and would move their
+   * offsets back. Brokers turn down a late request of a transaction that has ended.
+   */
+  private void commitInTransaction(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    Transaction.commitOffsets(this, transactions == null ? ownProducer() : transactions, offsets);
+  }
+
+  /** As {@link #commitNow}, for a member that keeps its partitions. */
+  void commitRewind() {
+    if (countsOnce()) {
+      awaitCommit();
+      commit();
+    } else {
+      commitNow();
+    }
   }
 
   private void answered(@Nullable Exception failure) {

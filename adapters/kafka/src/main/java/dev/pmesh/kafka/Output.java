@@ -15,6 +15,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
@@ -81,6 +82,11 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
       sent = wire.send(record, this);
     } catch (RuntimeException | Error thrownAtTheSender) {
       sent = Futures.immediateFailedFuture(thrownAtTheSender);
+      if (call != null
+          && (thrownAtTheSender instanceof KafkaException
+              || thrownAtTheSender instanceof IllegalStateException)) {
+        call.notTaken((RuntimeException) thrownAtTheSender);
+      }
       answer();
       throw thrownAtTheSender;
     }

@@ -323,7 +323,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         // Never forwards: records that were polled and not handled may lie before that time.
         passed.replaceAll(backlog::oldest);
         readOnFrom(passed);
-        lanes.commitNow();
+        lanes.commitRewind();
         rewinds.remove().done().complete(null);
       } catch (AuthorizationException | UnsupportedVersionException lasting) {
         rewinds.remove().done().completeExceptionally(lasting);

@@ -24,7 +24,7 @@ final class Transaction {
 
   private final Lanes lanes;
   private final GuardedProducer<?, ?> producer;
-  private final Attempt attempt;
+  private final @Nullable Attempt attempt;
   private final long beganNanos = System.nanoTime();
   private boolean committing;
   private boolean open = true;
@@ -60,7 +60,7 @@ final class Transaction {
     }
   }
 
-  private Transaction(Lanes lanes, GuardedProducer<?, ?> producer, Attempt attempt) {
+  private Transaction(Lanes lanes, GuardedProducer<?, ?> producer, @Nullable Attempt attempt) {
     this.lanes = lanes;
     this.producer = producer;
     this.attempt = attempt;
@@ -91,7 +91,7 @@ final class Transaction {
       if (!work.run()) {
         return false;
       }
-      transaction.commit(batch);
+      transaction.commit(attempt, batch);
       return true;
     } catch (Exception failure) {
       transaction.throwIfKafkasFault(failure);
@@ -101,7 +101,22 @@ final class Transaction {
     }
   }
 
-  private void commit(List<Fetched> batch) {
+  /** Commits offsets that no call's transaction has covered. */
+  static void commitOffsets(
+      Lanes lanes, GuardedProducer<?, ?> producer, Map<TopicPartition, OffsetAndMetadata> offsets) {
+    Transaction transaction = new Transaction(lanes, producer, null);
+    transaction.committing = true;
+    try {
+      transaction.commitWith(offsets);
+    } catch (RuntimeException failure) {
+      transaction.throwIfKafkasFault(failure);
+      throw failure;
+    } finally {
+      transaction.abortIfOpen();
+    }
+  }
+
+  private void commit(Attempt attempt, List<Fetched> batch) {
     committing = true;
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     batch.forEach(record -> offsets.put(record.lane.partition, record.at(1)));
@@ -111,11 +126,15 @@ final class Transaction {
     // This may make the transaction again, and a changelog has to know its records' offsets.
     producer.decide();
     drafts.forEach(draft -> draft.send(producer));
+    commitWith(offsets);
+    attempt.endsAs(Attempt.Outcome.STANDS);
+    batch.forEach(record -> record.lane.sent = record.raw.offset() + 1);
+  }
+
+  private void commitWith(Map<TopicPartition, OffsetAndMetadata> offsets) {
     producer.sendOffsetsToTransaction(offsets, lanes.consumer().groupMetadata());
     insist(producer::commitTransaction);
     open = false;
-    attempt.endsAs(Attempt.Outcome.STANDS);
-    batch.forEach(record -> record.lane.sent = record.raw.offset() + 1);
   }
 
   /** After a timeout the outcome is unknown, and Kafka's client takes no call but the same one. */
@@ -157,7 +176,9 @@ final class Transaction {
       try {
         insist(producer::abortTransaction);
       } catch (KafkaException | IllegalStateException e) {
-        attempt.endsAs(committing ? Attempt.Outcome.UNKNOWN : Attempt.Outcome.UNDONE);
+        if (attempt != null) {
+          attempt.endsAs(committing ? Attempt.Outcome.UNKNOWN : Attempt.Outcome.UNDONE);
+        }
         throw failed(e, true);
       }
     }

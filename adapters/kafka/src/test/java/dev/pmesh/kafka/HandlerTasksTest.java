@@ -376,6 +376,24 @@ class HandlerTasksTest extends KafkaScenario {
   }
 
   @Test
+  void aSendThatAClosedProducerThrowsAtATaskFailsItsCall() {
+    free.complete(null);
+    var producer = producer("worker");
+    for (boolean closed : List.of(false, true)) {
+      if (closed) {
+        producer.close();
+      }
+      Attempt call;
+      try (Scope scope = zone("worker")) {
+        call = new Attempt(scope.zone(), null, false, tasks);
+        pool.submit(() -> producer.send(new ProducerRecord<>(out, "a")));
+      }
+      assertThat(catchThrowable(call::confirm) instanceof Output.Lost).isEqualTo(closed);
+    }
+    assertThat(values(broker.readRaw(out))).containsExactly("a");
+  }
+
+  @Test
   void aListenerOfGuavasIsWaitedForUntilItHasRun() {
     SettableFuture<String> reply = SettableFuture.create();
     Attempt call;
