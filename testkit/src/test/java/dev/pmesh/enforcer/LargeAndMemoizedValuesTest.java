@@ -13,6 +13,7 @@ import dev.pmesh.testkit.contract.TransferContract.Step;
 import java.util.AbstractMap.SimpleEntry;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -204,6 +205,54 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
     request(
         () -> {
           assertThat(shared.get()).isNotNull();
+          boolean raised = Zone.current().label().covers(religion);
+          assertThat(raised).isFalse();
+        });
+  }
+
+  @Test
+  void whatAWaiterDoesToTheValueOfAFutureInAFieldIsAChange() throws Exception {
+    record Page(CompletableFuture<List<Object>> lines) {}
+    for (boolean pointsBack : List.of(false, true)) {
+      Supplier<Page> shared = cached(new Page(new CompletableFuture<>()));
+      request(
+          () -> {
+            Page page = shared.get();
+            List<Object> lines = new ArrayList<>(pointsBack ? List.of(page) : List.of());
+            onForeignThread(() -> page.lines().complete(lines));
+            page.lines().get().add(readReligion());
+          });
+      assertRaises(() -> assertThat(shared.get()).isNotNull());
+    }
+  }
+
+  @Test
+  void aFutureInAFieldHasTheLabelOfWhoeverCompletesIt() throws Exception {
+    record Page(CompletableFuture<List<String>> lines) {}
+    Supplier<Page> shared = cached(new Page(new CompletableFuture<>()));
+    request(() -> shared.get().lines().complete(new ArrayList<>(List.of(readReligion()))));
+    assertRaises(() -> shared.get().lines().get());
+  }
+
+  @Test
+  void anIndexThatIsBuiltAtFirstRead() throws Exception {
+    record Towns(List<String> names, Map<String, Integer> index) {
+      int find(String name) {
+        if (index.isEmpty()) {
+          names.forEach(each -> index.put(each, index.size()));
+        }
+        return index.get(name);
+      }
+    }
+    Supplier<Towns> shared = cached(new Towns(List.of("York"), new HashMap<>()));
+    request(
+        () -> {
+          readReligion();
+          assertThat(shared.get().find("York")).isZero();
+        });
+    request(
+        () -> {
+          assertThat(shared.get().find("York")).isZero();
           boolean raised = Zone.current().label().covers(religion);
           ExpectedFailure.of("first-read-counts-as-change", () -> assertThat(raised).isFalse());
         });

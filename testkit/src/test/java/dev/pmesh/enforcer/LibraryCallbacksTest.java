@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.SettableFuture;
 import dev.pmesh.policy.Label;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.h2.util.Task;
 import org.junit.jupiter.api.Test;
@@ -80,6 +82,46 @@ class LibraryCallbacksTest extends MeshFixture {
       onForeignThread(cleaning.get(0)::clean);
       request(() -> seen.add(atExit.get()));
       assertThat(seen).map(label -> label.covers(religion)).containsExactly(reads, reads);
+    }
+  }
+
+  private Cleaner.Cleanable registeredWithReligion(Runnable action) {
+    try (Scope request = enforcer.enter("home")) {
+      readReligion();
+      return Cleaner.create().register(this, action);
+    }
+  }
+
+  @Test
+  void cleaningEarlyRaisesTheCallerOnlyIfTheActionReadsOrThrows() throws Exception {
+    AtomicBoolean freed = new AtomicBoolean();
+    assertDoesNotRaise(registeredWithReligion(() -> freed.set(true))::clean);
+    assertThat(freed).isTrue();
+
+    request(registeredWithReligion(this::assertHoldsReligion)::clean);
+    assertRaises(registeredWithReligion(this::readReligion)::clean);
+    Cleaner.Cleanable fails =
+        registeredWithReligion(
+            () -> {
+              throw new IllegalStateException("a faith");
+            });
+    assertRaises(() -> assertThatThrownBy(fails::clean).isInstanceOf(IllegalStateException.class));
+  }
+
+  @Test
+  void aThreadThatALibraryStartsForACallHasTheCallersPast() throws Exception {
+    for (boolean reads : List.of(false, true)) {
+      AtomicBoolean held = new AtomicBoolean();
+      Task task =
+          new Task() {
+            @Override
+            public void call() {
+              held.set(Custody.ofPast().covers(religion));
+            }
+          };
+      request(reads ? this::readReligion : () -> {});
+      task.execute().join();
+      assertThat(held.get()).isEqualTo(reads);
     }
   }
 

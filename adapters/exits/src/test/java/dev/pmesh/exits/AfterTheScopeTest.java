@@ -12,10 +12,13 @@ import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import ch.qos.logback.core.read.ListAppender;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.exits.Exits;
 import java.io.FileWriter;
 import java.io.Writer;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +106,35 @@ class AfterTheScopeTest {
     assertThatThrownBy(() -> Files.writeString(dir.resolve("rest"), faith))
         .hasCauseInstanceOf(RefusedException.class);
     assertThat(dir.resolve("rest")).doesNotExist();
+  }
+
+  @Test
+  void aVariableInATaskThatALibraryHasWrapped() throws Exception {
+    Path ads = dir.resolve("ads");
+    Path matches = dir.resolve("matches");
+    FutureTask<Path> forbidden = new FutureTask<>(() -> Files.writeString(ads, FAITH));
+    FutureTask<Path> allowed = new FutureTask<>(() -> Files.writeString(matches, FAITH));
+    app.withFaithKept(() -> {});
+    for (Runnable write : List.of(forbidden, allowed)) {
+      // A thread that is never started is a Runnable of a library's, around the application's.
+      Runnable wrapped = new Thread(write);
+      ForkJoinPool.commonPool().execute(wrapped);
+    }
+    assertThatThrownBy(forbidden::get).hasRootCauseInstanceOf(BlockedException.class);
+    assertThat(GuardedProcess.contentOf(allowed.get())).isEqualTo(FAITH);
+    assertThat(ads).doesNotExist();
+  }
+
+  @Test
+  void thePastOutlastsTheCloseOfAnotherEnforcer() throws Exception {
+    try (Enforcer other = app.mesh.newEnforcer("app")) {
+      // As Enforcer.connect does.
+      Field guard = Enforcer.class.getDeclaredField("exits");
+      guard.setAccessible(true);
+      guard.set(other, Exits.guard(other.gate()));
+      app.withFaithKept(() -> {});
+    }
+    assertOnlyMatchesMayHave(FAITH);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.pmesh.exits.GuardedProcess.FAITH;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.net.InetAddresses;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.MDC;
+import org.slf4j.helpers.BasicMDCAdapter;
+import org.slf4j.spi.MDCAdapter;
 
 /** What joins a logger's event besides its message. */
 @Timeout(60)
@@ -99,6 +102,36 @@ class LogContextsTest {
               assertThat(Zone.current().label()).isNotEqualTo(Label.PUBLIC);
             });
       }
+    }
+  }
+
+  @Test
+  void theStacksAndKeysOfAnMdcAdapterRaiseTheReader() throws Exception {
+    LogbackMDCAdapter logback = new LogbackMDCAdapter();
+    try (GuardedProcess app = new GuardedProcess()) {
+      for (MDCAdapter mdc : List.of(logback, new BasicMDCAdapter())) {
+        onlyAFaithRaises(app, () -> mdc.put("a", Zone.current().id()), () -> mdc.get("a"));
+        onlyAFaithRaises(app, () -> mdc.pushByKey("b", FAITH), () -> mdc.popByKey("b"));
+        onlyAFaithRaises(app, () -> mdc.pushByKey("c", FAITH), () -> mdc.getCopyOfDequeByKey("c"));
+        assertThat(mdc.getCopyOfDequeByKey("none")).isNull();
+        mdc.clear();
+      }
+      onlyAFaithRaises(app, () -> logback.put(FAITH, null), logback::getKeys);
+    }
+  }
+
+  private static void onlyAFaithRaises(GuardedProcess app, Step leave, Step read) throws Exception {
+    for (boolean faith : List.of(false, true)) {
+      if (faith) {
+        app.withFaith(leave);
+      } else {
+        app.inPublic(leave);
+      }
+      app.inPublic(
+          () -> {
+            read.run();
+            assertThat(Label.PUBLIC.covers(Zone.current().label())).isEqualTo(!faith);
+          });
     }
   }
 

@@ -2,7 +2,10 @@ package dev.pmesh.exits;
 
 import static dev.pmesh.exits.GuardedProcess.FAITH;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import ch.qos.logback.classic.Logger;
@@ -15,6 +18,7 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import java.io.OutputStream;
+import java.lang.reflect.Field;
 import java.net.ServerSocket;
 import java.nio.channels.AsynchronousSocketChannel;
 import java.nio.file.Files;
@@ -38,7 +42,14 @@ class OpenBugsTest {
   void start() throws Exception {
     app =
         new GuardedProcess(
-            "process:tee", "matchmaking", "log:app", "matchmaking", "net:127.0.0.1:*", "ads");
+            "file:" + dir + "/listed*",
+            "matchmaking",
+            "process:tee",
+            "matchmaking",
+            "log:app",
+            "matchmaking",
+            "net:127.0.0.1:*",
+            "ads");
   }
 
   @AfterEach
@@ -72,6 +83,32 @@ class OpenBugsTest {
     app.closeEnforcer();
     Throwable unused = catchThrowable(() -> Files.writeString(unlisted, FAITH));
     ExpectedFailure.of("K14", () -> assertThat(unlisted).doesNotExist());
+  }
+
+  @Test
+  void aFailedMoveOfAFileThatTakesNoAttributes() throws Exception {
+    Path secret = dir.resolve("listed-secret");
+    Path open = Files.writeString(dir.resolve("listed-open"), "home");
+    Field attributes =
+        Class.forName("dev.pmesh.enforcer.exits.StoredLabel").getDeclaredField("available");
+    attributes.setAccessible(true);
+    Object before = attributes.get(null);
+    attributes.set(null, false);
+    try {
+      app.withFaith(() -> Files.writeString(secret, FAITH));
+    } finally {
+      attributes.set(null, before);
+    }
+    assertThatThrownBy(
+            () -> app.inPublic(() -> Files.move(secret, open, REPLACE_EXISTING, COPY_ATTRIBUTES)))
+        .isInstanceOf(UnsupportedOperationException.class);
+    app.inPublic(
+        () -> {
+          assertThat(Files.readString(open, UTF_8)).isEqualTo("home");
+          Label label = Zone.current().label();
+          ExpectedFailure.of(
+              "failed-move-labels-target", () -> assertThat(label).isEqualTo(Label.PUBLIC));
+        });
   }
 
   @Test

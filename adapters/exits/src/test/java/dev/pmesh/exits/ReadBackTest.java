@@ -2,6 +2,8 @@ package dev.pmesh.exits;
 
 import static dev.pmesh.exits.GuardedProcess.FAITH;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -362,6 +364,24 @@ class ReadBackTest {
       assertThat(Files.exists(output)).isEqualTo(replaced);
       assertThat(replaced && raises(() -> Files.readString(output))).isFalse();
     }
+  }
+
+  @Test
+  void aFileThatWasNotReplacedAfterAllGainsNothing() throws Exception {
+    Path open = dir.resolve("matches-open");
+    app.inPublic(() -> Files.writeString(open, "home"));
+    app.withFaith(() -> Files.writeString(secret, FAITH));
+    for (Step fails :
+        List.<Step>of(
+            () -> Files.move(secret, open, REPLACE_EXISTING, COPY_ATTRIBUTES),
+            () -> Files.copy(secret, open, REPLACE_EXISTING, ATOMIC_MOVE))) {
+      assertThatThrownBy(() -> app.inPublic(fails))
+          .isInstanceOf(UnsupportedOperationException.class);
+      assertThat(raises(() -> Files.readString(open))).isFalse();
+      assertThat(raises(() -> Files.readString(secret))).isTrue();
+    }
+    app.inPublic(() -> Files.copy(secret, open, REPLACE_EXISTING));
+    assertThat(raises(() -> Files.readString(open))).isTrue();
   }
 
   @Test

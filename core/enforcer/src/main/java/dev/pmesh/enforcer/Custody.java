@@ -82,7 +82,12 @@ public final class Custody {
 
   /** For work that may go on to serve other requests. It cannot send, and raises this zone. */
   public Custody withoutZone() {
-    return of(label(), sponsors);
+    return of(label(), sponsors).after(past);
+  }
+
+  /** For work that may have captured this code's variables, and must raise no zone. */
+  public Custody asPast() {
+    return NONE.after(label().join(past));
   }
 
   static Custody of(Zone zone) {

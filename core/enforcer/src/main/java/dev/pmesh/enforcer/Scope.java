@@ -2,6 +2,7 @@ package dev.pmesh.enforcer;
 
 import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Custody.Tenure;
+import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.internal.carry.CacheLibrary;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.policy.Label;
@@ -255,7 +256,7 @@ public final class Scope implements AutoCloseable {
     if (scope != null && scope.kept) {
       scope.close();
     }
-    forgetPast();
+    PAST.remove();
   }
 
   static void leaveKept() {
@@ -266,8 +267,11 @@ public final class Scope implements AutoCloseable {
     }
   }
 
+  /** For an enforcer that has closed. While another guards the process, the past still counts. */
   static void forgetPast() {
-    PAST.remove();
+    if (!Exits.anyOpen()) {
+      PAST.remove();
+    }
   }
 
   static Label pastLabel() {

@@ -8,17 +8,20 @@ import java.io.FileDescriptor;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,9 @@ final class Contents {
   private static int sweepAfter = FIRST_SWEEP;
 
   private volatile Label label = Label.PUBLIC;
+
+  /** The labels of the copies and moves to this name that are under way, and may yet fail. */
+  private final List<Label> coming = new CopyOnWriteArrayList<>();
 
   /** The name that an adapter has given the file. */
   private volatile @Nullable String sink;
@@ -128,7 +134,7 @@ final class Contents {
   /** The label of a file, or of all that this process has noted in a folder. */
   static Label labelOf(String path) throws IOException {
     return (any() ? under(key(path)) : Map.<String, Contents>of())
-        .values().stream().map(contents -> contents.label).reduce(stored(path), Label::join);
+        .values().stream().map(Contents::label).reduce(stored(path), Label::join);
   }
 
   private static Label stored(String path) throws IOException {
@@ -176,7 +182,7 @@ final class Contents {
         .forEach(
             (key, contents) ->
                 register(target + key.substring(source.length()), contents)
-                    .add(contents.label, contents.sink));
+                    .add(contents.label(), contents.sink));
   }
 
   /** What is written later by either name is under both, so it holds for a public file too. */
@@ -192,6 +198,39 @@ final class Contents {
     }
   }
 
+  /** As {@link #expect}, for a call that may fail and leave the present file in place. */
+  static final class Arrival {
+    private final String key;
+    private final Label label;
+    private final Contents target;
+    private final Map<String, Object> before;
+
+    Arrival(String path, Label label) {
+      this.key = keyOfNew(path);
+      this.label = label;
+      this.before = stamp(key);
+      this.target = of(key);
+      target.coming.add(label);
+    }
+
+    void end(boolean failed) {
+      if (!failed || before.isEmpty() || !before.equals(stamp(key))) {
+        target.add(label, null);
+      }
+      target.coming.remove(label);
+    }
+
+    /** Differs once the file has been changed or replaced. Empty if there is none. */
+    private static Map<String, Object> stamp(String key) {
+      try {
+        return Files.readAttributes(
+            Path.of(key), "unix:fileKey,ctime,size", LinkOption.NOFOLLOW_LINKS);
+      } catch (IOException absent) {
+        return Map.of();
+      }
+    }
+  }
+
   /** Another process is about to write data with this label to a file. */
   static void give(String path, Label label) throws IOException {
     if (new File(path).isFile() && !StoredLabel.of(path).add(label, null)) {
@@ -204,7 +243,7 @@ final class Contents {
     Contents noted = any() ? find(key(path)) : null;
     if (noted != null && new File(path).isFile()) {
       synchronized (noted) {
-        if (StoredLabel.of(path).add(noted.label, noted.sink)) {
+        if (StoredLabel.of(path).add(noted.label(), noted.sink)) {
           ALL.remove(key(path), noted);
         }
       }
@@ -234,7 +273,16 @@ final class Contents {
 
   /** Call it once this thread has read, so that it has the label of all that it can have seen. */
   void read() {
-    gain(label);
+    gain(label());
+  }
+
+  private Label label() {
+    Label all = Label.PUBLIC;
+    // These first, as one is added to the file's own before it leaves them.
+    for (Label one : coming) {
+      all = all.join(one);
+    }
+    return all.join(label);
   }
 
   static void gain(@Nullable Label read) {

@@ -78,6 +78,11 @@ public final class Exits implements AutoCloseable {
     lastClosed = null;
   }
 
+  /** Whether any enforcer guards the process now. */
+  public static boolean anyOpen() {
+    return !open.isEmpty();
+  }
+
   /** The gates of the enforcers that guard the process now, the newest last. */
   static List<Gate> gates() {
     return open;

@@ -163,7 +163,7 @@ public final class FileNameWeaving implements Weaving {
   /** A link is named first, and a copy last. */
   static final class Pair {
     @Advice.OnMethodEnter(inline = false)
-    static void enter(
+    static @Nullable Object enter(
         @Advice.Origin("#m") String method,
         @Advice.Argument(0) Path first,
         @Advice.Argument(1) Path second,
@@ -172,6 +172,7 @@ public final class FileNameWeaving implements Weaving {
       if (!method.startsWith("create")) {
         failIfInTheWay(first, second, (CopyOption[]) arguments[2]);
       }
+      Label held = Label.PUBLIC;
       switch (method) {
         case "createLink" -> {
           checkNewName(Contents.labelOf(second.toString()), first, null);
@@ -187,24 +188,34 @@ public final class FileNameWeaving implements Weaving {
           }
         }
         case "copy" -> {
-          Label held = Contents.labelOf(first.toString());
+          held = Contents.labelOf(first.toString());
           checkNewName(held, second, null);
-          expect(first, second, held);
         }
         // To another file system, a move is a copy.
-        default -> expect(first, second, move(first.toString(), second.toString()));
+        default -> held = move(first.toString(), second.toString());
       }
+      return Exits.isPublic(held) || isAFolder(first)
+          ? null
+          : new Contents.Arrival(second.toString(), held);
     }
 
-    @Advice.OnMethodExit(inline = false)
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
     static void exit(
         @Advice.Origin("#m") String method,
         @Advice.Argument(0) Path first,
-        @Advice.Argument(1) Path second)
+        @Advice.Argument(1) Path second,
+        @Advice.Enter @Nullable Object begun,
+        @Advice.Thrown @Nullable Throwable failure)
         throws IOException {
-      if (method.equals("copy")) {
+      if (begun instanceof Contents.Arrival arrival) {
+        arrival.end(failure != null);
+      }
+      if (failure != null) {
+        return;
+      }
+      if (method.equals("copy") && !isAFolder(first)) {
         // The original may have gained more meanwhile.
-        expect(first, second, Contents.labelOf(first.toString()));
+        Contents.expect(second.toString(), Contents.labelOf(first.toString()));
       }
       if (!method.startsWith("create")) {
         Contents.arrived(second.toString());
@@ -225,10 +236,8 @@ public final class FileNameWeaving implements Weaving {
       }
     }
 
-    private static void expect(Path original, Path copy, Label held) {
-      if (!new File(original.toString()).isDirectory()) {
-        Contents.expect(copy.toString(), held);
-      }
+    private static boolean isAFolder(Path path) {
+      return new File(path.toString()).isDirectory();
     }
   }
 

@@ -75,7 +75,7 @@ public final class FileWeaving implements Weaving {
       } else if (Contents.any()) {
         LocalExit.behind(descriptor, path).wasRead(descriptor);
       }
-      Contents.gain(StoredLabel.of(descriptor).find());
+      Contents.gain(StoredLabel.findAgain(descriptor));
       if (!descriptor.valid() && path != null) {
         Contents.gain(StoredLabel.of(path).find());
       }

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 @AutoService(Weaving.class)
 public final class LogWeaving implements Weaving {
   private static final String LOG4J_CONTEXT = "org.apache.logging.log4j.ThreadContext";
+  private static final String LOGBACK_CONTEXT = "ch.qos.logback.classic.util.LogbackMDCAdapter";
 
   @Override
   public void declare(Weaver weaver) {
@@ -38,8 +39,7 @@ public final class LogWeaving implements Weaving {
     weaver.advise("java.util.logging.Logger", named("log").and(takesArguments(1)), Jul.class);
     weaver.advise("java.lang.Thread", named("setName"), Rename.class);
     weaver.advise("java.lang.Thread", named("start"), Start.class);
-    for (String context :
-        List.of("org.slf4j.MDC", "ch.qos.logback.classic.util.LogbackMDCAdapter", LOG4J_CONTEXT)) {
+    for (String context : List.of("org.slf4j.MDC", LOGBACK_CONTEXT, LOG4J_CONTEXT)) {
       weaver.advise(context, namedOneOf("put", "putIfNull", "pushByKey"), Put.class);
       weaver.advise(context, named("put"), Replace.class);
       weaver.advise(context, namedOneOf("setContextMap", "putAll"), PutAll.class);
@@ -48,6 +48,13 @@ public final class LogWeaving implements Weaving {
           context,
           namedOneOf("getCopyOfContextMap", "getContext", "getImmutableContext", "getPropertyMap"),
           GetAll.class);
+    }
+    weaver.advise(LOGBACK_CONTEXT, namedOneOf("getKeys", "getCopyOfDequeByKey"), GetStack.class);
+    for (String adapter :
+        List.of("org.slf4j.helpers.BasicMDCAdapter", "org.apache.logging.slf4j.Log4jMDCAdapter")) {
+      weaver.adviseIfPresent(adapter, named("pushByKey"), Put.class);
+      weaver.adviseIfPresent(adapter, named("popByKey"), Get.class);
+      weaver.adviseIfPresent(adapter, named("getCopyOfDequeByKey"), GetStack.class);
     }
     String stack = "org.apache.logging.log4j.spi.DefaultThreadContextStack";
     weaver.advise(stack, namedOneOf("push", "add").and(takesArguments(String.class)), Push.class);
@@ -147,7 +154,10 @@ public final class LogWeaving implements Weaving {
 
   static final class GetStack {
     @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.Return Collection<String> values) {
+    static void exit(@Advice.Return @Nullable Collection<String> values) {
+      if (values == null) {
+        return;
+      }
       for (String value : values) {
         Marks.Mark mark = Marks.of(value);
         if (mark != null && Pass.current() == null && !Literals.isReadByALogger()) {

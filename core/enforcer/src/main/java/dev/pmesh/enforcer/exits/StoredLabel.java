@@ -3,6 +3,7 @@ package dev.pmesh.enforcer.exits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.MapMaker;
 import com.google.common.hash.Hashing;
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
@@ -10,6 +11,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.LabelFormatException;
 import java.io.FileDescriptor;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,7 +43,12 @@ final class StoredLabel {
   private static final Charset OF_PATHS =
       Charset.forName(System.getProperty("sun.jnu.encoding", UTF_8.name()));
 
+  private static final int USUAL_BYTES = 128;
+  private static final Map<FileDescriptor, Seen> SEEN = new MapMaker().weakKeys().makeMap();
+
   private static volatile boolean available;
+
+  private record Seen(ByteBuffer names, Label label) {}
 
   private final int descriptor;
   private final byte @Nullable [] path;
@@ -81,9 +88,34 @@ final class StoredLabel {
     return new StoredLabel(-1, (path + '\0').getBytes(OF_PATHS));
   }
 
+  /**
+   * As {@link #find}, after each read. A name stands for one label, so an open file that has the
+   * same names as before has the same label.
+   */
+  static @Nullable Label findAgain(FileDescriptor open) throws IOException {
+    StoredLabel file = of(open);
+    byte[] names = file.names();
+    if (names == null || names.length == 0) {
+      return names == null ? null : Label.PUBLIC;
+    }
+    Seen seen = SEEN.get(open);
+    if (seen != null && seen.names.equals(ByteBuffer.wrap(names))) {
+      return seen.label;
+    }
+    // If a writer has replaced one of the names since, this is higher than they were.
+    Label label = joined(file.labels(names));
+    if (label != null) {
+      SEEN.put(open, new Seen(ByteBuffer.wrap(names), label));
+    }
+    return label;
+  }
+
   /** Null if the file is closed or gone, or is of a kind that has no attributes. */
   @Nullable Label find() throws IOException {
-    Map<String, Label> labels = labels();
+    return joined(labels());
+  }
+
+  private static @Nullable Label joined(@Nullable Map<String, Label> labels) {
     return labels == null ? null : labels.values().stream().reduce(Label.PUBLIC, Label::join);
   }
 
@@ -120,7 +152,10 @@ final class StoredLabel {
   }
 
   private @Nullable Map<String, Label> labels() throws IOException {
-    byte[] names = available ? fetch(this::list) : null;
+    return labels(names());
+  }
+
+  private @Nullable Map<String, Label> labels(byte @Nullable [] names) throws IOException {
     if (names == null || names.length == 0) {
       return names == null ? null : Map.of();
     }
@@ -139,6 +174,10 @@ final class StoredLabel {
       }
     }
     return labels;
+  }
+
+  private byte @Nullable [] names() throws IOException {
+    return available ? fetch(this::list) : null;
   }
 
   private long list(byte @Nullable [] into, long size) {
@@ -164,12 +203,12 @@ final class StoredLabel {
     return result == 0;
   }
 
-  /** Asks for the size, and then for the bytes. Null if there are none to be had. */
+  /** Null if there are no bytes to be had. */
   private static byte @Nullable [] fetch(Call call) throws IOException {
-    while (true) {
-      long size = call.into(null, 0);
-      byte[] bytes = new byte[(int) Math.max(size, 0)];
-      size = size > 0 ? call.into(bytes, size) : size;
+    // Linux gives another error than TOO_LONG from 64 KB on.
+    for (int room = USUAL_BYTES; ; room *= 2) {
+      byte[] bytes = new byte[room];
+      long size = call.into(bytes, room);
       if (size >= 0) {
         return Arrays.copyOf(bytes, (int) size);
       }

@@ -10,6 +10,7 @@ import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
 import java.lang.StackWalker.StackFrame;
@@ -108,6 +109,8 @@ public final class Threads implements Weaving {
         custody.bequeath(thread, tenure);
       } else if (custody.servesARequest() && Callers.walk(Start::isForACall)) {
         custody.withoutZone().bequeath(thread, Tenure.TASK);
+      } else if (Callers.walk(Start::isForACall) && Callers.includeTheApplication()) {
+        custody.asPast().bequeath(thread, Tenure.TASK);
       }
     }
 
@@ -169,6 +172,8 @@ public final class Threads implements Weaving {
   }
 
   static final class AddCleaner {
+    private static final String ORIGIN = "a cleaning action";
+
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@Advice.AssignReturned.ToArguments.ToArgument(1))
     static @Nullable Runnable enter(@Advice.Argument(1) @Nullable Runnable action) {
@@ -179,16 +184,30 @@ public final class Threads implements Weaving {
         return action;
       }
       Custody kept = Custody.forLater();
-      return kept == Custody.NONE
-          ? action
-          : () -> {
-            // The application may run it early, in a zone of its own.
-            Custody now = Custody.current();
-            try (Scope own = now.hasZone() ? null : now.or(kept).resume(Tenure.CALLBACK)) {
-              Custody.gain(kept.label(), "a cleaning action");
-              action.run();
-            }
-          };
+      return kept == Custody.NONE ? action : () -> clean(action, kept);
+    }
+
+    private static void clean(Runnable action, Custody kept) {
+      Zone caller = Zone.find().orElse(null);
+      if (caller == null) {
+        try (Scope own = Custody.current().or(kept).resume(Tenure.CALLBACK)) {
+          Custody.gain(kept.label(), ORIGIN);
+          action.run();
+        }
+        return;
+      }
+      // A request runs it early. One that only frees something gives that request nothing.
+      Zone inner = caller.subZone();
+      inner.join(kept.label(), ORIGIN);
+      boolean raises = true;
+      try (Scope own = inner.bind()) {
+        action.run();
+        raises = Custody.wasConsulted(own);
+      } finally {
+        if (raises) {
+          caller.join(inner.label(), ORIGIN);
+        }
+      }
     }
   }
 
