@@ -276,6 +276,9 @@ class StockThreadsTest extends MeshFixture {
     assertDoesNotRaise(waiting::poll);
     assertRaises(waiting::peek);
     assertRaises(() -> assertThat(waiting.toString()).contains("a faith"));
+    assertRaises(() -> assertThat(String.valueOf(waiting)).contains("a faith"));
+    assertRaises(() -> assertThat(waiting.stream().map(Object::toString).toList()).hasSize(1));
+    assertDoesNotRaise(busy::purge);
     assertRaises(() -> waiting.iterator().next());
     assertRaises(() -> waiting.drainTo(new ArrayList<>()));
     busy.shutdownNow();

@@ -4,7 +4,9 @@ import static dev.pmesh.exits.GuardedProcess.FAITH;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.util.LogbackMDCAdapter;
+import ch.qos.logback.core.read.ListAppender;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.net.InetAddresses;
@@ -17,6 +19,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.logging.FileHandler;
 import java.util.logging.Level;
 import org.apache.logging.log4j.Logger;
@@ -114,7 +118,7 @@ class LogContextsTest {
         onlyAFaithRaises(app, () -> mdc.pushByKey("b", FAITH), () -> mdc.popByKey("b"));
         onlyAFaithRaises(app, () -> mdc.pushByKey("c", FAITH), () -> mdc.getCopyOfDequeByKey("c"));
         assertThat(mdc.getCopyOfDequeByKey("none")).isNull();
-        mdc.clear();
+        app.inPublic(mdc::clear);
       }
       onlyAFaithRaises(app, () -> logback.put(FAITH, null), logback::getKeys);
     }
@@ -132,6 +136,47 @@ class LogContextsTest {
             read.run();
             assertThat(Label.PUBLIC.covers(Zone.current().label())).isEqualTo(!faith);
           });
+    }
+  }
+
+  @Test
+  void anArgumentThatReadsDataInNoZone() throws Exception {
+    for (String purpose : List.of("ads", "matchmaking")) {
+      var logback = new ch.qos.logback.classic.LoggerContext();
+      logback.setMDCAdapter(new LogbackMDCAdapter());
+      ListAppender<ILoggingEvent> queued = new ListAppender<>();
+      queued.start();
+      logback.getLogger("app").addAppender(queued);
+      Path ofLog4j = dir.resolve("log4j-" + purpose);
+      Path ofJul = dir.resolve("jul-" + purpose);
+      FileHandler handler = new FileHandler(ofJul.toString());
+      var jul = java.util.logging.Logger.getAnonymousLogger();
+      jul.setUseParentHandlers(false);
+      jul.addHandler(handler);
+      try (GuardedProcess app = new GuardedProcess("log:app", purpose);
+          LoggerContext log4j = log4j("File", "fileName", ofLog4j.toString())) {
+        Queue<String> backlog = new ConcurrentLinkedQueue<>();
+        app.withFaith(() -> backlog.add(FAITH));
+        for (Step monitor :
+            List.<Step>of(
+                () -> {
+                  logback.getLogger("app").info("backlog {}", backlog);
+                  assertThat(queued.list.get(0).getFormattedMessage()).doesNotContain(FAITH);
+                },
+                () -> log4j.getLogger("app").info("backlog {}", backlog),
+                () -> jul.log(Level.INFO, "backlog {0}", backlog))) {
+          try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+            monitor.run();
+          }
+        }
+      } finally {
+        handler.close();
+      }
+      for (Path file : List.of(ofLog4j, ofJul)) {
+        String written = GuardedProcess.contentOf(file);
+        assertThat(written).contains("backlog");
+        assertThat(written.contains(FAITH)).isEqualTo(purpose.equals("matchmaking"));
+      }
     }
   }
 

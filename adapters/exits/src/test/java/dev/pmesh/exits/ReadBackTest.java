@@ -25,6 +25,7 @@ import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
@@ -382,6 +383,75 @@ class ReadBackTest {
     }
     app.inPublic(() -> Files.copy(secret, open, REPLACE_EXISTING));
     assertThat(raises(() -> Files.readString(open))).isTrue();
+  }
+
+  private void assertFaithIsBlocked(Step leak) {
+    assertThatThrownBy(() -> app.withFaith(leak)).hasRootCauseInstanceOf(BlockedException.class);
+  }
+
+  @Test
+  void aChildThatSharesTheLogIsCheckedAgainstIt() throws Exception {
+    ProcessBuilder cat = new ProcessBuilder("cat").redirectError(Redirect.INHERIT);
+    Process early = cat.start();
+    assertFaithIsBlocked(() -> feed(early));
+    assertFaithIsBlocked(
+        new ProcessBuilder("cat", "/dev/null").redirectOutput(Redirect.INHERIT)::start);
+    try (var listed = new GuardedProcess("process:cat", "matchmaking", "log:app", "matchmaking")) {
+      listed.withFaith(() -> feed(cat.start()));
+    }
+  }
+
+  @Test
+  void aChildsPipeHasTheLabelOfWhatItWasFed() throws Exception {
+    Process fed = new ProcessBuilder("cat").start();
+    Process other = new ProcessBuilder("cat").start();
+    var output = fed.getInputStream();
+    app.withFaith(() -> feed(fed));
+    app.inPublic(() -> feed(other));
+    assertThat(raises(() -> assertThat(output.readAllBytes()).isNotEmpty())).isTrue();
+    assertThat(raises(() -> assertThat(other.getInputStream().read()).isPositive())).isFalse();
+  }
+
+  private static List<Process> pipelineTo(Path file) throws IOException {
+    return ProcessBuilder.startPipeline(
+        List.of(
+            new ProcessBuilder("cat"), new ProcessBuilder("cat").redirectOutput(file.toFile())));
+  }
+
+  @Test
+  void theEndOfAPipelineIsCheckedAndLabelled() throws Exception {
+    List<Process> toAds = pipelineTo(dir.resolve("ads"));
+    assertFaithIsBlocked(() -> feed(toAds.get(0)));
+    assertThat(toAds.get(1).waitFor()).isZero();
+    assertThat(dir.resolve("ads")).isEmptyFile();
+    List<Process> toMatches = pipelineTo(secret);
+    app.withFaith(() -> feed(toMatches.get(0)));
+    assertThat(toMatches.get(1).waitFor()).isZero();
+    assertThat(raises(() -> assertThat(Files.readString(secret)).isEqualTo(FAITH))).isTrue();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void anOpenFileIsAlsoCheckedByTheNameThatItHasNow() throws Exception {
+    for (String name : List.of("ads", "matches-rolled")) {
+      Process child = new ProcessBuilder("cat").redirectOutput(secret.toFile()).start();
+      try (var stream = new FileOutputStream(secret.toFile());
+          var channel = FileChannel.open(secret, WRITE)) {
+        Path moved = Files.move(secret, dir.resolve(name));
+        for (Step write :
+            List.<Step>of(
+                () -> feed(child),
+                () -> stream.write(FAITH.getBytes(UTF_8)),
+                () -> channel.write(UTF_8.encode(FAITH)))) {
+          if (name.equals("ads")) {
+            assertFaithIsBlocked(write);
+          } else {
+            app.withFaith(write);
+          }
+        }
+        assertThat(GuardedProcess.contentOf(moved)).isEqualTo(name.equals("ads") ? "" : FAITH);
+      }
+    }
   }
 
   @Test

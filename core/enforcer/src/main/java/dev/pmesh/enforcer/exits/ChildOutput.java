@@ -30,10 +30,7 @@ record ChildOutput(File path, @Nullable Process child, @Nullable Object identity
       Contents.give(path.getPath(), label);
       return;
     }
-    // A descriptor stays with its file, whatever happens to the name meanwhile.
-    Optional<File> file =
-        find(Stream.concat(descriptors(child.toHandle()), Stream.of(path)))
-            .or(() -> find(child.descendants().flatMap(ChildOutput::descriptors)));
+    Optional<File> file = now();
     if (file.isEmpty()) {
       throw new IOException(
           "cannot label the child's output, as it is no longer at "
@@ -41,6 +38,15 @@ record ChildOutput(File path, @Nullable Process child, @Nullable Object identity
               + ". Rename or delete that file only after the child has had its input");
     }
     Contents.give(file.get().getPath(), label);
+  }
+
+  /** A descriptor stays with its file, whatever happens to the name meanwhile. */
+  Optional<File> now() {
+    Process started = child;
+    return started == null
+        ? Optional.empty()
+        : find(Stream.concat(descriptors(started.toHandle()), Stream.of(path)))
+            .or(() -> find(started.descendants().flatMap(ChildOutput::descriptors)));
   }
 
   private Optional<File> find(Stream<File> names) {

@@ -17,6 +17,7 @@ import java.io.File;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousCloseException;
 import java.nio.channels.FileChannel;
@@ -58,6 +59,9 @@ public final class FileWeaving implements Weaving {
         "sun.nio.ch.SimpleAsynchronousFileChannelImpl", named("implRead"), AsyncReadOn.class);
     weaver.advise("java.util.prefs.AbstractPreferences", named("put"), Async.class);
     weaver.advise("java.lang.ProcessBuilder", named("start").and(isPrivate()), Start.class);
+    weaver.advise("java.lang.ProcessBuilder", named("startPipeline"), Pipeline.class);
+    weaver.advise(
+        "java.lang.ProcessImpl", namedOneOf("getInputStream", "getErrorStream"), Output.class);
   }
 
   static final class Read {
@@ -143,7 +147,14 @@ public final class FileWeaving implements Weaving {
         Zone zone,
         LocalExit exit)
         throws IOException {
-      try (HandOver handOver = exit.start(zone, out, sink -> Exits.rest(zone, sink))) {
+      try (HandOver handOver =
+          exit.start(
+              zone,
+              out,
+              sink -> {
+                exit.checkNameNow(zone, Contents.keyNow(descriptor));
+                return Exits.rest(zone, sink);
+              })) {
         if (handOver != null) {
           exit.willHold(descriptor, handOver.label(), null);
         }
@@ -193,7 +204,14 @@ public final class FileWeaving implements Weaving {
         return null;
       }
       LocalExit exit = LocalExit.behind(descriptor, path);
-      HandOver handOver = exit.start(zone, file, sink -> Exits.begin(zone, sink, file));
+      HandOver handOver =
+          exit.start(
+              zone,
+              file,
+              sink -> {
+                exit.checkNameNow(zone, Contents.keyNow(descriptor));
+                return Exits.begin(zone, sink, file);
+              });
       if (handOver == null) {
         return null;
       }
@@ -310,9 +328,37 @@ public final class FileWeaving implements Weaving {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This ProcessBuilder builder, @Advice.Return Process child)
         throws IOException {
-      if (Internals.bottom(child.getOutputStream()) instanceof FileOutputStream input) {
-        LocalExit.process(builder, child).isBehind(input.getFD());
+      LocalExit exit = LocalExit.process(builder, child);
+      Zone starter = Exits.uncheckedWriter();
+      if (starter != null) {
+        exit.give(starter.label());
       }
+      guardInput(child, exit);
+    }
+  }
+
+  private static void guardInput(Process child, LocalExit exit) throws IOException {
+    if (Internals.bottom(child.getOutputStream()) instanceof FileOutputStream input) {
+      exit.isBehind(input.getFD());
+    }
+  }
+
+  static final class Pipeline {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(
+        @Advice.Argument(0) List<ProcessBuilder> builders, @Advice.Return List<Process> children)
+        throws IOException {
+      if (!children.isEmpty()) {
+        guardInput(children.get(0), LocalExit.pipeline(builders, children));
+      }
+    }
+  }
+
+  static final class Output {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static InputStream exit(@Advice.This Process child, @Advice.Return InputStream pipe) {
+      return ChildPipe.of(child, pipe);
     }
   }
 }

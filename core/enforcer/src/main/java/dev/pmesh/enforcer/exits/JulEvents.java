@@ -20,7 +20,7 @@ final class JulEvents {
     Logger logger = (Logger) anyLogger;
     LogRecord event = (LogRecord) anyEvent;
     Logs.read(event.getThrown());
-    if (Exits.zone() != null && logger.isLoggable(event.getLevel())) {
+    if (logger.isLoggable(event.getLevel())) {
       render(event);
     }
     Zone holder = Logs.author();

@@ -12,11 +12,13 @@ import java.io.Closeable;
 import java.io.File;
 import java.io.FileDescriptor;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,15 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
 
   /** The files that a child process's output goes to. */
   private volatile List<ChildOutput> outputs = List.of();
+
+  /** Whether a child writes to this process's standard output or error. */
+  private volatile boolean sharesTheLog;
+
+  /** The next child of a pipeline. */
+  private volatile @Nullable LocalExit next;
+
+  /** The label of all that a running child has been given. */
+  private volatile @Nullable AtomicReference<Label> given;
 
   private LocalExit(String name) {
     this(name, name.substring(0, name.indexOf(':') + 1) + "(unlisted)");
@@ -92,19 +103,63 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
             .filter(Objects::nonNull)
             .map(file -> ChildOutput.of(file, child))
             .toList();
+    exit.sharesTheLog =
+        builder.redirectOutput().equals(Redirect.INHERIT)
+            || (!builder.redirectErrorStream() && builder.redirectError().equals(Redirect.INHERIT));
+    exit.given = child == null ? null : ChildPipe.givenTo(child);
     return exit;
   }
 
-  /** What a child is given may come out in the files that it was started with. */
+  /** The first child, which leads to all the others. */
+  static LocalExit pipeline(List<ProcessBuilder> builders, List<Process> children) {
+    LocalExit first = process(builders.get(0), children.get(0));
+    int count = children.size();
+    first.next =
+        count == 1 ? null : pipeline(builders.subList(1, count), children.subList(1, count));
+    return first;
+  }
+
+  /** What a child is given may come back through its pipes. */
+  void give(Label label) {
+    AtomicReference<Label> all = given;
+    if (all != null
+        && !Objects.requireNonNull(all.get()).covers(label)
+        && !isInitializingAClass()) {
+      all.accumulateAndGet(label, Label::join);
+    }
+  }
+
+  /** What a child is given may come out wherever its output goes. */
   private void labelOutputs(Zone zone) throws IOException {
     Label label = zone.label();
+    if (sharesTheLog) {
+      checkLog(zone);
+    }
+    LocalExit further = next;
+    if (further != null) {
+      further.check(zone);
+    }
     for (ChildOutput output : outputs) {
-      file(output.path().getPath()).check(zone);
+      LocalExit file = file(output.path().getPath());
+      file.check(zone);
+      output.now().ifPresent(now -> file.checkNameNow(zone, Contents.key(now.getPath())));
       if (!stored.covers(label)) {
         output.give(label);
       }
     }
     stored = stored.join(label);
+    give(label);
+  }
+
+  private static void checkLog(Zone zone) throws IOException {
+    new LocalExit(Logs.sink(zone), Logs.sink(zone)).check(zone);
+  }
+
+  /** An open file may have been moved into a place that is listed for less. */
+  void checkNameNow(Zone zone, @Nullable String now) {
+    if (now != null && name.startsWith("file:") && !now.equals(key())) {
+      checkAlso(zone, new LocalExit("file:" + now));
+    }
   }
 
   /** A name that is listed must not lead into a place that is listed for less. */
@@ -115,6 +170,10 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
       found = resolved.equals(name) ? this : new LocalExit(resolved);
       real = found;
     }
+    checkAlso(zone, found);
+  }
+
+  private void checkAlso(Zone zone, LocalExit found) {
     Policy policy = zone.gate().policy();
     if (found != this && !found.under(policy).equals(under(policy))) {
       found.under(policy).ifPresent(sink -> Exits.rest(zone, sink).close());
@@ -251,13 +310,16 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
 
   private HandOver labelling(Zone zone, Closeable stream, HandOver handOver) throws IOException {
     try {
-      if (!outputs.isEmpty()) {
+      if (name.startsWith("process:")) {
         labelOutputs(zone);
       }
       return handOver;
     } catch (IOException denied) {
       handOver.close();
       Exits.shut(stream);
+      throw denied;
+    } catch (FlowException denied) {
+      handOver.close();
       throw denied;
     }
   }

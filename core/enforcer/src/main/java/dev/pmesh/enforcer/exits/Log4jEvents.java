@@ -42,9 +42,8 @@ final class Log4jEvents {
         requireNonNullElse((Message) arguments[arguments.length - 2], new SimpleMessage(""));
     Throwable failure = (Throwable) arguments[arguments.length - 1];
     Zone zone = Exits.zone();
+    Logs.render(message::getFormattedMessage);
     if (zone != null) {
-      // The values' toString may read labelled data.
-      String unused = message.getFormattedMessage();
       Logs.read(failure);
     }
     Map<String, String> context = ThreadContext.getContext();

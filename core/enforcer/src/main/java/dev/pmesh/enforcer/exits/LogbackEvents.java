@@ -32,9 +32,7 @@ public final class LogbackEvents {
       return false;
     }
     Zone zone = Exits.zone();
-    if (zone != null) {
-      render(event);
-    }
+    render(event);
     Zone holder = holder(event);
     Throwable failure = failure(event);
     Throwable shown = zone != null ? failure : Withheld.outsideZones(failure);
@@ -85,12 +83,7 @@ public final class LogbackEvents {
   private static void render(ILoggingEvent event) {
     event.prepareForDeferredProcessing();
     if (event.getKeyValuePairs() != null) {
-      event
-          .getKeyValuePairs()
-          .forEach(
-              pair -> {
-                String unused = pair.toString();
-              });
+      event.getKeyValuePairs().forEach(pair -> Logs.render(pair::toString));
     }
     Logs.read(failure(event));
   }

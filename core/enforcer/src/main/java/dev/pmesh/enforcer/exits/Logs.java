@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The check of one event on its way to the service's log, the sink {@code log:SERVICE}. */
@@ -97,6 +98,15 @@ public final class Logs {
   static boolean isCovered(BooleanSupplier direct) {
     Pass pass = Pass.current();
     return pass != null && (pass.handOver() == null || direct.getAsBoolean());
+  }
+
+  /** Makes an event's text before the check, since a {@code toString} may read labelled data. */
+  static void render(Supplier<@Nullable String> text) {
+    try {
+      String unused = text.get();
+    } catch (RuntimeException leftToTheLayout) {
+      // A logger does not throw.
+    }
   }
 
   /** Raises this thread's zone, if it has one, by what a failure's messages hold. */

@@ -28,8 +28,10 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Spliterator;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -178,10 +180,24 @@ public final class Queues implements Weaving {
 
   /** A pool's queue has no label. Each task in it has that of the code that handed it in. */
   private static void takeTask(@Nullable Object item) {
+    takeTask(item, Queues::isOutsideAPool);
+  }
+
+  /** Whether the application is behind a look, through any code but an executor's own. */
+  private static boolean isOutsideAPool() {
+    return Callers.walk(
+        stack ->
+            stack
+                .takeWhile(frame -> !Executor.class.isAssignableFrom(frame.getDeclaringClass()))
+                .anyMatch(Callers::isOfTheApplicationItself));
+  }
+
+  private static void takeTask(@Nullable Object item, BooleanSupplier isShown) {
     // A future shows only its outcome, and a wrapped task runs in its own zone.
     if (item instanceof Runnable task && !(item instanceof Future || item instanceof CarriedTask)) {
       Label label = Ticket.labelOf(task);
-      if (!Label.PUBLIC.covers(label) && Callers.walk(Queues::isByApplication)) {
+      if (!Label.PUBLIC.covers(label)
+          && (Callers.walk(Queues::isByApplication) || isShown.getAsBoolean())) {
         Custody.gainOrKeep(label, ORIGIN);
       }
     }
@@ -229,7 +245,8 @@ public final class Queues implements Weaving {
       if (anyLabelled && Profile.isBare(item)) {
         take(queue);
       }
-      takeTask(item);
+      // A library that takes a task is about to run it.
+      takeTask(item, () -> false);
     }
   }
 
