@@ -2,11 +2,12 @@
 
 **Found by** an independent tester (a model).
 
-**Open.** No fix was tried.
+**How it showed.** The finder's 200,000 calls of `RandomAccessFile.readInt` took 9 to 12 s on a file with a label and 2 s or more on a public one, against 0.47 s before labels were stored with files.
 
-**How it shows.** The finder's 200,000 calls of `RandomAccessFile.readInt` took 9 to 12 s on a file with a label and 2 s or more on a public one, against 0.47 s before labels were stored with files.
+**Cause.** The label is looked up after each read, as another process may have raised it. That made four system calls and decoded the label.
 
-**Cause.** `StoredLabel.find` runs after each read, as another process may have raised the label. It makes four system calls and decodes the label.
-The attributes' names are hashes of their labels, so one call and a cache by name could do, if a damaged value is still noticed.
+**Fix.** One call lists the attributes. Their names are hashes of their labels, so an open file keeps its label while they stay the same. It was not timed again.
 
-**Test.** None: it shows only as time, and tests assert no speed.
+**Open.** That one call, which a public file pays too. Without it a reader would miss what another process has just written.
+
+**Test.** `LabelLookupsTest` counts the calls. Its bound of under two a read failed without the fix, and that of under one is expected to fail.

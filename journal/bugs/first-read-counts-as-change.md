@@ -2,12 +2,14 @@
 
 **Found by** an independent tester (a model).
 
-**Open.** It was found with logger-field-labels-cached-value. It blocks too much, and leaks nothing.
+**How it showed.** A cached value gained a reader's label if a library built an index in it at first read (JTS's `PreparedGeometry`), or a future in one of its fields got a list. It blocks too much, and leaks nothing.
 
-**How it shows.** A cached value gains a reader's label if a library builds an index in it at first read (JTS's `PreparedGeometry`), or a future in one of its fields gets a list.
+**Cause.** `Fingerprint` cannot tell an index from data. `SharedValue.fill` covered only a future that is itself the cached value.
 
-**Cause.** `Fingerprint` cannot tell an index from data. `SharedValue.fill` covers only a future that is itself the cached value.
+**Fix.** A future that is found empty in a value gets a fingerprint of its outcome as that comes. While the outcome has it, it is no change. An outcome that is large or leads to a future is left out, or each future could cost a look at the whole value.
 
-**No fix was tried.** To ignore a nested future's first value would also ignore what a waiter adds to it before the next look. Each future needs a first fingerprint of its own.
+**Cost.** Once there is such a future, completing any costs a look-up.
 
-**Test.** `LargeAndMemoizedValuesTest.waitingForAFutureInAField` is expected to fail. The index has no test.
+**Open.** Those outcomes, and the index, for which no fix was tried. A reader that fills a map by a secret makes the same changes as one that builds an index.
+
+**Test.** `LargeAndMemoizedValuesTest.waitingForAFutureInAField` failed without the fix. The two after it show what must still raise. `anIndexThatIsBuiltAtFirstRead` is expected to fail.

@@ -17,4 +17,9 @@ For `BrokerRecoveryTest.awaitInSync`, see [kafka-mark-outlives-catch-up](kafka-m
 ## ProfilesApplicationTest wrote credentials on a thread that had held a faith
 
 Since work that is handed on carries its thread's past, the test's in-process `pmesh why` could not issue itself a certificate, and the test timed out. That block is right, so the test now issues the certificate
-first; no assertion changed. One earlier run passed after about 150 s of the same wait. Why the write was then let through is not known, and is worth a look.
+first; no assertion changed. One earlier run passed after about 150 s of the same wait.
+
+The old test was run again with each attempt recorded. All 1,114 attempts in 163 s were blocked and had the same past, across two forced garbage collections.
+Then `pmesh why` was run on the same folder from another process. That issued the certificate, so the test needed no write and passed within seconds.
+So a look at the hanging test from outside would explain the earlier pass, though nothing records that there was one. The search found two real losses that this test does not meet:
+[other-enforcer-clears-past](other-enforcer-clears-past.md) and [library-drops-past](library-drops-past.md).

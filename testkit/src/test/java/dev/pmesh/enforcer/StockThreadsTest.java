@@ -267,6 +267,25 @@ class StockThreadsTest extends MeshFixture {
   }
 
   @Test
+  void theTextOfAWaitingFutureOrWrappedTaskHasItsLabel() throws Exception {
+    ThreadPoolExecutor busy = busyPool();
+    request(() -> assertThat(busy.submit(new Job("weather"))).isNotDone());
+    request(
+        () -> {
+          Job job = new Job(readReligion());
+          assertThat(busy.submit(job)).isNotDone();
+          assertThat(MoreExecutors.listeningDecorator(busy).submit(job)).isNotDone();
+          busy.execute(job);
+          busy.execute(job);
+        });
+    assertDoesNotRaise(() -> assertThat(busy.getQueue().remove().toString()).contains("weather"));
+    for (int i = 0; i < 4; i++) {
+      assertRaises(() -> assertThat(busy.getQueue().remove().toString()).contains("a faith"));
+    }
+    busy.shutdownNow();
+  }
+
+  @Test
   void whoeverLooksAtAWaitingTaskGainsItsLabel() throws Exception {
     ThreadPoolExecutor busy = busyPool();
     BlockingQueue<Runnable> waiting = busy.getQueue();

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A task together with its ticket, as it waits in a pool's queue. */
 record CarriedTask(Runnable task, Ticket ticket) implements Runnable {
+  static final String ORIGIN = "the text of a task";
 
   static @Nullable Runnable wrap(@Nullable Runnable task) {
     Ticket ticket = task == null ? null : Ticket.issue(task, false);
@@ -35,6 +36,10 @@ record CarriedTask(Runnable task, Ticket ticket) implements Runnable {
 
   @Override
   public String toString() {
+    // A lambda's text is only its class.
+    if (!task.getClass().isHidden()) {
+      Custody.gainOrKeep(ticket.custody().label(), ORIGIN);
+    }
     return task.toString();
   }
 }

@@ -53,6 +53,9 @@ public final class Futures implements Weaving {
     weaver.advise(FORK_JOIN, named("getException"), TakeIfFutureDone.class);
 
     String guava = GUAVA + "AbstractFuture";
+    for (String task : List.of(FUTURE_TASK, guava)) {
+      weaver.advise(task, named("toString"), ShowTask.class);
+    }
     weaver.advise(guava, named("set"), GiveValue.class);
     weaver.advise(guava, namedOneOf("setException", "cancel"), GiveIfPending.class);
     weaver.advise(guava, named("setFuture"), Delegate.class);
@@ -280,6 +283,17 @@ public final class Futures implements Weaving {
         @Advice.Return @Nullable Object value) {
       if (result != null) {
         Mark.takeResult(future, value);
+      }
+    }
+  }
+
+  /** The text of a future that is not done has that of its task. */
+  static final class ShowTask {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Future<?> future) {
+      Mark mark = Mark.find(future);
+      if (mark != null && !future.isDone()) {
+        Custody.gainOrKeep(mark.captured(), CarriedTask.ORIGIN);
       }
     }
   }

@@ -35,6 +35,9 @@ final class Mark {
   /** If the holder is a task that waits in a pool. */
   private @Nullable Ticket ticket;
 
+  /** What that task may have captured. It outlasts the ticket. */
+  private volatile Label captured = Label.PUBLIC;
+
   private record Source(Mark mark, @Nullable Source next) {}
 
   Mark(Label label, @Nullable Mark source) {
@@ -211,7 +214,13 @@ final class Mark {
     return ticket;
   }
 
+  Label captured() {
+    Ticket waiting = ticket();
+    return waiting == null ? captured : captured.join(waiting.custody().label());
+  }
+
   synchronized void enqueue(Ticket issued) {
+    captured = captured.join(issued.custody().label());
     ticket = ticket == null ? issued : ticket.and(issued);
   }
 
