@@ -55,6 +55,12 @@ final class MemoryRegistry implements Registry {
   }
 
   @Override
+  public synchronized boolean compareAndSetIfCurrent(
+      String key, byte @Nullable [] expected, byte[] value) {
+    return !mayBeOutdated(key) && compareAndSet(key, expected, value);
+  }
+
+  @Override
   public synchronized boolean mayBeOutdated(String key) {
     reach();
     return restored && !writtenSinceRestore.contains(key);

@@ -26,9 +26,13 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import javax.sql.DataSource;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -385,6 +389,80 @@ class RecoveryTest {
     server.start(a);
     assertThat(site.labelOf("notes", 1)).contains("religion");
     assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+  }
+
+  @Test
+  void aRenewalThatStalledAcrossARestoreOfTheControlPlaneDoesNotStandInForAVouch()
+      throws Exception {
+    start(false);
+    a.backup(backup);
+    CompletableFuture<Boolean> thaw = new CompletableFuture<>();
+    Future<Throwable> renewal =
+        site.frozenAt(
+            lookAfterAToken(2), thaw, () -> catchThrowable(site.source("app")::renewRestoreToken));
+    try {
+      site.mesh.backUpControl();
+      raiseAsMatcher();
+      site.mesh.restoreControl(Site.POLICY);
+    } finally {
+      thaw.complete(true);
+    }
+    assertThatOnlyAVouchOpensIt(renewal.get());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAFirstTokenThatStalled(boolean foundedAnew) throws Exception {
+    a.create();
+    onA = server.start(a);
+    site = new Site(server, "pmesh", PATIENCE);
+    site.mesh.backUpControl();
+    CompletableFuture<Boolean> thaw = new CompletableFuture<>();
+    Future<Throwable> firstUse =
+        site.frozenAt(
+            lookAfterAToken(1), thaw, () -> catchThrowable(() -> site.labelOf("notes", 1)));
+    try {
+      site.ask("matcher", "INSERT INTO notes (id) VALUES (1)");
+      a.backup(backup);
+      raiseAsMatcher();
+      if (foundedAnew) {
+        site.mesh.foundAnew(Site.POLICY);
+      } else {
+        site.mesh.restoreControl(Site.POLICY);
+      }
+    } finally {
+      thaw.complete(true);
+    }
+    assertThatOnlyAVouchOpensIt(firstUse.get());
+  }
+
+  /** Counts for each thread, so that the guard's timer stands still at the same step. */
+  private static Predicate<String> lookAfterAToken(int look) {
+    Map<Thread, Integer> looks = new ConcurrentHashMap<>();
+    return text -> {
+      if (text.contains("pmesh.new_token(")) {
+        looks.put(Thread.currentThread(), 0);
+      }
+      return text.contains("pmesh.place(")
+          && Objects.equals(looks.computeIfPresent(Thread.currentThread(), (t, n) -> n + 1), look);
+    };
+  }
+
+  private void raiseAsMatcher() throws SQLException {
+    try (Scope zone = site.enter("matcher", "religion")) {
+      Site.run(site.connection("matcher"), RAISE);
+    }
+  }
+
+  private void assertThatOnlyAVouchOpensIt(Throwable refusal) throws SQLException {
+    site.vouch();
+    site.reconnect();
+    onA.kill();
+    a.restore(backup);
+    server.start(a);
+    assertThat(site.labelOf("notes", 1)).contains("religion");
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+    assertThat(refusal).hasMessageContaining("pmesh sql vouch");
   }
 
   @Test

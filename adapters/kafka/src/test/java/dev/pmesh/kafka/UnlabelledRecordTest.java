@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.kafka.admin.Calls;
+import dev.pmesh.kafka.admin.TopicAdmin;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
@@ -119,6 +120,28 @@ class UnlabelledRecordTest extends KafkaScenario {
     read(events);
     until(() -> !stops.isEmpty());
     assertThat(seen).isEmpty();
+  }
+
+  @Test
+  void norDoesADecisionThatStalledAcrossTheRestore() {
+    giveSources();
+    admin(events).adopt(mesh.policy(), List.of());
+    emit("weather");
+    mesh.backUpControl();
+    new TopicAdmin(
+            broker.brokers,
+            mesh.registry(),
+            decision -> {
+              admin(events).cutOver();
+              broker.sendRaw(new ProducerRecord<>(events, "stripped"));
+              mesh.restoreControl(POLICY);
+            },
+            events)
+        .skip(0, 0, 0);
+    giveSources();
+    read(events);
+    until(() -> !stops.isEmpty() || seen.size() > 1);
+    expect(seen, "weather [religion]");
   }
 
   @Test

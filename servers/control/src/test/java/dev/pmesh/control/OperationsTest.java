@@ -89,12 +89,14 @@ class OperationsTest {
       assertThat(registry.get("kept")).isPresent();
       assertThat(registry.mayBeOutdated("kept")).isTrue();
       assertThat(registry.mayBeOutdated("absent")).isTrue();
+      assertThat(registry.compareAndSetIfCurrent("kept", new byte[] {1}, new byte[] {3})).isFalse();
       registry.compareAndSet("kept", new byte[] {1}, new byte[] {2});
 
       plane.roots.forEach(root -> plane.node(root).kill());
       plane.roots.forEach(plane::start);
       plane.admin.policy();
       assertThat(registry.mayBeOutdated("kept")).isFalse();
+      assertThat(registry.compareAndSetIfCurrent("kept", new byte[] {2}, new byte[] {3})).isTrue();
       assertThat(registry.mayBeOutdated("absent")).isTrue();
     }
   }

@@ -95,12 +95,16 @@ public final class TopicAdmin {
     boolean audited = false;
     while (true) {
       Optional<byte[]> stored = registry.get(key);
+      boolean outdated = registry.mayBeOutdated(key);
       TopicDecisions next = change.apply(TopicDecisions.inForce(stored, registry, key));
       if (!audited) {
         audit.accept(words);
         audited = true;
       }
-      if (registry.compareAndSet(key, stored.orElse(null), next.encode())) {
+      // A restore meanwhile voids an adoption, which this must not bring back.
+      if (outdated
+          ? registry.compareAndSet(key, stored.orElse(null), next.encode())
+          : registry.compareAndSetIfCurrent(key, stored.orElse(null), next.encode())) {
         return;
       }
     }

@@ -57,6 +57,11 @@ public final class RemoteRegistry implements Registry {
     return orRefuse(() -> client.compareAndSet(key, expected, value));
   }
 
+  @Override
+  public boolean compareAndSetIfCurrent(String key, byte @Nullable [] expected, byte[] value) {
+    return orRefuse(() -> client.compareAndSetIfCurrent(key, expected, value));
+  }
+
   /** Apart from the caller's context, whose deadline is not that of all who share the answer. */
   private static <T> T orRefuse(Supplier<T> call) {
     Context callers = Context.ROOT.attach();

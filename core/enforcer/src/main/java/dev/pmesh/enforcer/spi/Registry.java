@@ -34,4 +34,12 @@ public interface Registry {
 
   /** Sets a value if the present one is the expected one. Null expects that there is none. */
   boolean compareAndSet(String key, byte @Nullable [] expected, byte[] value);
+
+  /**
+   * The same, but fails while the key {@linkplain #mayBeOutdated may be outdated}, as a restore can
+   * bring the expected value back. A registry that can be restored must do both in one step.
+   */
+  default boolean compareAndSetIfCurrent(String key, byte @Nullable [] expected, byte[] value) {
+    return !mayBeOutdated(key) && compareAndSet(key, expected, value);
+  }
 }

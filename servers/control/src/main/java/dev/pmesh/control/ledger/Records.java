@@ -61,7 +61,7 @@ final class Records {
           .takeWhile(entry -> entry.getKey().startsWith(key))
           .forEach(entry -> reply.putLabels(entry.getKey(), entry.getValue()));
     } else {
-      reply.setMayBeOutdated(lostCommits && !writtenSinceLoss.contains(key));
+      reply.setMayBeOutdated(mayBeOutdated(key));
       Optional.ofNullable(values.get(key)).ifPresent(reply::setValue);
     }
     return reply.build();
@@ -76,7 +76,8 @@ final class Records {
     }
     RegistryRequest.Swap swap = request.getSwap();
     boolean matches =
-        Objects.equals(values.get(key), swap.hasExpected() ? swap.getExpected() : null);
+        Objects.equals(values.get(key), swap.hasExpected() ? swap.getExpected() : null)
+            && !(swap.getUnlessOutdated() && mayBeOutdated(key));
     if (matches) {
       put(values, key, swap.getValue());
       if (lostCommits) {
@@ -84,6 +85,10 @@ final class Records {
       }
     }
     return RegistryReply.newBuilder().setSwapped(matches).build();
+  }
+
+  private boolean mayBeOutdated(String key) {
+    return lostCommits && !writtenSinceLoss.contains(key);
   }
 
   private static ByteString join(ByteString one, ByteString other) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -57,13 +58,25 @@ record Mark(
         former);
   }
 
+  /**
+   * Comes before a database's first mark, and means the same as none. Unlike none, no loss of the
+   * control plane brings it back unnoticed.
+   */
+  static Mark blank(Place place) {
+    return of(new Token(0, UUID.randomUUID().toString()), place, List.of());
+  }
+
+  boolean isBlank() {
+    return token.id == 0;
+  }
+
   Mark claimedBy(Place place) {
     return new Mark(token, objects, server, run, standby, standbyMillis, place.run(), former);
   }
 
   /** Whether that run is the primary, and no other is about to be. */
   boolean isHeldBy(String someRun) {
-    return run.equals(someRun) && claim.isEmpty();
+    return run.equals(someRun) && claim.isEmpty() && !isBlank();
   }
 
   /** Whether that server or run is known to have been the primary before this one. */

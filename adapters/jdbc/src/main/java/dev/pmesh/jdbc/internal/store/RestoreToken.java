@@ -136,7 +136,8 @@ public final class RestoreToken {
       Token token = begin(access, rolledBack ? Commits.MAY_BE_LOST : Commits.COMPLETE);
       long now = Long.parseLong(access.run(NOW).get(0));
       Place place = Place.read(access, null);
-      if (!replace(last, Mark.of(token, place, Mark.formerAfterVouch(last, place, now)))) {
+      if (!replaceEvenIfOutdated(
+          last, Mark.of(token, place, Mark.formerAfterVouch(last, place, now)))) {
         throw contended();
       }
       Takeovers.announce(registry, database);
@@ -155,13 +156,17 @@ public final class RestoreToken {
 
   /** A control plane that was restored is still right about the primaries that it saw replaced. */
   private Standing standing(@Nullable Mark last, Place place) {
-    if (last != null && last.hasReplaced(place)) {
+    if (last == null || last.isBlank()) {
+      return place.raised() ? Standing.FORGOTTEN : Standing.SOUND;
+    }
+    if (last.hasReplaced(place)) {
       return Standing.REPLACED;
     }
-    if (isForgotten(last, place)) {
+    // It may have lost later marks, and high-water labels with them.
+    if (registry.mayBeOutdated(key)) {
       return Standing.FORGOTTEN;
     }
-    return last != null && last.mayHaveReplaced(place) ? Standing.REPLACED : Standing.SOUND;
+    return last.mayHaveReplaced(place) ? Standing.REPLACED : Standing.SOUND;
   }
 
   /** Gives the mark, once it names this run. */
@@ -173,8 +178,10 @@ public final class RestoreToken {
       Standing standing = standing(last, place);
       if (standing != Standing.SOUND) {
         requireChanged(last, standing == Standing.REPLACED ? REPLACED : "55000", standing.words());
-      } else if (last == null) {
-        takeOver(access, null, Commits.COMPLETE);
+      } else if (last == null || (last.isBlank() && registry.mayBeOutdated(key))) {
+        replaceEvenIfOutdated(last, Mark.blank(place));
+      } else if (last.isBlank()) {
+        takeOver(access, last, Commits.COMPLETE);
       } else if (last.claim().isEmpty() && place.isStill(last)) {
         return last;
       } else if (last.claim().isEmpty() && (place.isAlone(last) || place.hasDisplaced(last))) {
@@ -196,11 +203,6 @@ public final class RestoreToken {
     throw contended();
   }
 
-  /** Whether the control plane may have lost later marks, and high-water labels with them. */
-  private boolean isForgotten(@Nullable Mark last, Place place) {
-    return last == null ? place.raised() : registry.mayBeOutdated(key);
-  }
-
   private static Commits judge(Access access, Place place, Mark last, Supplier<Witness> witness)
       throws SQLException {
     Commits commits = place.commitsSince(last);
@@ -208,16 +210,16 @@ public final class RestoreToken {
     return crashed && witness.get().confirms(access, last) ? Commits.COMPLETE : commits;
   }
 
-  private void takeOver(Access access, @Nullable Mark last, Commits commits) throws SQLException {
+  private void takeOver(Access access, Mark last, Commits commits) throws SQLException {
     if (!Objects.equals(last, read())) {
       return;
     }
-    if (last == null) {
+    if (last.isBlank()) {
       Takeovers.announce(registry, database);
     }
     Token token = begin(access, commits);
     Place place = Place.read(access, last);
-    replace(last, Mark.of(token, place, last == null ? List.of() : last.formerAfter(place)));
+    replace(last, Mark.of(token, place, last.isBlank() ? List.of() : last.formerAfter(place)));
   }
 
   /**
@@ -291,8 +293,14 @@ public final class RestoreToken {
     return kept == null ? null : Mark.decode(kept);
   }
 
+  /** Fails if the control plane was restored meanwhile, even to that very mark. */
   @CanIgnoreReturnValue
-  private boolean replace(@Nullable Mark last, Mark next) {
+  private boolean replace(Mark last, Mark next) {
+    return registry.compareAndSetIfCurrent(key, last.encode(), next.encode());
+  }
+
+  @CanIgnoreReturnValue
+  private boolean replaceEvenIfOutdated(@Nullable Mark last, Mark next) {
     return registry.compareAndSet(key, last == null ? null : last.encode(), next.encode());
   }
 

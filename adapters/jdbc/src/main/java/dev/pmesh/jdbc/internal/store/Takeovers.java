@@ -117,7 +117,9 @@ final class Takeovers {
       byte[] random = new byte[anew ? BYTES - 1 : Long.BYTES];
       ThreadLocalRandom.current().nextBytes(random);
       System.arraycopy(random, 0, next, anew ? 1 : slot, random.length);
-      if (registry.compareAndSet(KEY, kept, next)) {
+      if (anew
+          ? registry.compareAndSet(KEY, kept, next)
+          : registry.compareAndSetIfCurrent(KEY, kept, next)) {
         return;
       }
       kept = registry.get(KEY).orElse(null);

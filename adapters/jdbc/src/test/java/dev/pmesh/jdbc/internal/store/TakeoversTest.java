@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.Fixtures;
@@ -18,9 +19,10 @@ import org.junit.jupiter.api.Test;
 
 class TakeoversTest {
   private static final String KEY = "sql/takeovers";
+  private static final String POLICY =
+      Fixtures.CATEGORIES + "destinations: {app: {kind: service, carrier: true}}";
 
-  private final TestMesh mesh =
-      TestMesh.start(Fixtures.CATEGORIES + "destinations: {app: {kind: service, carrier: true}}");
+  private final TestMesh mesh = TestMesh.start(POLICY);
   private final Registry registry = mesh.registry();
   private final Takeovers takeovers = Takeovers.of(registry);
 
@@ -37,6 +39,24 @@ class TakeoversTest {
     Takeovers.announce(registry, "a");
     await().atMost(Duration.ofMinutes(1)).until(() -> number("a") != 33);
     assertThat(number("b")).isEqualTo(34);
+  }
+
+  @Test
+  void anAnnouncementThatStalledAcrossARestoreChangesEverySlot() throws SQLException {
+    assertThat(registry.compareAndSet(KEY, null, sample(1))).isTrue();
+    mesh.backUpControl();
+    Registry stalling =
+        Reflection.newProxy(
+            Registry.class,
+            (proxy, method, arguments) -> {
+              Object answer = method.invoke(registry, arguments);
+              if (method.getName().equals("mayBeOutdated") && answer.equals(false)) {
+                mesh.restoreControl(POLICY);
+              }
+              return answer;
+            });
+    Takeovers.announce(stalling, "a");
+    assertThat(number("b")).isNotEqualTo(34);
   }
 
   @Test

@@ -58,7 +58,17 @@ public final class RegistryClient {
 
   /** Stores the value if the key has the expected one, where null expects none. */
   public boolean compareAndSet(String key, byte @Nullable [] expected, byte[] value) {
+    return swap(key, expected, value, false);
+  }
+
+  /** The same, but not while the key may be outdated. */
+  public boolean compareAndSetIfCurrent(String key, byte @Nullable [] expected, byte[] value) {
+    return swap(key, expected, value, true);
+  }
+
+  private boolean swap(String key, byte @Nullable [] expected, byte[] value, boolean ifCurrent) {
     var swap = RegistryRequest.Swap.newBuilder().setValue(ByteString.copyFrom(value));
+    swap.setUnlessOutdated(ifCurrent);
     if (expected != null) {
       swap.setExpected(ByteString.copyFrom(expected));
     }
