@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.postgresql.PGProperty;
 import org.postgresql.ds.PGSimpleDataSource;
 
@@ -38,6 +40,22 @@ record Endpoint(HostAndPort address, Credentials credentials) {
       return true;
     } catch (SQLException notYet) {
       return false;
+    }
+  }
+
+  /** Fails unless those programs could run a copy of this server's data. */
+  void requireVersionOf(Binaries binaries) {
+    String own = Programs.run(List.of(binaries.path("postgres"), "--version"));
+    Matcher major = Pattern.compile("\\(PostgreSQL\\) (\\d+)").matcher(own);
+    try (Connection server = connect()) {
+      int wanted = server.getMetaData().getDatabaseMajorVersion();
+      if (major.find() && Integer.parseInt(major.group(1)) != wanted) {
+        throw new IllegalStateException(
+            "%s runs PostgreSQL %d, and %s has %s: set PMESH_POSTGRES_BIN to the same major version"
+                .formatted(address, wanted, binaries.bin(), major.group(1)));
+      }
+    } catch (SQLException e) {
+      throw new IllegalStateException("cannot copy " + address + ": " + e.getMessage(), e);
     }
   }
 

@@ -194,6 +194,7 @@ public final class PostgresNode {
 
   /** Replaces the data with a copy of a running primary's, and leaves open whom it follows. */
   public void copyFrom(String primary) {
+    other(primary).requireVersionOf(binaries);
     replaceData(draft -> other(primary).baseBackup(binaries, draft));
   }
 

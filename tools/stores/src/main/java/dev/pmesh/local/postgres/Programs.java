@@ -2,6 +2,7 @@ package dev.pmesh.local.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -15,8 +16,9 @@ import java.util.stream.Stream;
 final class Programs {
   private Programs() {}
 
-  static void run(List<String> command) {
-    run(command, InputStream.nullInputStream());
+  @CanIgnoreReturnValue
+  static String run(List<String> command) {
+    return run(command, InputStream.nullInputStream());
   }
 
   /** Puts a folder and the files directly in it on disk. */
@@ -26,8 +28,9 @@ final class Programs {
     }
   }
 
-  /** Feeds it input, and fails with what it printed unless it succeeds. */
-  static void run(List<String> command, InputStream input) {
+  /** Feeds it input and gives what it printed, or fails with that. */
+  @CanIgnoreReturnValue
+  static String run(List<String> command, InputStream input) {
     try {
       Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
       try (OutputStream stdin = process.getOutputStream()) {
@@ -37,6 +40,7 @@ final class Programs {
       if (process.onExit().join().exitValue() != 0) {
         throw new IllegalStateException(String.join(" ", command) + " failed:\n" + printed);
       }
+      return printed;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot run " + command.get(0) + ": " + e.getMessage(), e);
     }

@@ -3,6 +3,7 @@ package dev.pmesh.local.keeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Ports;
 import dev.pmesh.local.ProcessTrees;
@@ -322,6 +323,29 @@ class FailoverTest {
     Node next = primary(nodes);
     run(next, "CREATE SCHEMA pmesh; CREATE SEQUENCE pmesh.lease");
     eventually(() -> run(next, "SELECT is_called FROM pmesh.lease").equals("t"));
+  }
+
+  @Test
+  void primaryFromWhichNoStandbyCanFetchIsReplaced() throws Exception {
+    // Load alone may cause one failover.
+    int failovers = 0;
+    while (failovers < 3 && replacesDeafPrimary()) {
+      failovers++;
+    }
+    boolean replaced = failovers == 3;
+    ExpectedFailure.of("keeper-deaf-primary", () -> assertThat(replaced).isTrue());
+  }
+
+  private boolean replacesDeafPrimary() throws Exception {
+    awaitServing(nodes);
+    Node deaf = primary(nodes);
+    Path access = deaf.server.dir().resolve("conf/pg_hba.conf");
+    Files.writeString(access, Files.readString(access).replaceAll(".* replication .*", ""));
+    run(deaf, "SELECT pg_reload_conf()");
+    String cut = "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_replication";
+    eventually(() -> run(deaf, cut).equals("0"));
+    Keeper.pause(10 * Allegiance.TIMEOUT_MILLIS);
+    return without(deaf).stream().anyMatch(this::isPrimary);
   }
 
   private void sayWhole(List<Node> some) throws IOException {

@@ -95,6 +95,24 @@ class PostgresNodeTest {
     }
   }
 
+  @Test
+  void dataOfAnotherMajorVersionIsNotCopied() throws Exception {
+    Path newer =
+        Files.writeString(
+            dir.resolve("postgres"), "#!/bin/sh\necho 'postgres (PostgreSQL) 99.1'\n");
+    assertThat(newer.toFile().setExecutable(true)).isTrue();
+    PostgresNode a = node("db-a").binaries(Binaries.embedded());
+    PostgresNode b = node("db-b").binaries(new Binaries(dir));
+    a.create();
+    try (Child primary = a.start()) {
+      assertThatThrownBy(() -> b.copyFrom(a.address()))
+          .hasMessageContainingAll("runs PostgreSQL 14", "has 99");
+      assertThat(b.hasData()).isFalse();
+      b.binaries(Binaries.embedded()).copyFrom(a.address());
+      assertThat(b.hasData()).isTrue();
+    }
+  }
+
   private PostgresNode node(String name) {
     Path folder = dir.resolve("it's " + name);
     return PostgresNode.of(name, folder, "127.0.0.1", Ports.free(), issue(Role.STORE, name));

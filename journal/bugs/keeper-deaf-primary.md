@@ -1,0 +1,11 @@
+# A primary that takes no connections is not replaced (open)
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A firewall dropped connections to the primary's machine for 29 s, and let those through that it opened. No write succeeded, and there was no failover. Writes failed with 53000 for 24 s more after the cut.
+
+**Cause.** The primary's keeper opens the connections for its beats, and standbys open those for the log. Nothing ties the first to the second. A standby's dead connection is left to TCP's backoff, or to `wal_receiver_timeout` of 60 s.
+
+**No fix was tried.** A primary from which no log flows would have to resign, and stay out of the next election, which its longer log would win. That changes the rules that keep commits safe, and there was no time to test it.
+
+**Test.** `FailoverTest.primaryFromWhichNoStandbyCanFetchIsReplaced` is expected to fail. It turns standbys away in `pg_hba.conf`, so it does not show the slow recovery.
