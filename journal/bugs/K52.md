@@ -28,3 +28,4 @@ named like one of those words. Two tests that named a function which reads a fai
 An immutable function in C has no text in the database, and runs with the server's own rights, so neither reading it nor a role can show what it does.
 The only safe rule refuses all extensions that the guard does not list, which is what happens until an owner names one. The texts of a function that was replaced
 under an earlier release are gone. The first has no test, as it needs a compiled extension.
+`FilledColumnsTest.aFunctionThatFilledAColumnUnderAnEarlierReleaseIsJudgedAsItWas` shows the second.

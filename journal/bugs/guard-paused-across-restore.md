@@ -12,7 +12,9 @@
 
 **The same mistake elsewhere.** The vouch left out tables that had been dropped, which an earlier backup brings back. It now registers `pmesh.absent` too.
 
-**Only read (renewal-skips-vouch).** A guard that stands still in the middle of renewing its token, across a restore whose backup has that very token, would record the next one and so end the wait for a vouch. The former names of a dropped table's columns are not registered again.
+A pause in a token's renewal was [another bug](renewal-skips-vouch.md).
+
+**Only read.** The former names of a dropped table's columns are not registered again.
 
 **Cost.** One more statement in each raise, in the same round trip. Such a vouch waits up to 10 s for a transaction that has changed `pmesh.tables`, and then fails.
 

@@ -8,7 +8,7 @@
 | close-stamps-every-table | Services' transactions failed all through `sql close` | A public row counted as one from elsewhere, so each table began a new epoch | The public label counts as covered | `RestoredTablesTest.aTableOfPublicRows...` |
 | event-triggers-off | On PostgreSQL 17, a renaming went unseen under that setting, and `doctor` passed | Nothing looked at it | `doctor` fails if it is off for the server, the database or a role | `OperationsTest`, with the catalog row that version 17 would store |
 
-**Still open.** A session's own `SET event_triggers = off`. No fix was tried, and no test shows it, as the tests' server is older. Guards would have to compare each table's recorded columns with the catalog.
+**Still open.** A session's own `SET event_triggers = off` is [partly mended](event-triggers-off.md).
 A guard whose retries all meet a new stamp still gives 08006 and not 40001.
 
 **Cost.** Such a truncation must run again.

@@ -8,7 +8,9 @@ BEGIN
   LOOP
     EXECUTE format('ALTER EVENT TRIGGER %I ENABLE ALWAYS', own);
   END LOOP;
-  IF FOUND THEN
+  -- From PostgreSQL 17 it may also set event_triggers, under which none does.
+  IF FOUND OR EXISTS (SELECT FROM pmesh.tables JOIN pg_class c ON c.oid = rel
+    WHERE pmesh.name_of(rel) <> ALL (names) OR columns - ARRAY(SELECT pmesh.columns_of(rel)) <> '{}') THEN
     -- Where a table has fewer columns, any may be one that has gone, under a dropped one's name.
     UPDATE pmesh.tables t SET columns = (
       SELECT jsonb_object_agg(kept.key, kept.value || (

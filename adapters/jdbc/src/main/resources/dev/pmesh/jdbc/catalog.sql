@@ -166,9 +166,10 @@ BEGIN
   -- Only those that are there: a restore makes them one by one.
   PERFORM pmesh.switch_on(objid) FROM pg_event_trigger_ddl_commands()
   WHERE TG_TAG = 'ALTER TABLE' AND classid = 'pg_class'::regclass;
-  PERFORM pmesh.follow(objid, objsubid > 0) FROM pg_event_trigger_ddl_commands()
+  -- Dropped columns are struck out by now, so a name that went was renamed, if not by this command.
+  PERFORM pmesh.follow(objid, true) FROM pg_event_trigger_ddl_commands()
   WHERE classid = 'pg_class'::regclass;
-  PERFORM pmesh.follow(c.oid, false) FROM pg_event_trigger_ddl_commands()
+  PERFORM pmesh.follow(c.oid, true) FROM pg_event_trigger_ddl_commands()
   JOIN pg_class c ON relnamespace = objid WHERE TG_TAG = 'ALTER SCHEMA';
   -- Tombstones are filed under the key, so those of another key can no longer be found.
   UPDATE pmesh.tables t SET floor = pmesh.merge(floor,

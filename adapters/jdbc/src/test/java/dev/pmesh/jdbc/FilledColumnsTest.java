@@ -2,7 +2,9 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.pmesh.expected.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -123,6 +125,19 @@ class FilledColumnsTest extends OnDatabase {
     assertThatThrownBy(() -> site.ask("ads", "SELECT x FROM t_a")).hasMessageContaining("is gone");
     migrate("CREATE FUNCTION helper(m int) RETURNS text RETURN 'no peek ' || m");
     assertThat(site.ask("ads", "SELECT x FROM t_a").rows()).containsExactly("no peek 1");
+  }
+
+  @Test
+  void aFunctionThatFilledAColumnUnderAnEarlierReleaseIsJudgedAsItWas() throws SQLException {
+    migrate(
+        """
+        CREATE FUNCTION helper(m int) RETURNS text RETURN peek(m);
+        ALTER TABLE t_a ALTER x TYPE text USING helper(x);
+        UPDATE pmesh.tables SET columns = columns #- '{x,0,functions}';
+        CREATE OR REPLACE FUNCTION helper(m int) RETURNS text RETURN 'no peek'""");
+    site.mesh.apply(POLICY.replace("sources:", "pure_functions: [helper]\nsources:"));
+    Throwable refusal = catchThrowable(() -> site.ask("ads", "SELECT x FROM t_a"));
+    ExpectedFailure.of("K52", () -> assertThat(refusal).isNotNull());
   }
 
   @Test

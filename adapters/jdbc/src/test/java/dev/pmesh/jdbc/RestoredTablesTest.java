@@ -461,6 +461,58 @@ class RestoredTablesTest extends OnDatabase {
   }
 
   @Test
+  void aColumnThatWasRenamedUnseenIsRefusedUntilEnrolmentCatchesUp() throws Exception {
+    unseen("ALTER TABLE members RENAME faith TO belief");
+    assertCatchesUp("SELECT belief FROM members WHERE id = 1");
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+  }
+
+  @Test
+  void soIsATable() throws Exception {
+    site.mesh.apply(SOURCES + "  t_notes.body: [religion]\n");
+    unseen("ALTER TABLE notes RENAME TO t_notes");
+    assertCatchesUp("SELECT body FROM t_notes WHERE id = 1");
+    assertThat(site.ask("ads", "SELECT n FROM t_notes WHERE id = 1").rows()).hasSize(1);
+  }
+
+  @Test
+  void aLaterMigrationDoesNotHideAnUnseenRenaming() throws Exception {
+    unseen("ALTER TABLE members RENAME faith TO belief");
+    site.admin("ALTER TABLE members ALTER name SET DEFAULT ''");
+    assertBlocked(() -> site.ask("ads", "SELECT belief FROM members WHERE id = 1"));
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+  }
+
+  @Test
+  void columnsThatSwappedNamesUnseenKeepTheirSources() throws Exception {
+    unseen(
+        """
+        ALTER TABLE members RENAME faith TO x; ALTER TABLE members RENAME city TO faith;
+        ALTER TABLE members RENAME x TO city""");
+    site.create("SELECT");
+    List<String> label = site.ask("matcher", "SELECT city FROM members WHERE id = 1").label();
+    ExpectedFailure.of("event-triggers-off", () -> assertThat(label).contains("religion"));
+  }
+
+  private void assertCatchesUp(String forbidden) throws Exception {
+    assertThatThrownBy(() -> site.ask("ads", forbidden)).hasMessageContaining("pmesh sql enrol");
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+    assertThat(problems()).anyMatch(problem -> problem.contains("event triggers were off"));
+    site.create("SELECT");
+    assertBlocked(() -> site.ask("ads", forbidden));
+    assertThat(problems()).noneMatch(problem -> problem.contains("event triggers"));
+  }
+
+  /** Runs a migration for which no event trigger fires, and leaves them all as they were. */
+  private void unseen(String ddl) throws SQLException {
+    String all = "UPDATE pg_event_trigger SET evtenabled = '%s';";
+    site.admin(
+        site.admin("SELECT 1 FROM pg_settings WHERE name = 'event_triggers'").isEmpty()
+            ? all.formatted("D") + ddl + ";" + all.formatted("A")
+            : "SET event_triggers = off;" + ddl);
+  }
+
+  @Test
   void aTableThatGetsItsTriggersHasItsRowsLookedAt() throws Exception {
     site.create("CREATE TABLE t_from (id int PRIMARY KEY); CREATE TABLE t_to (id int PRIMARY KEY)");
     site.write("INSERT INTO t_from VALUES (1)", "religion");

@@ -38,6 +38,8 @@ SELECT
         AND (SELECT relkind <> 'v' FROM pg_class WHERE oid = objid)))
       THEN 'its row type is in the type of a column: give that column a type of its own, and enrol again'
     WHEN t.id IS NULL THEN 'it is not enrolled: run pmesh sql enrol'
+    WHEN pmesh.name_of(c.oid) <> ALL (t.names) OR t.columns - a.names <> '{}'
+      THEN 'it was changed while event triggers were off: run pmesh sql enrol'
     WHEN relam >= 16384 THEN 'an extension stores its rows'
     WHEN NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'pmesh_label'
       AND attnotnull) THEN 'it has lost its label column'
