@@ -61,11 +61,17 @@ BEGIN
   SELECT jsonb_object_agg(col, sources) INTO borrowed FROM (
     SELECT col.key, jsonb_agg(DISTINCT source)
     FROM pmesh.tables t JOIN pg_class c ON c.oid = rel, jsonb_each(columns) col, LATERAL (
+      -- A generated column has the sources of those in its expression.
+      SELECT col.key UNION SELECT a.attname::text
+      FROM pg_attrdef JOIN pg_attribute g ON g.attrelid = adrelid AND g.attnum = adnum
+      JOIN pg_attribute a ON a.attrelid = adrelid
+      WHERE adrelid = c.oid AND g.attname = col.key AND g.attgenerated <> ''
+        AND strpos(adbin::text, ':varattno ' || a.attnum || ' ') > 0) parts (part), LATERAL (
       SELECT jsonb_build_array(name) FROM unnest(names) name
       UNION ALL SELECT jsonb_build_array(name || '.' || (former #>> '{}'))
-      FROM unnest(names) name, jsonb_array_elements(col.value || to_jsonb(col.key)) former
+      FROM unnest(names) name, jsonb_array_elements((columns -> part) || to_jsonb(part)) former
       WHERE jsonb_typeof(former) = 'string'
-      UNION ALL SELECT entry FROM jsonb_array_elements(col.value) entry
+      UNION ALL SELECT entry FROM jsonb_array_elements(columns -> part) entry
       WHERE jsonb_typeof(entry) = 'array') known (source)
     WHERE rel = ANY (ARRAY(SELECT relation::regclass FROM pg_locks
         WHERE pid = pg_backend_pid() AND relation <> target

@@ -434,6 +434,33 @@ class RestoredTablesTest extends OnDatabase {
   }
 
   @Test
+  void aCopyOfAGeneratedColumnHasTheSourcesOfItsExpression() throws Exception {
+    site.create(
+        """
+        CREATE TABLE t_a (id int, faith text, search text GENERATED ALWAYS AS (upper(faith)) STORED);
+        CREATE TABLE t_b (LIKE t_a)""");
+    site.mesh.apply(SOURCES + "  t_a.faith: [religion]\n  t_b: []\n");
+    site.write("INSERT INTO t_a (id, faith) VALUES (1, 'sikh')");
+    site.admin("INSERT INTO t_b SELECT * FROM t_a");
+    assertThat(site.ask("ads", "SELECT id FROM t_b").rows()).hasSize(1);
+    assertBlocked(() -> site.ask("ads", "SELECT search FROM t_b"));
+  }
+
+  @Test
+  void aCopyThroughATemporaryTableKeepsItsSources() throws Exception {
+    site.create("CREATE TABLE t_b (LIKE members)");
+    site.mesh.apply(SOURCES + "  t_b: []\n");
+    try (Connection operator = site.operator()) {
+      operator.setAutoCommit(false);
+      Site.run(operator, "CREATE TEMP TABLE x AS TABLE members");
+      Site.run(operator, "INSERT INTO t_b TABLE x");
+      operator.commit();
+    }
+    List<String> label = site.ask("matcher", "SELECT faith FROM t_b").label();
+    ExpectedFailure.of("indirect-copy-drops-sources", () -> assertThat(label).contains("religion"));
+  }
+
+  @Test
   void aMigrationThatSkipsTriggersIsNoticed() throws Exception {
     site.admin(
         """
