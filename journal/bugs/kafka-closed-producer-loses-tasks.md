@@ -15,3 +15,4 @@ A pool that is shut down first may also cancel or drop tasks, which are not wait
 **Cost.** A task that catches such an exception has its input repeated.
 
 **Test.** `HandlerTasksTest.aSendThatAClosedProducerThrowsAtATaskFailsItsCall`. It failed without the fix.
+The finder's script now loses none of 200.

@@ -14,3 +14,4 @@ The commit in a rebalance is plain too. The group's next generation should void 
 **Cost.** Each such commit takes a transaction's round trips, also in a consumer that only reads its state, whose commits did not block before. That was not measured.
 
 **Test.** `LateCommitTest` counts plain commits. Its first two cases failed without the fix, and the third is expected to fail.
+The finder's script now counts 13 of 13 for all three kinds. Its consumers also had rebalances in that run, which may void a late commit by themselves.

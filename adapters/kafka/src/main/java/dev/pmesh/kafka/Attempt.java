@@ -41,6 +41,10 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long FIRST_LOOK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
+  private static final List<String> FUTURES =
+      List.of(
+          "java.util.concurrent.FutureTask", "com.google.common.util.concurrent.InterruptibleTask");
+
   final Zone zone;
   final @Nullable GuardedProducer<?, ?> transactions;
 
@@ -138,12 +142,29 @@ final class Attempt implements AutoCloseable, Errand.Sender {
 
   /** A full pool or a finished future runs a task on the handler's own thread. */
   synchronized boolean mayBeInTask() {
-    return !caller.equals(Thread.currentThread()) || errands.anyUnfinished();
+    return !caller.equals(Thread.currentThread()) || errands.anyUnfinished() || runsAFuture();
+  }
+
+  /** As on a direct executor, where a task is no errand, and its future takes what it throws. */
+  private static boolean runsAFuture() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .map(StackWalker.StackFrame::getClassName)
+                    .takeWhile(type -> !type.equals(Delivery.class.getName()))
+                    .anyMatch(FUTURES::contains));
+  }
+
+  /** The futures that the handler runs itself cannot be told apart, and count as one task. */
+  private Object currentTask() {
+    Object task = errands.current();
+    return task.equals(caller) && runsAFuture() ? FUTURES : task;
   }
 
   /** A future has told this thread that Kafka can never take its record. */
   synchronized void toldUnsendable(Output output) {
-    Object task = errands.current();
+    Object task = currentTask();
     if (task.equals(caller)) {
       output.dealtWith();
     } else {
@@ -154,7 +175,7 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   /** A task that sends again has caught what it was told. One that ends may have thrown it away. */
   synchronized void sendsAgain() {
     if (!unsendable.isEmpty()) {
-      Object task = errands.current();
+      Object task = currentTask();
       unsendable.stream().filter(u -> u.task.equals(task)).forEach(u -> u.output.dealtWith());
       unsendable.removeIf(u -> u.task.equals(task));
     }

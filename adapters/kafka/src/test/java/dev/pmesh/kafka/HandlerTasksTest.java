@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.ExecutionSequencer;
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Runnables;
 import com.google.common.util.concurrent.SettableFuture;
 import dev.pmesh.enforcer.Denial;
@@ -391,6 +392,44 @@ class HandlerTasksTest extends KafkaScenario {
       assertThat(catchThrowable(call::confirm) instanceof Output.Lost).isEqualTo(closed);
     }
     assertThat(values(broker.readRaw(out))).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"guava", "jdk", "replaced", "followed"})
+  void aTooLargeRecordOfAFutureThatTheHandlerRunsStopsItsPartition(String way) {
+    var producer = producer("worker");
+    Runnable small = () -> producer.send(new ProducerRecord<>(out, "small"));
+    Callable<Object> large =
+        () -> {
+          try {
+            return producer.send(new ProducerRecord<>(out, "x".repeat(2_000_000))).get();
+          } finally {
+            if (way.equals("replaced")) {
+              small.run();
+            }
+          }
+        };
+    emit("a");
+    closing(
+        consumer("worker", events)
+            .onStopped(stop -> seen.add("stopped"))
+            .start(
+                record -> {
+                  if (way.equals("jdk")) {
+                    new FutureTask<>(large).run();
+                  } else {
+                    var unused = Futures.submit(large, MoreExecutors.directExecutor());
+                  }
+                  if (way.equals("followed")) {
+                    var unused = Futures.submit(small, MoreExecutors.directExecutor());
+                  }
+                }));
+    until(() -> !seen.isEmpty() || committed() == 1);
+    if (way.equals("followed")) {
+      ExpectedFailure.of("kafka-direct-task-loses-output", () -> assertThat(seen).isNotEmpty());
+    } else {
+      assertThat(seen.isEmpty()).isEqualTo(way.equals("replaced"));
+    }
   }
 
   @Test
