@@ -9,8 +9,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for ways in which a database's labelled data could be read without an enforcer, or lost.
@@ -62,7 +65,7 @@ public final class DatabaseCheck {
 
   private DatabaseCheck() {}
 
-  private record Reader(String role, String how) {}
+  private record Reader(String role, String how, @Nullable String detour) {}
 
   /**
    * One sentence for each problem. Superusers are operators, and are not reported. A database with
@@ -103,18 +106,24 @@ public final class DatabaseCheck {
     }
     UnguardedClients unguarded = new UnguardedClients(operator);
     List<String> services = new ArrayList<>();
+    Map<String, String> detours = new TreeMap<>();
     for (Reader reader :
         Queries.list(
             operator,
             READERS,
-            row -> new Reader(row.getString(1), row.getString(2)),
+            row -> new Reader(row.getString(1), row.getString(2), row.getString(3)),
             (Object) unguarded.tables().toArray(String[]::new))) {
       if (Roles.belongs(reader.role, policy)) {
         services.add(reader.role);
+        if (reader.detour != null) {
+          // A right of PUBLIC is every service's, so one stands for them all.
+          detours.putIfAbsent(reader.detour, reader.role);
+        }
       } else {
         problems.add("the role " + reader.role + " is no service of the policy, yet " + reader.how);
       }
     }
+    detours.forEach((how, role) -> problems.add("with no guard, " + role + " " + how));
     Optional<String> open = unguarded.problemAs(services);
     for (int i = 0; open.isEmpty() && i < clients.size(); i++) {
       open = unguarded.problemThrough(clients.get(i));

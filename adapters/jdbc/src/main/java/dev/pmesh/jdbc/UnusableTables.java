@@ -3,6 +3,7 @@ package dev.pmesh.jdbc;
 import com.google.common.collect.Lists;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Call;
+import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Schema;
@@ -26,6 +27,7 @@ import java.util.TreeSet;
 /** Finds the tables and views that a guard would refuse, by the guard's own rules. */
 public final class UnusableTables {
   private static final int TABLES_PER_QUERY = 500;
+  private static final int ATTEMPTS = 5;
 
   /** A partition is reported with its table. */
   private static final String NAMES =
@@ -72,10 +74,27 @@ public final class UnusableTables {
     String path = access.run("SHOW search_path").get(0);
     access.run("SET search_path = pg_catalog");
     try {
-      return new UnusableTables(policy, access).examine(operator);
+      return betweenMigrations(operator, policy);
     } finally {
       access.run("SELECT set_config('search_path', ?, false)", path);
     }
+  }
+
+  private static List<String> betweenMigrations(Connection operator, Policy policy)
+      throws SQLException {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      try {
+        return new UnusableTables(policy, Access.on(operator)).examine(operator);
+      } catch (SQLException e) {
+        if (!Database.STALE.equals(e.getSQLState())) {
+          throw e;
+        }
+      }
+    }
+    throw new SQLException(
+        "the schema kept changing while its tables were examined:"
+            + " run this again once the migration has ended",
+        "55006");
   }
 
   private List<String> examine(Connection operator) throws SQLException {

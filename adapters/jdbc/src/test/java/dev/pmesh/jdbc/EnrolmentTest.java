@@ -2,10 +2,13 @@ package dev.pmesh.jdbc;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.pmesh.jdbc.Enrolment.Enrolled;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -42,6 +45,34 @@ class EnrolmentTest extends OnDatabase {
     }
     site.create("ALTER TABLE t_trips DROP goal; ALTER TABLE t_typed NOT OF");
     assertThat(site.write("SELECT FROM t_place, t_typed").rows()).isEmpty();
+  }
+
+  @Test
+  void unusableTablesAreNamedBesideAMigrationUnlessItNeverPauses() throws SQLException {
+    site.create("CREATE UNLOGGED TABLE public.t_scratch (id int)");
+    try (Connection operator = site.operator()) {
+      assertThat(UnusableTables.find(overtaken(operator, 2), site.mesh.policy()))
+          .singleElement()
+          .asString()
+          .startsWith("t_scratch cannot be used");
+      assertThatThrownBy(
+              () -> UnusableTables.find(overtaken(operator, Integer.MAX_VALUE), site.mesh.policy()))
+          .hasMessageContaining("once the migration has ended");
+    }
+  }
+
+  /** The same connection, but the schema changes before its first few listings of the tables. */
+  private Connection overtaken(Connection operator, int times) {
+    AtomicInteger left = new AtomicInteger(times);
+    return Reflection.newProxy(
+        Connection.class,
+        (proxy, method, arguments) -> {
+          if (Arrays.toString(arguments).contains("array_agg(relname")
+              && left.getAndDecrement() > 0) {
+            site.admin("CREATE INDEX ON public.notes (id)");
+          }
+          return method.invoke(operator, arguments);
+        });
   }
 
   @Test

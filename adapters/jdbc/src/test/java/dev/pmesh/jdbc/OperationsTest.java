@@ -124,7 +124,8 @@ class OperationsTest extends OnDatabase {
               "GRANT pmesh_guard TO \"plain:bi\"",
               "GRANT pg_read_all_data TO \"plain:bi\"",
               "ALTER ROLE \"plain:bi\" REPLICATION",
-              "CREATE FUNCTION f() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT 1'",
+              "CREATE FUNCTION f() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT 1';"
+                  + " REVOKE ALL ON FUNCTION f FROM PUBLIC; GRANT ALL ON FUNCTION f TO \"plain:bi\"",
               "SET log_statement = 'all'",
               // What ALTER ROLE stores, from version 17 on.
               "INSERT INTO pg_db_role_setting VALUES (0, 'pg_monitor'::regrole, '{event_triggers=off}')",
@@ -138,6 +139,34 @@ class OperationsTest extends OnDatabase {
           .satisfiesExactly(
               stranger -> assertThat(stranger).contains("plain:bi", "can read v"),
               services -> assertThat(services).contains("service:ads", "can read v"));
+      operator.rollback();
+    }
+  }
+
+  @Test
+  void checkFindsAServiceWithAnotherWayToTheData() throws SQLException {
+    String definer =
+        "CREATE FUNCTION f() RETURNS text SECURITY DEFINER LANGUAGE sql"
+            + " AS 'SELECT faith FROM members'";
+    try (Connection operator = site.operator()) {
+      operator.setAutoCommit(false);
+      for (Map.Entry<String, String> way :
+          List.of(
+              Map.entry(definer, "can call f()"),
+              Map.entry("GRANT pg_monitor TO \"service:ads\"", "pg_read_all_stats"),
+              Map.entry("ALTER ROLE \"service:ads\" REPLICATION", "can copy the whole server"),
+              Map.entry("GRANT SELECT ON pg_statistic TO \"service:ads\"", "pg_statistic"),
+              Map.entry(
+                  "GRANT EXECUTE ON FUNCTION pg_read_binary_file(text) TO \"service:ads\"",
+                  "pg_read_binary_file"))) {
+        Site.run(operator, way.getKey());
+        assertThat(DatabaseCheck.problems(operator, site.mesh.policy()))
+            .as(way.getKey())
+            .satisfiesOnlyOnce(line -> assertThat(line).contains("service:ads", way.getValue()));
+        operator.rollback();
+      }
+      Site.run(operator, definer + "; REVOKE EXECUTE ON FUNCTION f FROM PUBLIC");
+      assertThat(DatabaseCheck.problems(operator, site.mesh.policy())).isEmpty();
       operator.rollback();
     }
   }
