@@ -18,3 +18,27 @@ The same command at 74518fc1 and 4d5ea9ed, three runs each in turn. Both kept ev
 | --- | --- | --- |
 | CPU of a whole run, s | 3,009; 2,889; 2,996 | 2,943; 2,973; 2,982 |
 | A whole run, start included, s | 150; 147; 146 | 153; 153; 153 |
+
+At 69318ebf and f28d1e99, likewise. Nothing was refused or needlessly blocked. In the two slow runs the host kept the cores waiting for 70 and 85 s,
+against 4 to 15 s in the others. So they may be noise, but that was not shown.
+
+| | 69318ebf | f28d1e99 |
+| --- | --- | --- |
+| p50 wait, ms | 23; 22; 22 | 23; 30; 32 |
+| p99 wait, ms | 80; 69; 67 | 85; 110; 132 |
+| CPU a request, µs | 3,775; 3,856; 3,852 | 3,848; 3,704; 3,728 |
+
+## The last comparison with 175101c
+
+The same again, on 32 cores of an AMD EPYC. Neither refused a request or blocked one needlessly. The few fixes after 5b97ed11 are not in it.
+
+| | 175101c | 5b97ed11 |
+| --- | --- | --- |
+| p50 wait, ms | 94; 67; 58 | 36; 27; 25 |
+| p99 wait, ms | 247; 200; 154 | 142; 106; 86 |
+| CPU a request, µs | 3,925; 3,903; 3,917 | 3,743; 3,892; 3,789 |
+| An event's time to its sink, ms | 134; 115; 110 | 132; 132; 133 |
+| A whole run, start included, s | 147; 143; 139 | 155; 154; 154 |
+| Cores kept waiting by the host, s | 179; 47; 19 | 73; 7; 31 |
+
+Requests wait less, which is the speed work of 3a39c74 and not the fixes. Events reach their sinks about 20 ms later than in the two quiet runs, and a run takes 11 s longer.
