@@ -280,6 +280,7 @@ public final class PostgresNode {
   /** How to run the server on the data that it has. */
   public Launch launch() {
     try {
+      LockFile.forgetReusedNumber(data);
       Path conf = dir.resolve("conf");
       Path file = settings.write(conf, endpoint.credentials());
       Path script =

@@ -78,6 +78,30 @@ class PostgresNodeTest {
   }
 
   @Test
+  void aCrashedServerStartsThoughAnotherProcessHasItsNumber() throws Exception {
+    PostgresNode node = node("db");
+    Path lock = node.data().resolve("postmaster.pid");
+    node.create();
+    try (Child server = node.start()) {
+      run(node, "CREATE TABLE t AS SELECT 1 AS n");
+      String holder = Files.readAllLines(lock).get(0);
+      var unused = node.launch();
+      assertThat(Files.readAllLines(lock)).as("a running server's lock").startsWith(holder);
+      server.kill();
+    }
+    Process stranger =
+        new ProcessBuilder(ServerUser.choose().command(List.of("sleep", "600"))).start();
+    try {
+      Files.writeString(lock, Files.readString(lock).replaceFirst("\\d+", "" + stranger.pid()));
+      try (Child server = node.start()) {
+        assertThat(run(node, "SELECT n FROM t")).isEqualTo("1");
+      }
+    } finally {
+      stranger.destroyForcibly();
+    }
+  }
+
+  @Test
   void onlyCertificatesGetInAndValuesStayOutOfTheLog() throws Exception {
     PostgresNode node = node("db");
     node.create();
