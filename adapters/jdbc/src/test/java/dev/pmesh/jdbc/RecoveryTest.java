@@ -270,6 +270,24 @@ class RecoveryTest {
   }
 
   @Test
+  void aSecondRestoreThatNoWardenRemembersLeavesOtherRowsOpen() throws Exception {
+    start(false);
+    site.mesh.backUpControl();
+    String health = "  health: {owner: privacy, allow: [matchmaking]}\n";
+    site.mesh.restoreControl(Site.POLICY.replace("opt_outs", health + "opt_outs"));
+    site.vouch();
+    site.write(RAISE, "health");
+    // With this, nothing but the backup is left of the control plane.
+    site.mesh.foundAnew(Site.POLICY);
+    String both = health.replace("health", "age") + health;
+    site.mesh.restoreControl(Site.POLICY.replace("opt_outs", both + "opt_outs"));
+    ExpectedFailure.of(
+        "backup-restored-twice", () -> assertThat(catchThrowable(site::vouch)).isNull());
+    assertThatThrownBy(() -> site.ask("ads", "SELECT id FROM notes WHERE id = 1"))
+        .isInstanceOfAny(SQLException.class, BlockedException.class);
+  }
+
+  @Test
   void aCrashAfterACorrectionBlocksNoScan() throws Exception {
     start(false);
     site.write(RAISE, "religion");
