@@ -11,7 +11,19 @@ None of these has a test, since nobody can make it happen. The README lists the 
 | K77 | The two-world test has no races, and misses 4 of 31 mutants | The races that testers found have tests of their own. The generator is unchanged. |
 | K78 | The promise check leaves out several kinds of request and fault | It now holds SQL answers against the stored rows, and can crash all stores at once. Its page lists what it still cannot see. One run of `--faults crashes` (seed 31, 130 s, at a load of 50 from other work) had 599 true outcomes and no leak or loss, but 16 stalls over their bound, the worst 40.6 s. It has not been run on a quiet machine. No fix was taken out to see the new rule find it. |
 | K79 | Three bugs of a later check | Mended by 3a39c74. The [promise check](../promise-check.md) lists them. PostgreSQL 18's 23001 still has no test, as the tests run on 15. |
-| K81, K82, K83 | Tests that judge by the wall clock, or were eased after a failure | Unchanged, and not yet checked by anybody who did not write them. |
+| K81, K82 | Tests that judge by the wall clock, or were eased after a failure | Unchanged, and not yet checked by anybody who did not write them. |
 
 For K73 and K75, `RootFaultsTest` (old and empty disks) and `FenceFaultsTest` (each node killed under traffic, with no refusal excused) were run once more, on 32 cores at a load
 of about 55. Neither showed. That is a few enforcers and no peak load, so it rules out little. Nothing was run for K48.
+
+## K83: tests that were eased
+
+A reviewer (a model) who wrote none of these changes read them in the history.
+
+| Test | Verdict |
+| --- | --- |
+| The random twin test, with new tables every 150 steps | Weaker, as histories got shorter. 3999fff replaced the test with `TwoWorldsTest`, whose limits are K77. |
+| `RandomHistoriesTest`, which missed a set-returning function | Replaced by the same commit. Its successor [found that planted fault](../two-worlds.md) in a long run, and `KeyRangeTest` and `AgainstPostgresTest` have cases for it. |
+| `BatchTest`, with 150 rounds for 300 | Weaker, and 701d4a6 gives no reason. It has its 300 rounds and its floor of 30 again. |
+| `AgainstPostgresTest`, with 177 ranges | As strict. The floor of 200 was never lowered: 91e1634 made sums rarer in the generator, since they no longer narrow, and added two forms of constant. |
+| `StoreCommandsTest`, which waits for ACLs | As strict in what it asserts, as only the sends that set it up are retried. It would no longer notice that `kafka adopt` returns before a broker has the writer's ACL, which costs a refusal and no leak. |

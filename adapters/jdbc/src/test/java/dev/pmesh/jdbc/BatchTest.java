@@ -54,12 +54,12 @@ class BatchTest extends OnDatabase {
     site.create("CREATE TABLE t_batched" + columns + "CREATE TABLE t_single" + columns);
     SplittableRandom random = new SplittableRandom(3);
     int combined = 0;
-    for (int round = 0; round < 150; round++) {
+    for (int round = 0; round < 300; round++) {
       // A text of its own, as a statement whose batch gave way is not combined for a while.
       String sql = WRITES.get(random.nextInt(WRITES.size())) + " -- " + round;
       String service = random.nextInt(4) == 0 ? "ads" : random.nextBoolean() ? "app" : "matcher";
       String category =
-          CATEGORIES.get(random.nextInt(round < 100 || service.equals("ads") ? 2 : 3));
+          CATEGORIES.get(random.nextInt(round < 200 || service.equals("ads") ? 2 : 3));
       List<List<?>> entries =
           random
               .longs(2 + random.nextInt(2), 0, KEYS)
@@ -78,7 +78,7 @@ class BatchTest extends OnDatabase {
       assertThat(lastWasCombined(service)).isFalse();
       assertThat(contents("t_batched")).as(sql).isEqualTo(contents("t_single"));
     }
-    assertThat(combined).as("batches that ran as one statement").isGreaterThan(15);
+    assertThat(combined).as("batches that ran as one statement").isGreaterThan(30);
   }
 
   @Test

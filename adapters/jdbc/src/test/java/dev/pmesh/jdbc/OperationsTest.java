@@ -134,6 +134,13 @@ class OperationsTest extends OnDatabase {
         assertThat(DatabaseCheck.problems(operator, site.mesh.policy())).as(opening).hasSize(1);
         operator.rollback();
       }
+      Site.run(
+          operator, "CREATE FUNCTION f() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT 1'");
+      assertThat(DatabaseCheck.problems(operator, site.mesh.policy()))
+          .satisfiesExactly(
+              stranger -> assertThat(stranger).contains("plain:bi", "can call f()"),
+              services -> assertThat(services).contains("service:ads", "can call f()"));
+      operator.rollback();
       Site.run(operator, "GRANT SELECT ON v TO PUBLIC");
       assertThat(DatabaseCheck.problems(operator, site.mesh.policy()))
           .satisfiesExactly(

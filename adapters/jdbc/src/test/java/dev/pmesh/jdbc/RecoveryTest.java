@@ -267,6 +267,10 @@ class RecoveryTest {
     assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 2").rows()).hasSize(1);
     assertThatThrownBy(() -> site.ask("ads", "SELECT id FROM notes WHERE id = 1"))
         .isInstanceOf(BlockedException.class);
+    // The matcher could read the row if its id had gone to either of the new categories.
+    assertThatThrownBy(() -> site.ask("matcher", "SELECT id FROM notes WHERE id = 1"))
+        .isInstanceOf(BlockedException.class);
+    assertThat(site.ask("app", "SELECT id FROM notes WHERE id = 1").rows()).hasSize(1);
   }
 
   @Test

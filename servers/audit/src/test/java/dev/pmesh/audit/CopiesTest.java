@@ -337,6 +337,17 @@ class CopiesTest {
   }
 
   @Test
+  void aSourceOpensNoCountOfATableThatIsNotListed() {
+    FlowCount count = flow("old", "app", "").with(Outcome.UNSOURCED, 2);
+    String text = TEXT + "  old: [religion]\n";
+    String carrier = text.replace("sources:", "  old: {kind: table, carrier: true}\nsources:");
+    assertThat(ends(replay(carrier, count).opened())).containsExactly("old -> app 2");
+    var opened = ends(replay(text, count).opened());
+    // A route's count looks just the same, so a fix must mark this one as a table's.
+    ExpectedFailure.of("diff-opens-unlisted-table", () -> assertThat(opened).isEmpty());
+  }
+
+  @Test
   void replaySaysWhenItCannotSeeWherePublicDataWent() {
     assertThat(replay(ANSWER, READ).exitsUnseen()).isTrue();
     assertThat(replay(ANSWER, read("surveys.answer", "app", "clicks")).exitsUnseen()).isFalse();
