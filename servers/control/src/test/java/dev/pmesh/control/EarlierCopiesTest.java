@@ -154,8 +154,12 @@ class EarlierCopiesTest {
 
     assertThatThrownBy(() -> plane.admin.apply(with("poll", "other")))
         .hasMessageContaining("t_votes");
-    applyOverMemory("poll");
+    // The store's waiver is enough to commit, and leaves only the memory of this process.
+    assertThatThrownBy(() -> plane.admin.apply(text))
+        .hasMessageContainingAll("is in force", "pollster", "waive --memory")
+        .hasMessageNotContaining("t_votes");
     assertThat(plane.admin.history()).last().matches(v -> v.getWaiversList().contains(waiver));
+    applyOverMemory("poll");
   }
 
   @Test
