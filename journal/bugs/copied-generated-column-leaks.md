@@ -12,4 +12,4 @@
 
 **Test.** `RestoredTablesTest.aCopyOfAGeneratedColumnHasTheSourcesOfItsExpression` failed without the fix.
 
-**Only read.** The note of a function that filled a column is not lent, so a column that is refused for that would open in the copy.
+The note of a function that filled a column [was not lent either](copy-lacks-filled-by.md).

@@ -30,5 +30,5 @@ Of the later cases, `soDoRowsThatAnOperatorUpdatesFromAnotherTable` and `columns
 `aTableThatIsOnlyLoadedBesideAnotherOrRefersToItStaysOpen` wants it not to, in databases of the same shape. No rule passes both. A superuser's dump runs no code of ours, and a row's label has no room for the keys that its table lacks.
 Flooring at the namesakes in all databases would close a shard for what another holds at each seed row, and still miss a table of another name.
 
-**Sources, into a column of another name or through a view.** A trigger is not told which columns a statement read. The only sound rule gives every column all sources of each table that was used. That was not built, as the manual's own rebuild of a table would then close
+**Sources, into a column of another name.** A trigger is not told which columns a statement read. The only sound rule gives every column all sources of each table that was used. That was not built, as the manual's own rebuild of a table would then close
 `members.name` for good, which `aTableThatIsRebuiltUnderAnotherName...` forbids. The guard traces such copies exactly.

@@ -6,6 +6,11 @@
 
 **Cause.** The primary's keeper opens the connections for its beats, and standbys open those for the log. Nothing ties the first to the second. A standby's dead connection is left to TCP's backoff, or to `wal_receiver_timeout` of 60 s.
 
-**No fix was tried.** A primary from which no log flows would have to resign, and stay out of the next election, which its longer log would win. That changes the rules that keep commits safe, and there was no time to test it.
+**Fix of the slow recovery.** A standby's connection has a `tcp_user_timeout` of 5 s. Keep-alives had not helped, as TCP sends none while data is unacknowledged.
+That alone would have let both standbys count as stuck during the cut, and copy all data when it ended. So a standby is now rebuilt only 5 s after its primary was found to let it in.
 
-**Test.** `FailoverTest.primaryFromWhichNoStandbyCanFetchIsReplaced` is expected to fail. It turns standbys away in `pg_hba.conf`, so it does not show the slow recovery.
+**Cost.** A standby connects anew after 5 s of lost packets.
+
+**No failover was tried.** A primary from which no log flows would have to resign, and stay out of the next election, which its longer log would win. That changes the rules that keep commits safe, and there was no time to test it.
+
+**Test.** `FailoverTest.primaryFromWhichNoStandbyCanFetchIsReplaced` is expected to fail. The slow recovery needs a firewall, so `standbyGivesUpOnAConnectionThatDeliversNothing` checks only the setting. With the tester's firewall, writes succeeded again after 1.9 s, and in a second run no copy was rebuilt.

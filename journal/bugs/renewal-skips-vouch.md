@@ -15,4 +15,4 @@ An announcement of a takeover could hide a restore from the guards of other data
 
 **Test.** `RecoveryTest.aRenewalThatStalled...` and `norDoesAFirstTokenThatStalled`, `TakeoversTest.anAnnouncementThatStalled...` and `UnlabelledRecordTest.norDoesADecisionThatStalled...` each failed without the fix. The control plane's `OperationsTest` has the swap on real roots.
 
-**Only read.** The writes that are meant to end the doubt, such as a vouch, cannot tell one restore from the next. One that follows a restore and stands still across a second one ends the doubt of both. Let a vouch end before you restore again.
+The vouch itself had [the same race](vouch-spans-two-restores.md).

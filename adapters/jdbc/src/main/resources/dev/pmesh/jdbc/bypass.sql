@@ -51,13 +51,48 @@ BEGIN
   END IF;
 END $$;
 
+-- The text must be in lower case. It may be long, and is searched for many names.
+CREATE OR REPLACE FUNCTION pmesh.mentions(said text, name text) RETURNS boolean
+LANGUAGE sql IMMUTABLE AS $$
+  SELECT CASE WHEN strpos(said, lower(name COLLATE "C")) = 0 THEN false
+    ELSE said ~* ('(^|\W)' || regexp_replace(name, '(\W)', '\\\1', 'g') || '($|\W)') END $$;
+
 -- A column that may have been filled from its namesake in another table is read under that one's
--- sources too. This cannot be undone, so the statement must name the table as well as have locked it.
+-- sources too. This cannot be undone, so a lock on the table is not enough. The statement must name
+-- it, or a function or other relation through which its rows may have come.
 CREATE OR REPLACE FUNCTION pmesh.borrow_sources(target regclass, said text, keys_too boolean)
 RETURNS void LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
 DECLARE
   borrowed jsonb;
+  locked regclass[];
+  scanned regclass[];
+  lenders regclass[];
+  bodies text;
 BEGIN
+  -- The check of a foreign key takes the same lock as FOR UPDATE.
+  SELECT array_agg(relation), array_agg(relation) FILTER (WHERE mode = 'AccessShareLock'
+    OR mode = 'RowShareLock' AND NOT EXISTS (
+      SELECT FROM pg_trigger WHERE tgrelid = relation AND tgconstrrelid <> 0))
+  INTO locked, scanned FROM pg_locks WHERE pid = pg_backend_pid() AND relation <> target;
+  IF NOT EXISTS (SELECT FROM pmesh.tables WHERE rel = ANY (locked)) THEN
+    RETURN;
+  END IF;
+  said := lower(said COLLATE "C");
+  said := concat_ws(' ', said, (
+    SELECT string_agg(lower(statement COLLATE "C"), ' ') FROM pg_prepared_statements
+    WHERE said ~* '\mexecute\M' AND pmesh.mentions(said, name)));
+  SELECT string_agg(prosrc, ' ') INTO bodies FROM pg_proc f JOIN pg_language l ON l.oid = prolang
+  WHERE f.oid >= 16384 AND pronamespace <> 'pmesh'::regnamespace AND lanname NOT IN ('c', 'internal')
+    AND pmesh.mentions(said, proname);
+  said := concat_ws(' ', said, lower(bodies COLLATE "C"));
+  lenders := ARRAY(SELECT oid FROM pg_class
+    WHERE said ~* '\m(from|table|using)\M'
+      AND oid = ANY (CASE WHEN said ~* '\m(returning|for)\M' THEN locked ELSE scanned END)
+      AND oid >= 16384 AND relnamespace <> 'pmesh'::regnamespace AND relkind IN ('r', 'p', 'v', 'm')
+      AND pmesh.mentions(said, relname));
+  IF bodies IS NOT NULL OR NOT lenders <@ ARRAY(SELECT rel FROM pmesh.tables WHERE rel = ANY (lenders)) THEN
+    lenders := lenders || scanned;
+  END IF;
   SELECT jsonb_object_agg(col, sources) INTO borrowed FROM (
     SELECT col.key, jsonb_agg(DISTINCT source)
     FROM pmesh.tables t JOIN pg_class c ON c.oid = rel, jsonb_each(columns) col, LATERAL (
@@ -72,11 +107,8 @@ BEGIN
       FROM unnest(names) name, jsonb_array_elements((columns -> part) || to_jsonb(part)) former
       WHERE jsonb_typeof(former) = 'string'
       UNION ALL SELECT entry FROM jsonb_array_elements(columns -> part) entry
-      WHERE jsonb_typeof(entry) = 'array') known (source)
-    WHERE rel = ANY (ARRAY(SELECT relation::regclass FROM pg_locks
-        WHERE pid = pg_backend_pid() AND relation <> target
-          AND (mode = 'AccessShareLock' OR said ~* '\m(returning|for)\M')))
-      AND said ~* ('(^|\W)' || regexp_replace(relname, '(\W)', '\\\1', 'g') || '($|\W)')
+      WHERE jsonb_typeof(entry) IN ('array', 'object')) known (source)
+    WHERE rel = ANY (lenders)
       AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = col.key
         AND (keys_too OR NOT EXISTS (
           SELECT FROM pg_index WHERE indrelid = target AND indisprimary AND attnum = ANY (indkey))))
@@ -123,8 +155,7 @@ BEGIN
       -- A migration updates one table after another, and only RETURNING gives one's rows to the next.
       PERFORM pmesh.take_along(own.id, TG_RELID,
         TG_OP = 'INSERT' OR said ~* '\m(returning|execute)\M|SQL function "');
-      PERFORM pmesh.borrow_sources(TG_RELID, said, TG_OP = 'INSERT')
-      WHERE said ~* '\m(from|table|using)\M';
+      PERFORM pmesh.borrow_sources(TG_RELID, said, TG_OP = 'INSERT');
     END IF;
   -- Rows from elsewhere may have labels that scans do not expect.
   ELSIF NOT pmesh.covers(own.high_water || ',-', NEW.pmesh_label) THEN

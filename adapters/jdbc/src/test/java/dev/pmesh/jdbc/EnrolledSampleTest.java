@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The samples are dumps of a {@link Site}. In format 1 its notes have clicks, religion and a
@@ -216,6 +218,37 @@ class EnrolledSampleTest extends OnDatabase {
     Site.run(operator, "INSERT INTO notes (id, pmesh_label) VALUES (9, '-')");
     assertBlocked(() -> ask("ads", read));
     assertThat(ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+  }
+
+  /** Member 1 is a Quaker. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aKeyThatAnInsertLeavesFreeBeforeItIsClosedHasTheLabel(boolean rolledBack)
+      throws IOException, SQLException {
+    restore(1);
+    Site.run(operator, "CREATE TABLE t_new (id bigint PRIMARY KEY)");
+    migrate();
+    ask("app", "INSERT INTO notes (id) VALUES (9)", "no_ads");
+    try (var source = source("matcher");
+        Connection matcher = source.getConnection()) {
+      try (Scope request = site.enter("matcher")) {
+        matcher.setAutoCommit(false);
+        Site.run(matcher, "INSERT INTO t_new SELECT id FROM members WHERE faith <> 'quaker'");
+        if (rolledBack) {
+          Site.run(matcher, "SELECT id FROM notes WHERE id = 9");
+          matcher.rollback();
+        }
+      }
+      if (!rolledBack) {
+        ask("app", "INSERT INTO t_new VALUES (1)");
+        try (Scope request = site.enter("matcher")) {
+          matcher.commit();
+        }
+      }
+    }
+    assertThat(ask("app", "SELECT id FROM t_new WHERE id = 2").label()).contains("religion");
+    List<String> label = ask("app", "SELECT id FROM t_new WHERE id = 1").label();
+    ExpectedFailure.of("free-keys-before-close", () -> assertThat(label).contains("religion"));
   }
 
   private void closeBesideAGuard() throws SQLException {

@@ -166,6 +166,17 @@ class FilledColumnsTest extends OnDatabase {
   }
 
   @Test
+  void anOperatorsCopyOfAColumnIsRefusedLikeTheColumn() throws SQLException {
+    migrate(FILLS.get(0));
+    site.create("CREATE TABLE t_b (LIKE t_a)");
+    site.mesh.apply(POLICY + "  t_b: []\n");
+    migrate("INSERT INTO t_b TABLE t_a");
+    assertThatThrownBy(() -> site.ask("ads", "SELECT x FROM t_b"))
+        .hasMessageContainingAll("function peek", "filled column x of t_b");
+    assertThat(site.ask("ads", "SELECT id FROM t_b").rows()).containsExactly("1");
+  }
+
+  @Test
   void aDefaultCannotComeAndGoInOneCommand() {
     assertThatThrownBy(
             () -> migrate("ALTER TABLE t_a ADD y text DEFAULT peek(1), ALTER y SET DEFAULT ''"))

@@ -458,6 +458,37 @@ class RecoveryTest {
     assertThatOnlyAVouchOpensIt(firstUse.get());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVouchThatStalledAcrossASecondRestoreMustRunAgain(boolean foundedAnew) throws Exception {
+    start(false);
+    a.backup(backup);
+    site.mesh.backUpControl();
+    raiseAsMatcher();
+    Runnable loss =
+        foundedAnew
+            ? () -> site.mesh.foundAnew(Site.POLICY)
+            : () -> site.mesh.restoreControl(Site.POLICY);
+    loss.run();
+    Throwable refusal;
+    try (Connection operator = site.operator()) {
+      Connection stalling =
+          Site.watched(
+              operator,
+              text -> {
+                if (text.contains("pmesh.new_token(")) {
+                  loss.run();
+                }
+              });
+      refusal =
+          catchThrowable(
+              () ->
+                  Vouching.vouch(
+                      stalling, site.mesh.registry(), site.mesh.policy(), "ops", record -> {}));
+    }
+    assertThatOnlyAVouchOpensIt(refusal);
+  }
+
   /** Counts for each thread, so that the guard's timer stands still at the same step. */
   private static Predicate<String> lookAfterAToken(int look) {
     Map<Thread, Integer> looks = new ConcurrentHashMap<>();

@@ -3,6 +3,7 @@ package dev.pmesh.jdbc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.expected.ExpectedFailure;
@@ -446,18 +447,75 @@ class RestoredTablesTest extends OnDatabase {
     assertBlocked(() -> site.ask("ads", "SELECT search FROM t_b"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TEMP TABLE x AS TABLE members; INSERT INTO t_b TABLE x",
+        "CREATE TEMP TABLE x AS TABLE members FOR UPDATE; INSERT INTO t_b TABLE x",
+        "CREATE TEMP VIEW x AS TABLE members; INSERT INTO t_b TABLE x",
+        "PREPARE p AS INSERT INTO t_b TABLE members; EXECUTE p",
+        """
+        CREATE FUNCTION f() RETURNS SETOF members LANGUAGE sql AS 'TABLE members';
+        INSERT INTO t_b SELECT (f()).*""",
+        """
+        CREATE PROCEDURE p() LANGUAGE plpgsql AS $$ DECLARE r members; BEGIN
+          FOR r IN TABLE members LOOP INSERT INTO t_b VALUES (r.*); END LOOP; END $$; CALL p()""",
+        """
+        CREATE PROCEDURE p() LANGUAGE plpgsql AS $$ DECLARE r members; BEGIN
+          DELETE FROM members WHERE id = 1 RETURNING * INTO r; INSERT INTO t_b VALUES (r.*); END $$;
+        CALL p()"""
+      })
+  void anIndirectCopyKeepsItsSources(String copy) throws Exception {
+    site.create("CREATE TABLE t_b (LIKE members)");
+    site.mesh.apply(SOURCES + "  t_b: []\n");
+    site.admin(copy);
+    assertBlocked(() -> site.ask("ads", "SELECT faith FROM t_b"));
+    assertThat(site.ask("ads", "SELECT name FROM t_b").rows()).contains("Ann");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE members; PREPARE p AS INSERT INTO t_notes SELECT 'none', '-' FROM t_open; EXECUTE p",
+        """
+        CREATE TEMP TABLE x AS VALUES ('none', '-'); UPDATE members SET name = name;
+        INSERT INTO t_notes TABLE x""",
+        """
+        CREATE PROCEDURE p() LANGUAGE plpgsql AS $$ BEGIN
+          UPDATE members SET name = name; INSERT INTO t_notes VALUES ('none', '-'); END $$; CALL p()"""
+      })
+  void anIndirectWriteOfOtherDataGetsNoSources(String write) throws Exception {
+    site.create("CREATE TABLE t_notes (faith text)");
+    site.admin(write);
+    assertThat(site.ask("ads", "SELECT faith FROM t_notes"))
+        .isEqualTo(new Site.Answer(List.of("none"), List.of()));
+  }
+
   @Test
-  void aCopyThroughATemporaryTableKeepsItsSources() throws Exception {
+  void aCopyThatTakesTwoTransactionsKeepsItsSources() throws Exception {
     site.create("CREATE TABLE t_b (LIKE members)");
     site.mesh.apply(SOURCES + "  t_b: []\n");
     try (Connection operator = site.operator()) {
-      operator.setAutoCommit(false);
       Site.run(operator, "CREATE TEMP TABLE x AS TABLE members");
       Site.run(operator, "INSERT INTO t_b TABLE x");
-      operator.commit();
     }
     List<String> label = site.ask("matcher", "SELECT faith FROM t_b").label();
     ExpectedFailure.of("indirect-copy-drops-sources", () -> assertThat(label).contains("religion"));
+  }
+
+  @Test
+  void aTableThatOnlyGuardsFilledNeedsNoSourceAfterARestore() throws Exception {
+    site.create("CREATE TABLE t_b (id int PRIMARY KEY)");
+    site.write("INSERT INTO t_b VALUES (1)");
+    String read = "SELECT id FROM t_b WHERE id = 1";
+    assertThat(site.ask("ads", read).rows()).hasSize(1);
+    dump("-tt_b");
+    restore("--clean", "-e");
+    site.create("SELECT");
+    Throwable block = catchThrowable(() -> site.ask("ads", read));
+    site.mesh.apply(SOURCES + "  t_b: []\n");
+    assertThat(site.ask("ads", read).rows()).hasSize(1);
+    ExpectedFailure.of("restore-blocks-sourceless-table", () -> assertThat(block).isNull());
   }
 
   @Test

@@ -169,22 +169,24 @@ final class Site extends Fixtures implements AutoCloseable {
     DataSource watched =
         Reflection.newProxy(
             DataSource.class,
-            (source, getConnection, none) -> {
-              Connection connection = driver.getConnection();
-              return Reflection.newProxy(
-                  Connection.class,
-                  (proxy, method, arguments) -> {
-                    if (method.getName().equals("prepareStatement")) {
-                      texts.accept((String) arguments[0]);
-                    }
-                    try {
-                      return method.invoke(connection, arguments);
-                    } catch (InvocationTargetException e) {
-                      throw e.getTargetException();
-                    }
-                  });
-            });
+            (source, getConnection, none) -> watched(driver.getConnection(), texts));
     sources.put(service, new GuardedDataSource(mesh.enforcer(service), watched));
+  }
+
+  /** Tells of each statement before it is prepared. */
+  static Connection watched(Connection connection, Consumer<String> texts) {
+    return Reflection.newProxy(
+        Connection.class,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("prepareStatement")) {
+            texts.accept((String) arguments[0]);
+          }
+          try {
+            return method.invoke(connection, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+          }
+        });
   }
 
   /** The service's one connection, which keeps its prepared statements from call to call. */

@@ -25,6 +25,14 @@ final class Replica {
   /** A standby that gets no further for this long needs log that its primary no longer has. */
   private static final long STUCK_MILLIS = 10_000;
 
+  /**
+   * Left to TCP's backoff, a standby would come back long after a cut has ended. With this, it
+   * tries every 2 s at least, well within half of {@link #STUCK_MILLIS}.
+   */
+  private static final String RECONNECTING = " tcp_user_timeout=5000";
+
+  private static final long NEVER = Long.MAX_VALUE;
+
   /** A rewound server tells nothing while it recovers, and may wait for log that is gone. */
   private static final long REWOUND_MILLIS = 120_000;
 
@@ -56,6 +64,9 @@ final class Replica {
   private long restAt;
   private long lastReplayed;
   private long movedAt;
+
+  /** When the primary let this copy in, since it stopped getting further. */
+  private CompletableFuture<Long> reachedAt = CompletableFuture.completedFuture(NEVER);
 
   /** The primary from which a copy is to be rebuilt. */
   private enum Source {
@@ -270,7 +281,30 @@ final class Replica {
     log.info("Following {} in term {}", shard.copies().get(reign.primary()).name(), reign.term());
     followed = reign;
     holding = null;
+    noteProgress();
+  }
+
+  private void noteProgress() {
     movedAt = Keeper.millis();
+    reachedAt = CompletableFuture.completedFuture(NEVER);
+  }
+
+  /** A standby that was only cut off gets time to connect again, and so keeps its data. */
+  private boolean isStuck(Reign reign) {
+    if (Keeper.millis() - movedAt <= STUCK_MILLIS / 2 || !reachedAt.isDone()) {
+      return false;
+    }
+    String primary = shard.copies().get(reign.primary()).address();
+    if (reachedAt.join() == NEVER) {
+      reachedAt =
+          CompletableFuture.supplyAsync(
+              () -> node.reaches(primary) ? Keeper.millis() : NEVER,
+              task -> Keeper.spawn("probe", task));
+    } else if (Keeper.millis() - reachedAt.join() > STUCK_MILLIS / 2) {
+      reachedAt = CompletableFuture.completedFuture(NEVER);
+      return node.reaches(primary);
+    }
+    return false;
   }
 
   private void watch(Reign reign) throws IOException, SQLException {
@@ -297,9 +331,8 @@ final class Replica {
     boolean flowing = streaming && now.received() >= now.replayed();
     if (flowing || now.replayed() != lastReplayed || allegiance.reign(0) == null) {
       lastReplayed = now.replayed();
-      movedAt = Keeper.millis();
-    } else if (Keeper.millis() - movedAt > STUCK_MILLIS
-        && node.reaches(shard.copies().get(reign.primary()).address())) {
+      noteProgress();
+    } else if (isStuck(reign)) {
       rebuild(reign, false);
     }
   }
@@ -381,7 +414,7 @@ final class Replica {
 
   /** Data that counts for nothing in an election must confirm no commit, so it goes unnamed. */
   private Map<String, String> following(Reign reign) {
-    String way = node.wayTo(shard.copies().get(reign.primary()).address());
+    String way = node.wayTo(shard.copies().get(reign.primary()).address()) + RECONNECTING;
     return Map.of("primary_conninfo", isUsable() ? way : way + " application_name=-rewound");
   }
 

@@ -325,6 +325,16 @@ class FailoverTest {
     eventually(() -> run(next, "SELECT is_called FROM pmesh.lease").equals("t"));
   }
 
+  /** Only a firewall could show what the setting does. */
+  @Test
+  void standbyGivesUpOnAConnectionThatDeliversNothing() {
+    eventually(
+        () -> {
+          Node standby = without(primary(nodes)).get(0);
+          return run(standby, "SHOW primary_conninfo").contains("tcp_user_timeout=5000");
+        });
+  }
+
   @Test
   void primaryFromWhichNoStandbyCanFetchIsReplaced() throws Exception {
     // Load alone may cause one failover.

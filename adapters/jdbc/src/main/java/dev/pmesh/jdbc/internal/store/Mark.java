@@ -10,7 +10,6 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the control plane keeps about a database's primary.
@@ -42,6 +41,7 @@ record Mark(
   private static final int MAX_FORMER_SERVERS = 500;
 
   private static final String VOUCHED = "vouched at ";
+  private static final String VOUCHING = "vouching ";
 
   /** A random value that was committed to the database. */
   record Token(long id, String value) {}
@@ -70,13 +70,27 @@ record Mark(
     return token.id == 0;
   }
 
+  /** Keeps the database closed until one vouch ends. No backup from before that vouch has it. */
+  Mark withVouchBegun() {
+    List<String> noted =
+        Stream.concat(
+                Stream.of(VOUCHING + UUID.randomUUID()),
+                former.stream().filter(entry -> !entry.startsWith(VOUCHING)))
+            .toList();
+    return new Mark(token, objects, server, run, standby, standbyMillis, claim, noted);
+  }
+
+  boolean awaitsVouch() {
+    return former.stream().anyMatch(entry -> entry.startsWith(VOUCHING));
+  }
+
   Mark claimedBy(Place place) {
     return new Mark(token, objects, server, run, standby, standbyMillis, place.run(), former);
   }
 
   /** Whether that run is the primary, and no other is about to be. */
   boolean isHeldBy(String someRun) {
-    return run.equals(someRun) && claim.isEmpty() && !isBlank();
+    return run.equals(someRun) && claim.isEmpty() && !isBlank() && !awaitsVouch();
   }
 
   /** Whether that server or run is known to have been the primary before this one. */
@@ -117,10 +131,12 @@ record Mark(
   }
 
   /** The list of former primaries once an operator has vouched, at that time by its clock. */
-  static List<String> formerAfterVouch(@Nullable Mark last, Place place, long millis) {
-    List<String> known = last == null ? List.of() : last.formerAfter(place);
+  static List<String> formerAfterVouch(Mark last, Place place, long millis) {
+    List<String> known = last.formerAfter(place);
     return Stream.concat(
-            Stream.of(VOUCHED + millis), known.stream().filter(entry -> !entry.startsWith(VOUCHED)))
+            Stream.of(VOUCHED + millis),
+            known.stream()
+                .filter(entry -> !entry.startsWith(VOUCHED) && !entry.startsWith(VOUCHING)))
         .toList();
   }
 

@@ -130,15 +130,21 @@ public final class RestoreToken {
     Mark last = read();
     Place found = Place.read(access, last);
     if (standing(last, found) == Standing.FORGOTTEN) {
+      // This comes first, so that a restore which undoes any of the rest is noticed.
+      Mark begun = (last == null ? Mark.blank(found) : last).withVouchBegun();
+      if (!replaceEvenIfOutdated(last, begun)) {
+        throw contended();
+      }
       inTransaction(access, own -> own.run(END_RAISES));
       new HighWater(control, database).registerAll(access);
       new Renamings(registry, database).registerAll(access);
       Token token = begin(access, rolledBack ? Commits.MAY_BE_LOST : Commits.COMPLETE);
       long now = Long.parseLong(access.run(NOW).get(0));
       Place place = Place.read(access, null);
-      if (!replaceEvenIfOutdated(
-          last, Mark.of(token, place, Mark.formerAfterVouch(last, place, now)))) {
-        throw contended();
+      if (!replace(begun, Mark.of(token, place, Mark.formerAfterVouch(begun, place, now)))) {
+        throw new SQLException(
+            "the record of " + database + " changed meanwhile: run 'pmesh sql vouch' again",
+            "40001");
       }
       Takeovers.announce(registry, database);
     }
@@ -163,7 +169,7 @@ public final class RestoreToken {
       return Standing.REPLACED;
     }
     // It may have lost later marks, and high-water labels with them.
-    if (registry.mayBeOutdated(key)) {
+    if (last.awaitsVouch() || registry.mayBeOutdated(key)) {
       return Standing.FORGOTTEN;
     }
     return last.mayHaveReplaced(place) ? Standing.REPLACED : Standing.SOUND;
