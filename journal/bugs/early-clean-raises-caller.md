@@ -4,10 +4,10 @@
 
 **How it showed.** A public request called `Cleanable.clean()` for an action that a request with religion had registered, and could then send nothing to ads.
 
-**Cause.** The action ran in the caller's zone, which first gained the action's label.
+**Cause.** The action runs in the caller's zone, which first gains the action's label.
 
-**Fix.** It runs in a sub-zone. The caller gains that label only if the action throws or consults its zone, as each read and send does. What it stores in a plain field has no label, as for any callback (K55).
+**What failed.** Running the action in a sub-zone, and raising the caller only if it threw or consulted its zone. That [leaked](early-clean-drops-label.md), and was undone.
 
-**Cost.** One zone for each such call.
+**Open.** The agent does not see writes to plain fields, so it cannot tell an action that only frees something from one that hands data to its caller.
 
-**Test.** `LibraryCallbacksTest.cleaningEarlyRaisesTheCallerOnlyIfTheActionReadsOrThrows`. It failed without the fix.
+**Test.** `LibraryCallbacksTest.cleaningEarlyWithAnActionThatOnlyFrees` is expected to fail.

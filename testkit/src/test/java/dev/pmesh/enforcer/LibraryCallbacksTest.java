@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.SettableFuture;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.netty.util.concurrent.Promise;
@@ -93,11 +94,39 @@ class LibraryCallbacksTest extends MeshFixture {
   }
 
   @Test
-  void cleaningEarlyRaisesTheCallerOnlyIfTheActionReadsOrThrows() throws Exception {
+  void cleaningEarlyWithAnActionThatOnlyFrees() throws Exception {
     AtomicBoolean freed = new AtomicBoolean();
-    assertDoesNotRaise(registeredWithReligion(() -> freed.set(true))::clean);
-    assertThat(freed).isTrue();
+    Cleaner.Cleanable frees = registeredWithReligion(() -> freed.set(true));
+    request(
+        () -> {
+          frees.clean();
+          assertThat(freed).isTrue();
+          boolean raised = Zone.current().label().covers(religion);
+          ExpectedFailure.of("early-clean-raises-caller", () -> assertThat(raised).isFalse());
+        });
+  }
 
+  @Test
+  void whatACleaningActionHandsToItsCallerHasItsLabel() throws Exception {
+    List<String> handed = new ArrayList<>();
+    List<Cleaner.Cleanable> actions = new ArrayList<>();
+    for (boolean reads : List.of(false, true)) {
+      request(
+          () -> {
+            String captured = reads ? readReligion() : "York";
+            actions.add(Cleaner.create().register(this, () -> handed.add(captured)));
+          });
+    }
+    assertDoesNotRaise(actions.get(0)::clean);
+    assertRaises(
+        () -> {
+          actions.get(1).clean();
+          assertThat(handed).hasSize(2);
+        });
+  }
+
+  @Test
+  void cleaningEarlyRaisesTheCallerIfTheActionReadsOrThrows() throws Exception {
     request(registeredWithReligion(this::assertHoldsReligion)::clean);
     assertRaises(registeredWithReligion(this::readReligion)::clean);
     Cleaner.Cleanable fails =

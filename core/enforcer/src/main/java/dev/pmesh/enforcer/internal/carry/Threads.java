@@ -10,7 +10,6 @@ import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.weave.Weaver;
 import dev.pmesh.enforcer.internal.weave.Weaving;
 import java.lang.StackWalker.StackFrame;
@@ -172,8 +171,6 @@ public final class Threads implements Weaving {
   }
 
   static final class AddCleaner {
-    private static final String ORIGIN = "a cleaning action";
-
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@Advice.AssignReturned.ToArguments.ToArgument(1))
     static @Nullable Runnable enter(@Advice.Argument(1) @Nullable Runnable action) {
@@ -184,30 +181,16 @@ public final class Threads implements Weaving {
         return action;
       }
       Custody kept = Custody.forLater();
-      return kept == Custody.NONE ? action : () -> clean(action, kept);
-    }
-
-    private static void clean(Runnable action, Custody kept) {
-      Zone caller = Zone.find().orElse(null);
-      if (caller == null) {
-        try (Scope own = Custody.current().or(kept).resume(Tenure.CALLBACK)) {
-          Custody.gain(kept.label(), ORIGIN);
-          action.run();
-        }
-        return;
-      }
-      // A request runs it early. One that only frees something gives that request nothing.
-      Zone inner = caller.subZone();
-      inner.join(kept.label(), ORIGIN);
-      boolean raises = true;
-      try (Scope own = inner.bind()) {
-        action.run();
-        raises = Custody.wasConsulted(own);
-      } finally {
-        if (raises) {
-          caller.join(inner.label(), ORIGIN);
-        }
-      }
+      return kept == Custody.NONE
+          ? action
+          : () -> {
+            // A request may run it early, and so be handed whatever it has captured.
+            Custody now = Custody.current();
+            try (Scope own = now.hasZone() ? null : now.or(kept).resume(Tenure.CALLBACK)) {
+              Custody.gain(kept.label(), "a cleaning action");
+              action.run();
+            }
+          };
     }
   }
 
