@@ -532,6 +532,18 @@ class ReadBackTest {
         .hasMessageContaining("damaged");
   }
 
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void anOpenReaderKeepsALabelThatIsDamagedLater() throws Exception {
+    app.withFaith(() -> Files.writeString(secret, FAITH));
+    var attributes = Files.getFileAttributeView(secret, UserDefinedFileAttributeView.class);
+    try (var in = new RandomAccessFile(secret.toFile(), "r")) {
+      assertThat(raises(() -> in.read())).isTrue();
+      attributes.write(attributes.list().get(0), ByteBuffer.wrap(new byte[] {-1}));
+      assertThat(raises(() -> in.read())).isTrue();
+    }
+  }
+
   /** Leaves files in a folder, and ends. */
   static final class EarlierRun {
     public static void main(String[] arguments) throws Exception {
