@@ -8,7 +8,7 @@
 
 **Fix.** A `KafkaException` or `IllegalStateException` that the client throws at a task fails the call.
 
-**Not taken.** Doing so for every exception. One from a partitioner would come at each try, and the record could no longer be parked.
+**Not taken.** Doing so for every exception. One from a partitioner would come at each try, and the record could no longer be parked. Going by the class [did not keep it out](kafka-partitioner-failure-never-parked.md).
 
 A pool that is shut down first may also cancel or drop tasks, which are not waited for. The manual now says to close the consumer first.
 

@@ -30,6 +30,9 @@ final class Lanes implements AutoCloseable {
   private static final Duration COMMIT_LIMIT = Duration.ofSeconds(10);
   private static final Duration OFFSETS_LIMIT = Duration.ofSeconds(5);
 
+  /** Between commits of a consumer with state that cover no write. Each holds up its thread. */
+  private static final Duration BARE_COMMITS_APART = Duration.ofSeconds(1);
+
   final @Nullable GuardedProducer<?, ?> transactions;
   final GuardedKafka kafka;
   final Unconfirmed unconfirmed = new Unconfirmed();
@@ -40,6 +43,7 @@ final class Lanes implements AutoCloseable {
   private Consumer<byte[], byte[]> consumer;
   private @Nullable GuardedProducer<?, ?> stateWriter;
   private boolean committing;
+  private long nextBareCommitNanos = System.nanoTime();
   private volatile boolean closing;
 
   Lanes(
@@ -222,12 +226,23 @@ final class Lanes implements AutoCloseable {
       return;
     }
     if (countsOnce()) {
+      if (mayWait(offsets.keySet(), now)) {
+        return;
+      }
       commitInTransaction(offsets);
+      nextBareCommitNanos = System.nanoTime() + BARE_COMMITS_APART.toNanos();
     } else {
       consumer.commitAsync(offsets, (committed, failure) -> answered(failure));
       committing = true;
     }
     offsets.forEach((partition, next) -> of(partition).sent = next.offset());
+  }
+
+  /** A partition's first position may not: a restart could begin further on. */
+  private boolean mayWait(Collection<TopicPartition> partitions, long nowNanos) {
+    return transactions == null
+        && nowNanos - nextBareCommitNanos < 0
+        && partitions.stream().allMatch(partition -> of(partition).sent != Lane.NONE);
   }
 
   private boolean countsOnce() {
@@ -246,6 +261,7 @@ final class Lanes implements AutoCloseable {
   void commitRewind() {
     if (countsOnce()) {
       awaitCommit();
+      nextBareCommitNanos = System.nanoTime();
       commit();
     } else {
       commitNow();

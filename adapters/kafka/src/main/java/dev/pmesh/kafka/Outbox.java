@@ -1,8 +1,10 @@
 package dev.pmesh.kafka;
 
+import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Level;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -29,8 +31,12 @@ final class Outbox {
   /** Longer than Kafka's default delivery timeout. */
   private static final Duration ANSWER_LIMIT = Duration.ofMinutes(3);
 
+  /** Consumers may share a queue, so one's items can be waiting behind another's. */
+  private static final Set<Outbox> ALL =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+
   private final Map<TopicPartition, NavigableMap<Long, Items>> held = new HashMap<>();
-  private @Nullable Items lastSent;
+  private volatile @Nullable Items lastSent;
   private boolean warned;
 
   /** A zone in which a thread has opened such an item, with that thread's sends from then on. */
@@ -116,8 +122,12 @@ final class Outbox {
     for (; calls != null && !calls.isEmpty(); calls.pollFirstEntry()) {
       Items items = calls.firstEntry().getValue();
       if (items.areSent()) {
+        if (lastSent == null) {
+          ALL.add(this);
+        }
         lastSent = items;
-      } else if (!items.areOverdue(nowNanos, lastSent)) {
+      } else if (!items.areOverdue(nowNanos, lastSent)
+          || !ALL.stream().allMatch(other -> items.areOverdue(nowNanos, other.lastSent))) {
         return calls.firstKey();
       } else if (!warned) {
         warned = true;

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.ForwardingFuture;
 import com.google.common.util.concurrent.Futures;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -82,14 +83,20 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
       sent = wire.send(record, this);
     } catch (RuntimeException | Error thrownAtTheSender) {
       sent = Futures.immediateFailedFuture(thrownAtTheSender);
-      if (call != null
-          && (thrownAtTheSender instanceof KafkaException
-              || thrownAtTheSender instanceof IllegalStateException)) {
+      if (call != null && isTheClientsOwn(thrownAtTheSender)) {
         call.notTaken((RuntimeException) thrownAtTheSender);
       }
       answer();
       throw thrownAtTheSender;
     }
+  }
+
+  /** What the application's partitioner throws for a record, it would throw at each try. */
+  private static boolean isTheClientsOwn(Throwable thrown) {
+    return (thrown instanceof KafkaException || thrown instanceof IllegalStateException)
+        && Arrays.stream(thrown.getStackTrace())
+            .takeWhile(frame -> !frame.getClassName().equals(Output.class.getName()))
+            .noneMatch(frame -> frame.getMethodName().equals("partition"));
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.base.Preconditions;
 import com.google.common.util.concurrent.ExecutionSequencer;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -40,7 +41,9 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.Partitioner;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.AfterEach;
@@ -394,8 +397,44 @@ class HandlerTasksTest extends KafkaScenario {
     assertThat(values(broker.readRaw(out))).containsExactly("a");
   }
 
+  /** Has no partition for an empty value. */
+  public static final class Picky implements Partitioner {
+    @Override
+    public int partition(
+        String topic, Object key, byte[] keyBytes, Object value, byte[] bytes, Cluster cluster) {
+      Preconditions.checkState(bytes.length > 0);
+      return 0;
+    }
+
+    @Override
+    public void configure(Map<String, ?> settings) {}
+
+    @Override
+    public void close() {}
+  }
+
+  @Test
+  void anInputWhosePartitionerThrowsInATaskIsParked() {
+    String dead = broker.topic("dead", 1);
+    var producer =
+        closing(kafka("worker").producer(WRITE, WRITE, Map.of("partitioner.class", Picky.class)));
+    emit("");
+    emit("a");
+    closing(
+        consumer("worker", events)
+            .deadLetters(dead)
+            .start(
+                record ->
+                    CompletableFuture.supplyAsync(
+                            () -> producer.send(new ProducerRecord<>(out, record.value())))
+                        .join()));
+    awaitCommitted(2);
+    assertThat(broker.readRaw(dead)).hasSize(1);
+    assertThat(values(broker.readRaw(out))).containsExactly("a");
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"guava", "jdk", "replaced", "followed"})
+  @ValueSource(strings = {"guava", "jdk", "replaced", "followed", "replaced by the handler"})
   void aTooLargeRecordOfAFutureThatTheHandlerRunsStopsItsPartition(String way) {
     var producer = producer("worker");
     Runnable small = () -> producer.send(new ProducerRecord<>(out, "small"));
@@ -417,6 +456,11 @@ class HandlerTasksTest extends KafkaScenario {
                 record -> {
                   if (way.equals("jdk")) {
                     new FutureTask<>(large).run();
+                  } else if (way.equals("replaced by the handler")) {
+                    var sent = Futures.submit(large, MoreExecutors.directExecutor());
+                    if (catchThrowable(sent::get) != null) {
+                      small.run();
+                    }
                   } else {
                     var unused = Futures.submit(large, MoreExecutors.directExecutor());
                   }
@@ -427,6 +471,8 @@ class HandlerTasksTest extends KafkaScenario {
     until(() -> !seen.isEmpty() || committed() == 1);
     if (way.equals("followed")) {
       ExpectedFailure.of("kafka-direct-task-loses-output", () -> assertThat(seen).isNotEmpty());
+    } else if (way.equals("replaced by the handler")) {
+      ExpectedFailure.of("kafka-direct-future-fallback-stops", () -> assertThat(seen).isEmpty());
     } else {
       assertThat(seen.isEmpty()).isEqualTo(way.equals("replaced"));
     }

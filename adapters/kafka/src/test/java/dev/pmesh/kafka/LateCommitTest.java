@@ -2,12 +2,16 @@ package dev.pmesh.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import dev.pmesh.expected.ExpectedFailure;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.management.JMException;
 import javax.management.ObjectName;
@@ -36,17 +40,38 @@ class LateCommitTest extends KafkaScenario {
 
   @Test
   void soDoesOneThatHasOpenedAState() throws JMException {
-    var opener =
-        new PartitionListener() {
-          @Override
-          public void assigned(Collection<TopicPartition> partitions) {
-            openState();
-          }
+    assertThat(plainCommitsOf(consumer("ads", events).onPartitions(opener()))).isZero();
+  }
 
-          @Override
-          public void revoked(Collection<TopicPartition> partitions) {}
-        };
-    assertThat(plainCommitsOf(consumer("ads", events).onPartitions(opener))).isZero();
+  @Test
+  void oneThatOnlyReadsItsStateDoesNotMakeATransactionOfEachBatch() {
+    int records = 100;
+    for (int i = 0; i < records; i++) {
+      emit("weather");
+    }
+    Set<Long> commits = ConcurrentHashMap.newKeySet();
+    Stopwatch watch = Stopwatch.createStarted();
+    closing(
+        consumer("ads", events)
+            .onPartitions(opener())
+            .startBatches(
+                1,
+                Duration.ZERO,
+                batch -> commits.add(broker.committed(group("ads", events), events))));
+    until(() -> broker.committed(group("ads", events), events) == records);
+    assertThat(commits).hasSizeBetween(1, (int) watch.elapsed().toSeconds() + 3);
+  }
+
+  private PartitionListener opener() {
+    return new PartitionListener() {
+      @Override
+      public void assigned(Collection<TopicPartition> partitions) {
+        openState();
+      }
+
+      @Override
+      public void revoked(Collection<TopicPartition> partitions) {}
+    };
   }
 
   @Test

@@ -165,6 +165,22 @@ class QueuedItemsTest extends KafkaScenario {
   }
 
   @Test
+  void soDoesTheTurnOfAnotherConsumersItem() {
+    Outbox ahead = new Outbox();
+    Outbox behind = new Outbox();
+    Runnable open = hold(ahead, first, 3);
+    var unused = hold(behind, second, 9);
+    long late = System.nanoTime() + LIMIT + 1;
+    try (Scope job = zone("worker")) {
+      open.run();
+    }
+    assertThat(ahead.oldest(first, late)).isEqualTo(Long.MAX_VALUE);
+    assertThat(behind.oldest(second, late)).isEqualTo(9);
+    assertThat(behind.oldest(second, System.nanoTime() + LIMIT + 1)).isEqualTo(Long.MAX_VALUE);
+    assertThat(ahead.oldest(first, System.nanoTime())).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void anItemCountsOnceThoughAQueuesMethodsCallEachOther() {
     Outbox outbox = new Outbox();
     try (Scope scope = zone("worker");
