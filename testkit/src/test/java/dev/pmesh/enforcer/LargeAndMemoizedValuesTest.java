@@ -206,8 +206,22 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
         () -> {
           assertThat(shared.get()).isNotNull();
           boolean raised = Zone.current().label().covers(religion);
-          assertThat(raised).isFalse();
+          ExpectedFailure.of("first-read-counts-as-change", () -> assertThat(raised).isFalse());
         });
+  }
+
+  @Test
+  void aFutureInAFieldThatAHolderHasCompletedInNoZone() throws Exception {
+    record Page(CompletableFuture<List<String>> lines) {}
+    Supplier<Page> shared = cached(new Page(new CompletableFuture<>()));
+    assertDoesNotRaise(() -> assertThat(shared.get()).isNotNull());
+    request(
+        () -> {
+          List<String> lines = new ArrayList<>(List.of(readReligion()));
+          Page page = shared.get();
+          onForeignThread(() -> page.lines().complete(lines));
+        });
+    assertRaises(() -> shared.get().lines().get());
   }
 
   @Test

@@ -10,12 +10,14 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import ch.qos.logback.core.read.ListAppender;
+import com.google.common.util.concurrent.Futures;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.expected.ExpectedFailure;
 import java.io.FileWriter;
 import java.io.Writer;
 import java.lang.reflect.Field;
@@ -27,7 +29,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +78,51 @@ class AfterTheScopeTest {
 
     app.inPublic(() -> Files.writeString(unlisted, "home"));
     assertThat(Files.writeString(dir.resolve("matches"), FAITH)).hasContent(FAITH);
+  }
+
+  private boolean raisesTheNextRequest(GuardedProcess.Step inNoZone) throws Exception {
+    try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+      inNoZone.run();
+      try (Scope request = app.enforcer.enter("home")) {
+        return request.zone().label().covers(app.enforcer.label("religion"));
+      }
+    }
+  }
+
+  @Test
+  void theOutputOfACommandThatGotOnlyThePast() throws Exception {
+    app.close();
+    app = new GuardedProcess("process:echo", "matchmaking");
+    GuardedProcess.Step echo =
+        () -> {
+          try (var output = new ProcessBuilder("echo", "home").start().getInputStream()) {
+            assertThat(output.readAllBytes()).isNotEmpty();
+          }
+        };
+    assertThat(raisesTheNextRequest(echo)).isFalse();
+    assertThat(raisesTheNextRequest(() -> app.withFaithKept(() -> {}))).isFalse();
+    boolean raised =
+        raisesTheNextRequest(
+            () -> {
+              app.withFaithKept(() -> {});
+              echo.run();
+            });
+    ExpectedFailure.of("child-read-turns-past-into-label", () -> assertThat(raised).isFalse());
+  }
+
+  @Test
+  void aWaitForGuavasFutureThatTimesOut() throws Exception {
+    Queue<Future<String>> pending = new ConcurrentLinkedQueue<>();
+    GuardedProcess.Step submit = () -> pending.add(Futures.submit(() -> "home", neverRun -> {}));
+    GuardedProcess.Step await =
+        () ->
+            assertThatThrownBy(() -> pending.remove().get(0, TimeUnit.SECONDS))
+                .isInstanceOf(TimeoutException.class);
+    app.inPublic(submit);
+    assertThat(raisesTheNextRequest(await)).isFalse();
+    app.withFaith(submit);
+    boolean raised = raisesTheNextRequest(await);
+    ExpectedFailure.of("guava-timed-get-labels-waiter", () -> assertThat(raised).isFalse());
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.pmesh.enforcer.internal.carry;
 
-import com.google.common.collect.MapMaker;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Primitives;
 import java.io.ByteArrayOutputStream;
@@ -18,7 +17,6 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -144,16 +142,6 @@ final class Fingerprint {
         }
       };
 
-  /**
-   * The futures that were found empty inside a value, and then the hash of the outcome that each
-   * was given, if that is {@linkplain #ofPlainOutcome plain}.
-   */
-  private static final Map<Object, OptionalLong> AWAITED = new MapMaker().weakKeys().makeMap();
-
-  /** Until then, completing a future costs no look-up. */
-  private static volatile boolean anyAwaited;
-
-  private @Nullable Object root;
   private final Queue<Object> pending = new ArrayDeque<>();
   private int parts;
   private long primitives;
@@ -176,7 +164,6 @@ final class Fingerprint {
 
   static Look of(Object value) {
     Fingerprint print = new Fingerprint();
-    print.root = value;
     print.pending.add(value);
     return print.finish();
   }
@@ -186,29 +173,6 @@ final class Fingerprint {
     Fingerprint print = new Fingerprint();
     print.addOutcome(value);
     return print.finish();
-  }
-
-  /** A future, which may be a part of a value, is about to get its outcome. */
-  static void fill(Object future, Object value) {
-    if (anyAwaited && OptionalLong.empty().equals(AWAITED.get(future)) && outcome(future) == null) {
-      AWAITED.replace(future, OptionalLong.empty(), new Fingerprint().ofPlainOutcome(value));
-    }
-  }
-
-  /** Empty for one that is large, or leads to a future and so maybe back to the whole value. */
-  private OptionalLong ofPlainOutcome(@Nullable Object value) {
-    try {
-      addOutcome(value);
-      for (Object next; (next = pending.poll()) != null; ) {
-        if (isCostly() || SHAPES.get(next.getClass()).kind == Kind.FUTURE) {
-          return OptionalLong.empty();
-        }
-        open(next);
-      }
-      return isCostly() ? OptionalLong.empty() : OptionalLong.of(hash);
-    } catch (RuntimeException | StackOverflowError changedMeanwhileOrCyclic) {
-      return OptionalLong.empty();
-    }
   }
 
   /** A future's value, read without taking it. Null if it has none. */
@@ -228,35 +192,10 @@ final class Fingerprint {
       while (!pending.isEmpty()) {
         open(pending.remove());
       }
-      return new Look(hash, isCostly());
+      return new Look(hash, parts + primitives / PRIMITIVES_A_PART > MANY_PARTS);
     } catch (RuntimeException | StackOverflowError changedMeanwhileOrCyclic) {
       return new Look(System.nanoTime(), false);
     }
-  }
-
-  private boolean isCostly() {
-    return parts + primitives / PRIMITIVES_A_PART > MANY_PARTS;
-  }
-
-  /** An outcome that is as it came has the future's own label, and is no change by a holder. */
-  @SuppressWarnings("ReferenceEquality")
-  private void openFuture(Object future) {
-    Object value = outcome(future);
-    if (future != root && value == null) {
-      anyAwaited = true;
-      AWAITED.putIfAbsent(future, OptionalLong.empty());
-    } else if (future == root || !isAsItCame(future, value)) {
-      addOutcome(value);
-    }
-  }
-
-  private boolean isAsItCame(Object future, @Nullable Object value) {
-    OptionalLong first = AWAITED.getOrDefault(future, OptionalLong.empty());
-    Fingerprint apart = new Fingerprint();
-    boolean same = first.isPresent() && first.equals(apart.ofPlainOutcome(value));
-    parts += apart.parts;
-    primitives += apart.primitives;
-    return same;
   }
 
   private void open(Object value) {
@@ -275,7 +214,7 @@ final class Fingerprint {
         }
       }
       case LAZY -> shape.fields.forEach(field -> add(Profile.read(field, value)));
-      case FUTURE -> openFuture(value);
+      case FUTURE -> addOutcome(outcome(value));
       case COLLECTION -> addAll((Collection<?>) value);
       case MAP -> addAll((Map<?, ?>) value);
       case ENTRY -> {

@@ -71,9 +71,6 @@ public final class SharedValue {
    * taken as the one that was first found.
    */
   static void fill(Object future, @Nullable Object value) {
-    if (value != null) {
-      Fingerprint.fill(future, value);
-    }
     SharedValue shared = anyFuture && value != null ? ALL.get(future) : null;
     if (shared != null && value != null && Fingerprint.outcome(future) == null) {
       shared.expect(Fingerprint.ofOutcome(value).hash());
