@@ -9,10 +9,7 @@ whose key was set to itself took the label.
 
 **Fix** of (b). They are left out if `SET` plainly keeps the key, or if the row still has the one key that the update asked for.
 
-**Fix** of (a). If the zone was public before the insert, the key is hidden whichever way the secret went. Its tombstone is filed under a number that says so, and
-a later row is born with that label. If the zone had a label, it may have chosen to run the insert by that, so the block is needed and stays. It also stays for a key that the insert listed.
+**What failed.** (a) is open. A fix let a later row be born with the label if the inserting zone had been public, since the key then seemed hidden whichever way the secret went.
+That [leaked](free-keys-hide-public-rows.md), and was taken out.
 
-**Cost.** A new function, so a database of an earlier build needs `pmesh sql enrol` again.
-
-**Test.** `FreeKeysTest.rowWhoseKeyIsSetToItselfKeepsItsLabel`, which failed without the fix, and the former expected failure `permittedRowsStayOpenAfterALaterInsert`.
-`rowThatIsHiddenBecauseASecretRanTheInsertClosesPermittedRows` holds the block that stays.
+**Test.** `FreeKeysTest.rowWhoseKeyIsSetToItselfKeepsItsLabel` failed without the fix of (b). `permittedRowsStayOpenAfterALaterInsert` is expected to fail.

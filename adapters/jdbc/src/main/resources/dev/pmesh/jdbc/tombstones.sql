@@ -120,15 +120,6 @@ EXCEPTION WHEN SQLSTATE 'PM000' THEN
   RETURN nullif(buried, '');
 END $$;
 
--- The first label of a row that takes a free key. No secret decided that the tombstones from this
--- number on are there, so what they add is no rise, and closes no read of permitted rows.
-CREATE OR REPLACE FUNCTION pmesh.born_with(table_id int, in_slot bigint, own text) RETURNS text
-LANGUAGE sql AS $$
-  SELECT CASE WHEN count(*) = 0 OR strpos(own, ',-,') > 0 THEN own
-    ELSE pmesh.merge(own, string_agg(label, ',')) END
-  FROM pmesh.tombstones WHERE tbl = table_id AND slot IN (in_slot, -8101243005423321088)
-    AND key BETWEEN 1610612736 AND 2147483647 $$;
-
 -- Joins a key's tombstone into the row that now has the key, and gives the row's label. It must run
 -- after the row is in the index and on a new snapshot: the insert may have waited for the delete.
 CREATE OR REPLACE FUNCTION pmesh.revive(
@@ -158,10 +149,7 @@ BEGIN
   IF buried IS NULL OR pmesh.covers(own, buried) THEN
     RETURN own;
   END IF;
-  IF NOT pmesh.never_deleted(pmesh.shared_bit(table_id)) THEN
-    own := pmesh.born_with(table_id, in_slot, own);
-  END IF;
-  own := pmesh.joined(own, buried);
+  own := pmesh.extended(own, buried);
   SELECT format('UPDATE %s SET pmesh_label = $1 WHERE ctid = $2', rel),
     EXISTS (SELECT FROM pg_trigger WHERE tgrelid = rel AND tgconstrrelid = rel)
   INTO relabel, is_tree FROM pmesh.tables WHERE id = table_id;

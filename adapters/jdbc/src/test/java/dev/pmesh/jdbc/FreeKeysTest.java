@@ -1,8 +1,10 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -155,8 +157,43 @@ class FreeKeysTest extends OnDatabase {
     site.write("INSERT INTO notes (id) SELECT id" + OTHERS);
     site.write("INSERT INTO notes (id) VALUES (10)");
     site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
-    assertThat(site.ask("ads", "SELECT id FROM notes").rows()).containsExactly("9");
     assertThat(site.labelOf("notes", 10)).contains("religion");
+    Throwable denial = catchThrowable(() -> site.ask("ads", "SELECT id FROM notes"));
+    ExpectedFailure.of("free-keys-close-permitted-rows", () -> assertThat(denial).isNull());
+  }
+
+  @Test
+  void rowThatIsHiddenBecauseASecretRowWasCopiedClosesPermittedRows() throws SQLException {
+    String source = table("id int PRIMARY KEY");
+    String copy = "INSERT INTO notes (id) SELECT id FROM " + source;
+    site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+    site.write(copy);
+    site.write("INSERT INTO notes (id) VALUES (9)");
+    assertThat(site.ask("ads", "SELECT id FROM notes").rows()).containsExactly("9");
+    site.write("INSERT INTO " + source + " VALUES (1)", "religion");
+    site.write(copy);
+    site.write("INSERT INTO notes (id) VALUES (10)");
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM notes"));
+  }
+
+  @Test
+  void leadingKeyColumnsHaveTheLabelThoughALaterOneIsFromASequence() throws SQLException {
+    String table = table("id int DEFAULT 1, k bigint, n serial, PRIMARY KEY (id, k, n)");
+    site.write("INSERT INTO " + table + " (k) SELECT id" + OTHERS);
+    assertThat(labelWhere(table, "id = 1 AND k = 2")).contains("religion");
+    List<String> label = labelWhere(table, "id = 1 AND k = 1");
+    ExpectedFailure.of("fresh-keys-can-be-guessed", () -> assertThat(label).contains("religion"));
+  }
+
+  @Test
+  void anInsertCommitsThoughAVacuumWaitsForIt() throws Exception {
+    site.write("INSERT INTO notes (id) SELECT id" + OTHERS);
+    run("app", "BEGIN ISOLATION LEVEL REPEATABLE READ", "INSERT INTO notes (id) VALUES (10)");
+    Future<?> vacuum = site.waiting(() -> site.admin("VACUUM FULL pmesh.tombstones"));
+    Throwable failure = catchThrowable(() -> run("app", "COMMIT"));
+    run("app", "ROLLBACK");
+    vacuum.get();
+    ExpectedFailure.of("free-keys-wait-behind-vacuum", () -> assertThat(failure).isNull());
   }
 
   @Test

@@ -28,14 +28,8 @@ record FreeKeys(
     Parameters parameters,
     @Nullable KeyRange candidates,
     boolean given) {
-  /** How many numbers each of the next two starts. A label's hash picks one. */
-  private static final int SPAN = 1 << 29;
-
-  /** Where tombstones that are committed ahead are filed. */
-  private static final int AHEAD = 2 * SPAN;
-
-  /** The same if no secret decided to run the insert. {@code pmesh.born_with} has it too. */
-  private static final int AHEAD_IN_PUBLIC = 3 * SPAN;
+  /** Tombstones that are committed ahead are filed from this number on, by their label's hash. */
+  private static final int AHEAD = 1 << 30;
 
   private static final Sql LABEL = Sql.of("?::text", -1);
   private static final Sql NOTE_SHARED =
@@ -46,16 +40,13 @@ record FreeKeys(
   /**
    * Call before the insert. It commits the tombstones that stand for many keys, since a row takes
    * those in only when it gets its key, and nothing makes it wait for the insert.
-   *
-   * @param inPublic whether all who may read the table may know that the insert was run
    */
-  void expect(Access access, String stamp, Label grounds, boolean inPublic) throws SQLException {
+  void expect(Access access, String stamp, Label grounds) throws SQLException {
     if (eachKey("") != null) {
       return;
     }
-    String key =
-        "%d + (hashtext(?::text) & %d)".formatted(inPublic ? AHEAD_IN_PUBLIC : AHEAD, SPAN - 1);
-    Sql statement = shared(Sql.of(key, -1), inPublic ? AHEAD_IN_PUBLIC : 0);
+    String key = "%d + (hashtext(?::text) & %d)".formatted(AHEAD, AHEAD - 1);
+    Sql statement = shared(Sql.of(key, -1));
     // Beside guards of format 1 a slot has one tombstone, which the caller may have locked.
     String isDue = "SELECT 1 WHERE pmesh.at(?) IS NULL AND pmesh.filed_under(1) = 1";
     access.call(
@@ -88,7 +79,7 @@ record FreeKeys(
     if (each == null) {
       // For a snapshot that lacks those committed ahead, under a number that nobody waits for.
       String any = "hashtext(gen_random_uuid()::text) & " + (AHEAD - 1);
-      share(runner, shared(Sql.of(any), 0), grounds);
+      share(runner, shared(Sql.of(any)), grounds);
       return "";
     }
     return Runner.text(runner.run(each, parameters, StoredLabel.text(grounds)).getResultSet());
@@ -123,18 +114,17 @@ record FreeKeys(
             .formatted(table.relation().sqlName(), match));
   }
 
-  /** Files tombstones for many keys under a number, unless one from the least number on will do. */
-  private Sql shared(Sql number, int least) throws SQLException {
+  /** Files tombstones for many keys under a number, unless one that is there will do. */
+  private Sql shared(Sql number) throws SQLException {
     List<KeyRange.Bound> listed = listed(candidates);
     if (!listed.isEmpty() && table.slot() != Slot.SHARED) {
       Sql slot = table.slot().of(Sql.of("k." + Sql.quote(listed.get(0).column())));
-      Sql statement =
-          inSlots(slot, Sql.concat(" FROM ", keys(listed.subList(0, 1))), number, least);
+      Sql statement = inSlots(slot, Sql.concat(" FROM ", keys(listed.subList(0, 1))), number);
       if (statement.parameters().size() <= Limits.PARAMETERS) {
         return statement;
       }
     }
-    return inSlots(Sql.of("" + Tombstones.EVERY_SLOT), Sql.of(""), number, least);
+    return inSlots(Sql.of("" + Tombstones.EVERY_SLOT), Sql.of(""), number);
   }
 
   /** Whether each key column lists one value for each row. */
@@ -191,13 +181,13 @@ record FreeKeys(
     return listed;
   }
 
-  private Sql inSlots(Sql slot, Sql from, Sql number, int least) {
+  private Sql inSlots(Sql slot, Sql from, Sql number) {
     return Sql.concat(
         Sql.concat("SELECT count(pmesh.bury(" + table.id() + ", ", slot, ", ", number),
         Sql.concat(", ", LABEL, ", ", LABEL, "))"),
         from,
-        " WHERE NOT EXISTS (SELECT FROM pmesh.tombstones g WHERE (g.tbl, g.slot) = (%d, %s) AND %s AND key >= %d AND pmesh.covers(g.label, "
-            .formatted(table.id(), slot.text(), Tombstones.FOR_SLOT, least),
+        " WHERE NOT EXISTS (SELECT FROM pmesh.tombstones g WHERE (g.tbl, g.slot) = (%d, %s) AND %s AND pmesh.covers(g.label, "
+            .formatted(table.id(), slot.text(), Tombstones.FOR_SLOT),
         LABEL,
         "))");
   }

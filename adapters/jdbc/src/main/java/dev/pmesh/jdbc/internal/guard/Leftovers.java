@@ -42,20 +42,17 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
   /**
    * Call before a write that reads other rows, and again once their labels are final.
    *
-   * @param asker the zone's label before the statement
    * @param done what an earlier call gave
    */
   @CanIgnoreReturnValue
-  Label expectFreeKeys(RowLabels rows, Parameters parameters, Label asker, Label done)
-      throws SQLException {
+  Label expectFreeKeys(RowLabels rows, Parameters parameters, Label done) throws SQLException {
     if (!plan.write().choosesKeys()) {
       return done;
     }
     Policy policy = session.readers().gate().policy();
     Label grounds = ofFreeKeys(policy, rows);
     if (!done.covers(grounds) && !everyReadHas(policy, grounds)) {
-      freeKeys(parameters)
-          .expect(session.access(), plans.schema().stamp(), grounds, everyReadHas(policy, asker));
+      freeKeys(parameters).expect(session.access(), plans.schema().stamp(), grounds);
     }
     return grounds;
   }

@@ -25,14 +25,13 @@ import org.jspecify.annotations.Nullable;
 record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   Outcome run(Parameters parameters) throws SQLException {
     Transaction transaction = session.transaction();
-    Label asker = gate().zone().label();
     RowLabels before = plan.isRowLocal() ? null : probe(parameters);
     Label label = before == null ? prepareRowLocal() : prepareCopy(before);
     leftovers().expect(label);
     Label ahead =
         before == null
             ? Label.PUBLIC
-            : leftovers().expectFreeKeys(before, parameters, asker, Label.PUBLIC);
+            : leftovers().expectFreeKeys(before, parameters, Label.PUBLIC);
     return transaction.atomically(
         () -> {
           transaction.wrote(plan.whole(), label);
@@ -221,7 +220,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
         requireSuitable(held.join(StoredLabel.parse(row).label()));
       }
     }
-    leftovers().expectFreeKeys(labels, parameters, held, ahead);
+    leftovers().expectFreeKeys(labels, parameters, ahead);
     leftovers().label(labels, parameters, held);
     if (tracked) {
       leaveToCaller(held, keys);

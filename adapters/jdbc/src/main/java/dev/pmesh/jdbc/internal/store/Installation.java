@@ -12,7 +12,7 @@ public record Installation(String name, String stamp) {
   private static final String MISSING_FUNCTIONS =
       "SELECT 1 WHERE to_regproc('pmesh.upserted') IS NULL OR to_regclass('pmesh.lease') IS NULL"
           + " OR to_regclass('pmesh.tables_names') IS NULL OR to_regproc('pmesh.cast_doubt') IS NULL"
-          + " OR to_regproc('pmesh.record_of') IS NULL OR to_regproc('pmesh.born_with') IS NULL"
+          + " OR to_regproc('pmesh.record_of') IS NULL"
           + " OR to_regproc('pmesh.borrow_sources') IS NULL OR to_regproc('pmesh.mentions') IS NULL";
 
   /** Whether the database was ever enrolled. */
