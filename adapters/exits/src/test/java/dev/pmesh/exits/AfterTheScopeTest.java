@@ -4,6 +4,7 @@ import static dev.pmesh.exits.GuardedProcess.FAITH;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
@@ -19,6 +20,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.expected.ExpectedFailure;
 import java.io.FileWriter;
+import java.io.RandomAccessFile;
 import java.io.Writer;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
@@ -33,6 +35,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.logging.ConsoleHandler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +126,55 @@ class AfterTheScopeTest {
     app.withFaith(submit);
     boolean raised = raisesTheNextRequest(await);
     ExpectedFailure.of("guava-timed-get-labels-waiter", () -> assertThat(raised).isFalse());
+  }
+
+  @Test
+  void anEventThatNoHandlerWrites() throws Exception {
+    var log = java.util.logging.Logger.getAnonymousLogger();
+    var fine = java.util.logging.Level.FINE;
+    log.setLevel(fine);
+    log.setUseParentHandlers(false);
+    log.addHandler(new ConsoleHandler());
+    Queue<String> backlog = new ConcurrentLinkedQueue<>();
+    assertThat(raisesTheNextRequest(() -> log.log(fine, "{0}", backlog))).isFalse();
+    app.withFaith(() -> backlog.add(FAITH));
+    boolean raised = raisesTheNextRequest(() -> log.log(fine, "{0}", backlog));
+    ExpectedFailure.of("dropped-jul-event-labels-thread", () -> assertThat(raised).isFalse());
+  }
+
+  @Test
+  void aLineThatARequestHasLeftInAChildsReader() throws Exception {
+    app.close();
+    app = new GuardedProcess("process:cat", "matchmaking");
+    Process child = new ProcessBuilder("cat").start();
+    try (var lines = child.inputReader(UTF_8)) {
+      app.withFaith(
+          () -> {
+            try (var input = child.getOutputStream()) {
+              input.write(("home\n" + FAITH + "\n").getBytes(UTF_8));
+            }
+            child.waitFor();
+            assertThat(lines.readLine()).isEqualTo("home");
+          });
+      try (Scope request = app.enforcer.enter("home")) {
+        assertThat(lines.readLine()).isEqualTo(FAITH);
+        boolean raised = request.zone().label().covers(app.enforcer.label("religion"));
+        ExpectedFailure.of("child-reader-buffer-unlabelled", () -> assertThat(raised).isTrue());
+      }
+    }
+  }
+
+  @Test
+  void anOpenFileThatIsLinkedElsewhereAndLosesItsFirstName() throws Exception {
+    Path matches = dir.resolve("matches");
+    Path ads = dir.resolve("ads");
+    try (var open = new RandomAccessFile(matches.toFile(), "rw")) {
+      Files.createLink(ads, matches);
+      Files.delete(matches);
+      var unused = catchThrowable(() -> app.withFaith(() -> open.writeBytes(FAITH)));
+    }
+    String content = GuardedProcess.contentOf(ads);
+    ExpectedFailure.of("open-file-linked-keeps-old-sink", () -> assertThat(content).isEmpty());
   }
 
   @Test
