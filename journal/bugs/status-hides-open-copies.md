@@ -10,4 +10,4 @@
 
 **Cost.** One more field in the answer. A script that waits for `status` between restarts also waits for the copies, and for another `apply`. The console does not show it.
 
-**Test.** `PrivacyStoryTest.aSourceGainsACategoryOnceItsOwnerHasWaivedTheEarlierCopy`. It was not run without the fix.
+**Test.** `PrivacyStoryTest.aSourceGainsACategoryOnceItsOwnerHasWaivedTheEarlierCopy`. It fails without the fix.

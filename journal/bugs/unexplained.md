@@ -16,6 +16,10 @@ None of these has a test, since nobody can make it happen. The README lists the 
 For K73 and K75, `RootFaultsTest` (old and empty disks) and `FenceFaultsTest` (each node killed under traffic, with no refusal excused) were run once more, on 32 cores at a load
 of about 55. Neither showed. That is a few enforcers and no peak load, so it rules out little. Nothing was run for K48.
 
+`workloads/faults.json` then failed once in a way that looks like K73, at 5b97ed11 and a load of about 130 from other checks: no lease was given from a root's restore on.
+The workload wipes one root 21 s before it gives another an old disk, and a start took about 40 s at that load. So two of three roots probably had bad disks at once,
+when the third cannot know that it has every commit and must wait for an operator. That is a guess, since the nodes' logs were gone. The same workload passed at c5545b2b, at a load of 13.
+
 ## K83: tests that were eased
 
 A reviewer (a model) who wrote none of these changes read them in the history.
