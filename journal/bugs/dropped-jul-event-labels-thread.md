@@ -6,6 +6,8 @@
 
 **Cause.** `JulEvents.divert` renders whatever the logger takes. It came with the fix that labels a logger's argument in no zone, which stays, as that was a leak.
 
-**Open.** There was no time to try a fix.
+**Fix.** `JulEvents` drops an event unrendered if the logger has no filter, and each handler is the JDK's own console, file or stream handler with a higher level. Any other handler or filter may look at the arguments whatever its level, so their events are rendered and checked as before.
 
-**Test.** `AfterTheScopeTest.anEventThatNoHandlerWrites` is expected to fail.
+**Cost.** An event that is dropped so is not audited, as it goes nowhere.
+
+**Tests.** In `AfterTheScopeTest`: `anEventThatNoHandlerWrites`, and `anEventThatAHandlerWritesDespiteItsLevel` for what must still be checked.

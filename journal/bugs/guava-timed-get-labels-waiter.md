@@ -6,6 +6,10 @@
 
 **Cause.** Guava calls the future's `toString` for the exception's message, and `Futures.ShowTask` labels whoever does so. It came with the fix that labels a waiting future's text, which stays, as that was a leak.
 
-**Open.** There was no time to try a fix. A lambda's text holds no data and needs no label, while a named task's may.
+**Fix.** When Guava's `get` asks for the text and the waiter lacks the label, `ShowTask` gives a text without the task, and no label. Any other `toString` labels its caller as before.
 
-**Test.** `AfterTheScopeTest.aWaitForGuavasFutureThatTimesOut` is expected to fail.
+**Cost.** That waiter's `TimeoutException` does not name the task.
+
+**Tests.** In `AfterTheScopeTest`: `aWaitForGuavasFutureThatTimesOut` and `aTimeoutShowsTheTaskOnlyToAWaiterThatHasItsLabel`.
+
+**Wrong guess.** The first test never showed this bug. Its executor was a lambda, so the future had no label, and the waiter gained one from the concurrent queue that held the future. It now has a real pool and a plain queue, and fails without the fix.

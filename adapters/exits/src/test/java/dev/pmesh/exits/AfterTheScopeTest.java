@@ -4,7 +4,6 @@ import static dev.pmesh.exits.GuardedProcess.FAITH;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
@@ -12,30 +11,39 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import ch.qos.logback.core.read.ListAppender;
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListeningExecutorService;
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.exits.Exits;
-import dev.pmesh.expected.ExpectedFailure;
+import java.io.ByteArrayOutputStream;
 import java.io.FileWriter;
 import java.io.RandomAccessFile;
 import java.io.Writer;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.logging.ConsoleHandler;
+import java.util.logging.LogRecord;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,13 +118,80 @@ class AfterTheScopeTest {
               app.withFaithKept(() -> {});
               echo.run();
             });
-    ExpectedFailure.of("child-read-turns-past-into-label", () -> assertThat(raised).isFalse());
+    assertThat(raised).isFalse();
+  }
+
+  private boolean raisesAfterAPast(GuardedProcess.Step inNoZone) throws Exception {
+    return raisesTheNextRequest(
+        () -> {
+          app.withFaithKept(() -> {});
+          inNoZone.run();
+        });
+  }
+
+  private static void readALine(Process child) throws Exception {
+    try (var lines = child.inputReader(UTF_8)) {
+      assertThat(lines.readLine()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void theOutputOfACommandThatMayHaveGotAVariable() throws Exception {
+    app.close();
+    app = new GuardedProcess("process:*", "matchmaking");
+    String faith = new String(FAITH.getBytes(UTF_8), UTF_8);
+    ProcessBuilder constant = new ProcessBuilder("echo", "home");
+    ProcessBuilder argument = new ProcessBuilder("echo", faith);
+    ProcessBuilder environment = new ProcessBuilder("printenv", "FAITH");
+    environment.environment().put("FAITH", faith);
+    ProcessBuilder folder =
+        new ProcessBuilder("pwd").directory(Files.createDirectory(dir.resolve(faith)).toFile());
+    assertThat(raisesAfterAPast(() -> readALine(constant.start()))).isFalse();
+    for (ProcessBuilder command : List.of(argument, environment, folder)) {
+      assertThat(raisesAfterAPast(() -> readALine(command.start()))).isTrue();
+    }
+    List<ProcessBuilder> pipeline = List.of(argument, new ProcessBuilder("cat"));
+    assertThat(raisesAfterAPast(() -> readALine(ProcessBuilder.startPipeline(pipeline).get(1))))
+        .isTrue();
+    GuardedProcess.Step feed =
+        () -> {
+          Process child = new ProcessBuilder("cat").start();
+          try (var input = child.getOutputStream()) {
+            input.write(faith.getBytes(UTF_8));
+          }
+          readALine(child);
+        };
+    assertThat(raisesAfterAPast(feed)).isTrue();
+  }
+
+  @Test
+  void aReaderThatLacksTheStartersPastGainsIt() throws Exception {
+    app.close();
+    app = new GuardedProcess("process:printf", "matchmaking");
+    Process[] child = {null};
+    GuardedProcess.Step readOne =
+        () -> assertThat(child[0].inputReader(UTF_8).readLine()).isNotEmpty();
+    GuardedProcess.Step start =
+        () -> {
+          child[0] = new ProcessBuilder("printf", "a\nb\n").start();
+          child[0].waitFor();
+          readOne.run();
+        };
+    assertThat(raisesAfterAPast(start)).isFalse();
+    assertThat(raisesTheNextRequest(readOne)).isTrue();
+    child[0].destroy();
+  }
+
+  private static ListeningExecutorService poolWithNoThread() {
+    return MoreExecutors.listeningDecorator(Executors.newFixedThreadPool(1, worker -> null));
   }
 
   @Test
   void aWaitForGuavasFutureThatTimesOut() throws Exception {
-    Queue<Future<String>> pending = new ConcurrentLinkedQueue<>();
-    GuardedProcess.Step submit = () -> pending.add(Futures.submit(() -> "home", neverRun -> {}));
+    ListeningExecutorService pool = poolWithNoThread();
+    // A concurrent queue would itself give the waiter a label.
+    Queue<Future<String>> pending = new ArrayDeque<>();
+    GuardedProcess.Step submit = () -> pending.add(pool.submit(() -> "home"));
     GuardedProcess.Step await =
         () ->
             assertThatThrownBy(() -> pending.remove().get(0, TimeUnit.SECONDS))
@@ -125,7 +200,37 @@ class AfterTheScopeTest {
     assertThat(raisesTheNextRequest(await)).isFalse();
     app.withFaith(submit);
     boolean raised = raisesTheNextRequest(await);
-    ExpectedFailure.of("guava-timed-get-labels-waiter", () -> assertThat(raised).isFalse());
+    assertThat(raised).isFalse();
+  }
+
+  private record Job(String about) implements Callable<String> {
+    @Override
+    public String call() {
+      return about;
+    }
+  }
+
+  @Test
+  void aTimeoutShowsTheTaskOnlyToAWaiterThatHasItsLabel() throws Exception {
+    List<Future<String>> futures = new ArrayList<>();
+    app.withFaith(
+        () -> {
+          var job = poolWithNoThread().submit(new Job(FAITH));
+          futures.add(job);
+          futures.add(Futures.nonCancellationPropagating(job));
+          assertThatThrownBy(() -> job.get(0, TimeUnit.SECONDS)).hasMessageContaining(FAITH);
+        });
+    for (Future<String> future : futures) {
+      GuardedProcess.Step await =
+          () ->
+              assertThatThrownBy(() -> future.get(0, TimeUnit.SECONDS))
+                  .isInstanceOf(TimeoutException.class)
+                  .hasMessageContaining("PENDING")
+                  .hasMessageNotContaining(FAITH);
+      assertThat(raisesTheNextRequest(await)).isFalse();
+      assertThat(raisesTheNextRequest(() -> assertThat(future.toString()).contains(FAITH)))
+          .isTrue();
+    }
   }
 
   @Test
@@ -139,7 +244,29 @@ class AfterTheScopeTest {
     assertThat(raisesTheNextRequest(() -> log.log(fine, "{0}", backlog))).isFalse();
     app.withFaith(() -> backlog.add(FAITH));
     boolean raised = raisesTheNextRequest(() -> log.log(fine, "{0}", backlog));
-    ExpectedFailure.of("dropped-jul-event-labels-thread", () -> assertThat(raised).isFalse());
+    assertThat(raised).isFalse();
+  }
+
+  @Test
+  void anEventThatAHandlerWritesDespiteItsLevel() throws Exception {
+    var log = java.util.logging.Logger.getAnonymousLogger();
+    var fine = java.util.logging.Level.FINE;
+    var written = new ByteArrayOutputStream();
+    log.setLevel(fine);
+    log.setUseParentHandlers(false);
+    log.addHandler(
+        new StreamHandler(written, new SimpleFormatter()) {
+          @Override
+          public boolean isLoggable(LogRecord event) {
+            return true;
+          }
+        });
+    Queue<String> backlog = new ConcurrentLinkedQueue<>();
+    app.withFaith(() -> backlog.add(FAITH));
+    app.inPublic(() -> log.log(fine, "page {0}", "home"));
+    assertThat(raisesTheNextRequest(() -> log.log(fine, "backlog {0}", backlog))).isTrue();
+    log.getHandlers()[0].flush();
+    assertThat(written.toString(UTF_8)).contains("page home", "backlog").doesNotContain(FAITH);
   }
 
   @Test
@@ -159,7 +286,7 @@ class AfterTheScopeTest {
       try (Scope request = app.enforcer.enter("home")) {
         assertThat(lines.readLine()).isEqualTo(FAITH);
         boolean raised = request.zone().label().covers(app.enforcer.label("religion"));
-        ExpectedFailure.of("child-reader-buffer-unlabelled", () -> assertThat(raised).isTrue());
+        assertThat(raised).isTrue();
       }
     }
   }
@@ -171,10 +298,11 @@ class AfterTheScopeTest {
     try (var open = new RandomAccessFile(matches.toFile(), "rw")) {
       Files.createLink(ads, matches);
       Files.delete(matches);
-      var unused = catchThrowable(() -> app.withFaith(() -> open.writeBytes(FAITH)));
+      assertThatThrownBy(() -> app.withFaith(() -> open.writeBytes(FAITH)))
+          .hasCauseInstanceOf(BlockedException.class);
     }
     String content = GuardedProcess.contentOf(ads);
-    ExpectedFailure.of("open-file-linked-keeps-old-sink", () -> assertThat(content).isEmpty());
+    assertThat(content).isEmpty();
   }
 
   @Test

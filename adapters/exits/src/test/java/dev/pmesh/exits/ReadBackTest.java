@@ -20,20 +20,34 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.GuardedProcess.Step;
 import dev.pmesh.policy.Label;
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
+import java.io.DataInputStream;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.LineNumberReader;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserDefinedFileAttributeView;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Scanner;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -213,6 +227,147 @@ class ReadBackTest {
     }
     assertThat(raises(() -> Files.readString(rolled))).isTrue();
     assertThat(raises(() -> Files.readString(secret))).isFalse();
+  }
+
+  /** Makes a reader, and gives the step that takes a little from it. */
+  private interface Buffering {
+    Step over(InputStream source) throws IOException;
+  }
+
+  private static List<Buffering> buffers() {
+    return List.of(
+        source -> new BufferedInputStream(source)::read,
+        source -> new InputStreamReader(source, UTF_8)::read,
+        source -> new BufferedReader(new InputStreamReader(source, UTF_8))::readLine,
+        source -> new LineNumberReader(new InputStreamReader(source, UTF_8))::readLine,
+        source -> new DataInputStream(new BufferedInputStream(source))::readShort,
+        source -> Channels.newReader(Channels.newChannel(source), UTF_8)::read,
+        source -> new Scanner(source, UTF_8)::nextLine,
+        source -> new Scanner(source, UTF_8)::next,
+        source -> new BufferedReader(new InputStreamReader(source, UTF_8)).lines().iterator()::next,
+        source -> {
+          var in = new BufferedInputStream(source);
+          return () -> in.transferTo(OutputStream.nullOutputStream());
+        });
+  }
+
+  @Test
+  void whatAnEarlierRequestHasLeftInAReader() throws Exception {
+    String text = "one\ntwo\nthree\n";
+    Path open = Files.writeString(dir.resolve("open"), text);
+    app.withFaith(() -> Files.writeString(secret, text));
+    for (Buffering buffer : buffers()) {
+      for (Path file : List.of(open, secret)) {
+        Process child;
+        try (Scope request = app.enforcer.enter("home")) {
+          child = new ProcessBuilder("cat").start();
+          try (var input = child.getOutputStream()) {
+            input.write(Files.readAllBytes(file));
+          }
+        }
+        child.waitFor();
+        try (var piped = child.getInputStream();
+            var stored = new FileInputStream(file.toFile())) {
+          for (InputStream source : List.of(piped, stored)) {
+            Step take = buffer.over(source);
+            assertThat(raises(take)).isEqualTo(file.equals(secret));
+            assertThat(raises(take)).isEqualTo(file.equals(secret));
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void whatAnEarlierRequestHasLeftInADecoder() throws Exception {
+    Path open = dir.resolve("open");
+    for (Path file : List.of(open, secret)) {
+      boolean labelled = file.equals(secret);
+      Step write =
+          () -> {
+            try (var out =
+                new ObjectOutputStream(new GZIPOutputStream(Files.newOutputStream(file)))) {
+              out.writeInt(1);
+              out.writeInt(2);
+            }
+          };
+      if (labelled) {
+        app.withFaith(write);
+      } else {
+        app.inPublic(write);
+      }
+      try (var first = Files.newInputStream(file);
+          var second = Files.newInputStream(file)) {
+        List<Step> takes = new ArrayList<>();
+        app.inPublic(
+            () -> {
+              takes.add(new GZIPInputStream(first)::read);
+              takes.add(new ObjectInputStream(new GZIPInputStream(second))::readInt);
+            });
+        for (Step take : takes) {
+          app.inPublic(take);
+          assertThat(raises(take)).isEqualTo(labelled);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aLineThatFollowsFromAnotherReadersBuffer() throws Exception {
+    app.withFaith(() -> Files.writeString(secret, "\n" + FAITH + "\n" + FAITH + "\n"));
+    try (var inner = new BufferedInputStream(Files.newInputStream(secret));
+        var outer = new BufferedReader(new InputStreamReader(inner, UTF_8))) {
+      app.inPublic(inner::read);
+      app.withFaith(outer::readLine);
+      assertThat(raises(() -> assertThat(outer.readLine()).isEqualTo(FAITH))).isTrue();
+    }
+  }
+
+  private void assertBlocked(Step write) {
+    assertThatThrownBy(() -> app.withFaith(write)).hasRootCauseInstanceOf(BlockedException.class);
+  }
+
+  @Test
+  void aFileIsCheckedUnderEachOfItsNames() throws Exception {
+    Path ads = Files.createDirectories(dir.resolve("ads/new")).resolve("list");
+    Files.writeString(secret, "home");
+    Files.createLink(dir.resolve("backup"), secret);
+    assertThat(new ProcessBuilder("ln", secret.toString(), ads.toString()).start().waitFor())
+        .isZero();
+    assertBlocked(() -> Files.writeString(secret, FAITH));
+    assertBlocked(() -> Files.write(secret, FAITH.getBytes(UTF_8), APPEND));
+    assertBlocked(() -> new ProcessBuilder("cat", FAITH).redirectOutput(secret.toFile()).start());
+    assertThat(ads).hasContent("home");
+
+    Files.delete(ads);
+    app.withFaith(() -> Files.writeString(secret, FAITH));
+    assertThat(GuardedProcess.contentOf(secret)).isEqualTo(FAITH);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aChildsOutputThatIsLinkedElsewhere() throws Exception {
+    Process child = new ProcessBuilder("cat").redirectOutput(secret.toFile()).start();
+    Path ads = Files.createLink(dir.resolve("ads"), secret);
+    Files.delete(secret);
+    assertBlocked(() -> child.getOutputStream().write(FAITH.getBytes(UTF_8)));
+    child.waitFor();
+    assertThat(ads).isEmptyFile();
+  }
+
+  @Test
+  void anOpenFileWhoseOtherNameIsMoved() throws Exception {
+    try (var open = new FileOutputStream(secret.toFile())) {
+      Path link = Files.createLink(dir.resolve("link"), secret);
+      Step write = () -> open.write(FAITH.getBytes(UTF_8));
+      app.withFaith(write);
+      // The move itself is another program's, and no guard sees it.
+      Path ads = dir.resolve("ads");
+      assertThat(new ProcessBuilder("mv", link.toString(), ads.toString()).start().waitFor())
+          .isZero();
+      assertBlocked(write);
+      assertThat(GuardedProcess.contentOf(ads)).isEqualTo(FAITH);
+    }
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.pmesh.enforcer.exits;
 
-import dev.pmesh.enforcer.Custody;
-import dev.pmesh.enforcer.internal.carry.Callers;
 import dev.pmesh.policy.Label;
 import java.io.File;
 import java.io.FileDescriptor;
@@ -84,15 +82,18 @@ final class Contents {
     return ALL.get(key);
   }
 
+  /** Leads to an open file whatever its names are, where {@link #keyNow} tells one. */
+  static String pathTo(FileDescriptor descriptor) {
+    return DESCRIPTORS + "/" + Internals.number(descriptor);
+  }
+
   /** The key of an open file as it is named now, or last was. Only Linux tells. */
   static @Nullable String keyNow(FileDescriptor descriptor) {
     if (!HAS_DESCRIPTORS) {
       return null;
     }
     try {
-      String name =
-          Files.readSymbolicLink(Path.of(DESCRIPTORS + "/" + Internals.number(descriptor)))
-              .toString();
+      String name = Files.readSymbolicLink(Path.of(pathTo(descriptor))).toString();
       return name.endsWith(DELETED) && !new File(name).exists()
           ? name.substring(0, name.length() - DELETED.length())
           : name;
@@ -286,12 +287,8 @@ final class Contents {
   }
 
   static void gain(@Nullable Label read) {
-    if (read != null
-        && !Exits.isPublic(read)
-        && !Custody.covers(read)
-        && !Custody.gain(read, ORIGIN)
-        && Callers.includeTheApplication()) {
-      Custody.gainOrKeep(read, ORIGIN);
+    if (read != null && !Exits.isPublic(read)) {
+      Intake.of(read).gain();
     }
   }
 }

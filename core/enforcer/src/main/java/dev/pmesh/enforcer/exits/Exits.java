@@ -58,6 +58,7 @@ public final class Exits implements AutoCloseable {
     // Loading a class makes exceptions, whose advice looks for the zone.
     Custody unused = Custody.current();
     StoredLabel.load();
+    ReadAhead.follow();
     GUARDED.add(gate);
     open = ImmutableList.<Gate>builder().addAll(open).add(gate).build();
     everOpened = true;

@@ -54,14 +54,14 @@ public final class FileNameWeaving implements Weaving {
   }
 
   private static void check(Object path) throws IOException {
-    check(path, Exits.uncheckedWriter(), null);
+    Zone zone = Exits.uncheckedWriter();
+    if (zone != null) {
+      LocalExit.file(path.toString()).checkInPlace(zone);
+    }
+    forgetIfAbsent(path);
   }
 
-  private static void check(Object path, @Nullable Zone zone, @Nullable String sink)
-      throws IOException {
-    if (zone != null) {
-      LocalExit.file(path.toString()).orElse(sink).check(zone);
-    }
+  private static void forgetIfAbsent(Object path) {
     if (Contents.any()) {
       Contents.forgetIfAbsent(Contents.key(path.toString()));
     }
@@ -70,7 +70,11 @@ public final class FileNameWeaving implements Weaving {
   /** What a file holds goes with it to its new name, whoever gives it that. */
   private static void checkNewName(Label held, Object target, @Nullable String sink)
       throws IOException {
-    check(target, Exits.uncheckedWriter(held), sink);
+    Zone zone = Exits.uncheckedWriter(held);
+    if (zone != null) {
+      LocalExit.file(target.toString()).orElse(sink).check(zone);
+    }
+    forgetIfAbsent(target);
   }
 
   /** A sink's file that is rolled within its folder is still that sink. */

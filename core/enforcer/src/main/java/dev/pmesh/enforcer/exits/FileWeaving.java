@@ -7,6 +7,7 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 
 import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.weave.Weaver;
@@ -62,6 +63,7 @@ public final class FileWeaving implements Weaving {
     weaver.advise("java.lang.ProcessBuilder", named("startPipeline"), Pipeline.class);
     weaver.advise(
         "java.lang.ProcessImpl", namedOneOf("getInputStream", "getErrorStream"), Output.class);
+    ReadAhead.declare(weaver);
   }
 
   static final class Read {
@@ -152,7 +154,7 @@ public final class FileWeaving implements Weaving {
               zone,
               out,
               sink -> {
-                exit.checkNameNow(zone, Contents.keyNow(descriptor));
+                exit.checkNamesNow(zone, descriptor);
                 return Exits.rest(zone, sink);
               })) {
         if (handOver != null) {
@@ -209,7 +211,7 @@ public final class FileWeaving implements Weaving {
               zone,
               file,
               sink -> {
-                exit.checkNameNow(zone, Contents.keyNow(descriptor));
+                exit.checkNamesNow(zone, descriptor);
                 return Exits.begin(zone, sink, file);
               });
       if (handOver == null) {
@@ -326,14 +328,32 @@ public final class FileWeaving implements Weaving {
     }
 
     @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.This ProcessBuilder builder, @Advice.Return Process child)
+    static void exit(
+        @Advice.This ProcessBuilder builder,
+        @Advice.FieldValue("environment") @Nullable Object ownEnvironment,
+        @Advice.Argument(0) @Nullable Object pipeline,
+        @Advice.Return Process child)
         throws IOException {
       LocalExit exit = LocalExit.process(builder, child);
       Zone starter = Exits.uncheckedWriter();
       if (starter != null) {
-        exit.give(starter.label());
+        boolean onlyChosen =
+            Zone.find().isEmpty()
+                && ownEnvironment == null
+                && pipeline == null
+                && isConstant(builder);
+        exit.give(
+            onlyChosen
+                ? new Intake(Custody.current().label(), starter.label())
+                : Intake.of(starter.label()));
       }
       guardInput(child, exit);
+    }
+
+    private static boolean isConstant(ProcessBuilder builder) {
+      return builder.directory() == null
+          && builder.redirectInput().file() == null
+          && Literals.areOfCallers(builder.command());
     }
   }
 

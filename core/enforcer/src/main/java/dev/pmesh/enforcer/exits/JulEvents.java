@@ -10,6 +10,7 @@ import java.util.logging.FileHandler;
 import java.util.logging.Handler;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
+import java.util.logging.StreamHandler;
 
 /** The events of java.util.logging. */
 final class JulEvents {
@@ -20,14 +21,19 @@ final class JulEvents {
     Logger logger = (Logger) anyLogger;
     LogRecord event = (LogRecord) anyEvent;
     Logs.read(event.getThrown());
-    if (logger.isLoggable(event.getLevel())) {
-      render(event);
-    }
-    Zone holder = Logs.author();
-    if (holder == null || !logger.isLoggable(event.getLevel())) {
+    if (!logger.isLoggable(event.getLevel())) {
       return false;
     }
     List<Handler> handlers = handlers(logger);
+    if (logger.getFilter() == null && handlers.stream().allMatch(one -> drops(one, event))) {
+      // Dropped here, so that a level that changes meanwhile lets nothing out unchecked.
+      return true;
+    }
+    render(event);
+    Zone holder = Logs.author();
+    if (holder == null) {
+      return false;
+    }
     boolean direct = handlers.stream().allMatch(handler -> isDirect(handler) || isBridge(handler));
     if (handlers.stream().allMatch(JulEvents::isBridge) || Logs.isCovered(() -> direct)) {
       return false;
@@ -56,6 +62,15 @@ final class JulEvents {
       handlers.addAll(Arrays.asList(at.getHandlers()));
     }
     return handlers;
+  }
+
+  /** Only the JDK's own are sure to look at the level before anything else. */
+  private static boolean drops(Handler handler, LogRecord event) {
+    Class<?> type = handler.getClass();
+    return (type == ConsoleHandler.class
+            || type == FileHandler.class
+            || type == StreamHandler.class)
+        && event.getLevel().intValue() < handler.getLevel().intValue();
   }
 
   private static boolean isDirect(Handler handler) {

@@ -59,7 +59,7 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
   private volatile @Nullable LocalExit next;
 
   /** The label of all that a running child has been given. */
-  private volatile @Nullable AtomicReference<Label> given;
+  private volatile @Nullable AtomicReference<Intake> given;
 
   private LocalExit(String name) {
     this(name, name.substring(0, name.indexOf(':') + 1) + "(unlisted)");
@@ -120,12 +120,10 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
   }
 
   /** What a child is given may come back through its pipes. */
-  void give(Label label) {
-    AtomicReference<Label> all = given;
-    if (all != null
-        && !Objects.requireNonNull(all.get()).covers(label)
-        && !isInitializingAClass()) {
-      all.accumulateAndGet(label, Label::join);
+  void give(Intake more) {
+    AtomicReference<Intake> all = given;
+    if (all != null && !Objects.requireNonNull(all.get()).covers(more) && !isInitializingAClass()) {
+      all.accumulateAndGet(more, Intake::join);
     }
   }
 
@@ -142,23 +140,35 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
     for (ChildOutput output : outputs) {
       LocalExit file = file(output.path().getPath());
       file.check(zone);
-      output.now().ifPresent(now -> file.checkNameNow(zone, Contents.key(now.getPath())));
+      String now = output.now().orElse(output.path()).getPath();
+      file.checkNames(zone, now, Contents.key(now));
       if (!stored.covers(label)) {
         output.give(label);
       }
     }
     stored = stored.join(label);
-    give(label);
+    give(Intake.of(label));
   }
 
   private static void checkLog(Zone zone) throws IOException {
     new LocalExit(Logs.sink(zone), Logs.sink(zone)).check(zone);
   }
 
-  /** An open file may have been moved into a place that is listed for less. */
-  void checkNameNow(Zone zone, @Nullable String now) {
-    if (now != null && name.startsWith("file:") && !now.equals(key())) {
+  /** An open file may have been moved or linked into a place that is listed for less. */
+  void checkNamesNow(Zone zone, FileDescriptor descriptor) {
+    if (name.startsWith("file:")) {
+      String now = Contents.keyNow(descriptor);
+      checkNames(
+          zone, now == null ? key() : Contents.pathTo(descriptor), now == null ? key() : now);
+    }
+  }
+
+  private void checkNames(Zone zone, String file, String now) {
+    if (!now.equals(key())) {
       checkAlso(zone, new LocalExit("file:" + now));
+    }
+    for (String link : HardLinks.forbidden(file, now, zone.gate().policy(), zone.label())) {
+      checkAlso(zone, new LocalExit("file:" + link));
     }
   }
 
@@ -275,7 +285,21 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
 
   /** Checks a use that hands over no more than a name or a few arguments. */
   void check(Zone zone) throws IOException {
-    HandOver handOver = start(zone, () -> {}, sink -> Exits.rest(zone, sink));
+    check(zone, sink -> Exits.rest(zone, sink));
+  }
+
+  /** As {@link #check(Zone)}, for a use of the file that has this name now, and maybe others. */
+  void checkInPlace(Zone zone) throws IOException {
+    check(
+        zone,
+        sink -> {
+          checkNames(zone, key(), key());
+          return Exits.rest(zone, sink);
+        });
+  }
+
+  private void check(Zone zone, Function<String, HandOver> toSink) throws IOException {
+    HandOver handOver = start(zone, () -> {}, toSink);
     if (handOver != null) {
       handOver.close();
     }

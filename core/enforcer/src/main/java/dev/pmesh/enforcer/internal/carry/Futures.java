@@ -287,14 +287,41 @@ public final class Futures implements Weaving {
     }
   }
 
-  /** The text of a future that is not done has that of its task. */
+  /**
+   * The text of a future that is not done has that of its task. Guava puts it in the message of a
+   * timeout, where a waiter that lacks the label gets a text without the task.
+   */
   static final class ShowTask {
-    @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.This Future<?> future) {
+    /** Gives the text to show in place of the future's own, if any. */
+    @Advice.OnMethodEnter(inline = false, skipOn = Advice.OnNonDefaultValue.class)
+    static @Nullable String enter(@Advice.This Future<?> future) {
       Mark mark = Mark.find(future);
-      if (mark != null && !future.isDone()) {
-        Custody.gainOrKeep(mark.captured(), CarriedTask.ORIGIN);
+      if (mark == null || future.isDone()) {
+        return null;
       }
+      Label captured = mark.captured();
+      if (!Custody.covers(captured) && isForATimeout()) {
+        return future.getClass().getName() + "[status=PENDING, task withheld]";
+      }
+      Custody.gainOrKeep(captured, CarriedTask.ORIGIN);
+      return null;
+    }
+
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static @Nullable String exit(
+        @Advice.Enter @Nullable String standIn, @Advice.Return @Nullable String own) {
+      return standIn == null ? own : standIn;
+    }
+
+    private static boolean isForATimeout() {
+      return Callers.walk(
+          frames ->
+              frames
+                  .takeWhile(Callers::isGoBetween)
+                  .filter(frame -> frame.getClassName().startsWith(GUAVA + "AbstractFuture"))
+                  .map(StackWalker.StackFrame::getMethodName)
+                  .anyMatch(method -> method.equals("get") || method.equals("blockingGet")));
     }
   }
 
