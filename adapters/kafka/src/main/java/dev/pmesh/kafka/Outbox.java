@@ -1,10 +1,8 @@
 package dev.pmesh.kafka;
 
-import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Level;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -32,11 +30,9 @@ final class Outbox {
   private static final Duration ANSWER_LIMIT = Duration.ofMinutes(3);
 
   /** Consumers may share a queue, so one's items can be waiting behind another's. */
-  private static final Set<Outbox> ALL =
-      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+  private static final Turns ALL_TURNS = new Turns(ANSWER_LIMIT);
 
   private final Map<TopicPartition, NavigableMap<Long, Items>> held = new HashMap<>();
-  private volatile @Nullable Items lastSent;
   private boolean warned;
 
   /** A zone in which a thread has opened such an item, with that thread's sends from then on. */
@@ -76,8 +72,16 @@ final class Outbox {
   static final class Items {
     private final long bornNanos = System.nanoTime();
     private final Set<Job> jobs = new HashSet<>(0);
-    private long movedNanos = bornNanos;
+    private final Turns turns;
     private int unopened;
+
+    Items() {
+      this(ALL_TURNS);
+    }
+
+    Items(Turns turns) {
+      this.turns = turns;
+    }
 
     /** Gives what to run on the thread that opens the item. */
     synchronized Runnable add() {
@@ -87,7 +91,7 @@ final class Outbox {
 
     private synchronized void opened() {
       unopened--;
-      movedNanos = System.nanoTime();
+      turns.note(bornNanos);
       jobs.removeIf(Job::isDone);
       jobs.add(Job.begin());
     }
@@ -96,17 +100,11 @@ final class Outbox {
       return unopened == 0 && jobs.stream().allMatch(Job::isDone);
     }
 
-    private synchronized long movedNanos() {
-      return movedNanos;
-    }
-
-    /** The clock starts again when an earlier call's items go, as these are queued behind them. */
-    private synchronized boolean areOverdue(long nowNanos, @Nullable Items sent) {
-      if (sent != null && sent.bornNanos - bornNanos < 0 && sent.movedNanos() - movedNanos > 0) {
-        movedNanos = sent.movedNanos();
-      }
+    /** The clock starts again when an earlier item is opened, as these are queued behind it. */
+    private synchronized boolean areOverdue(long nowNanos) {
       boolean onTheWire = unopened == 0 && jobs.stream().allMatch(job -> job.zone.isOver());
-      return nowNanos - movedNanos > (onTheWire ? ANSWER_LIMIT : Tasks.LIMIT).toNanos();
+      long since = nowNanos - (onTheWire ? ANSWER_LIMIT : Tasks.LIMIT).toNanos();
+      return bornNanos - since < 0 && !turns.anyUpTo(bornNanos, since);
     }
   }
 
@@ -122,14 +120,12 @@ final class Outbox {
     for (; calls != null && !calls.isEmpty(); calls.pollFirstEntry()) {
       Items items = calls.firstEntry().getValue();
       if (items.areSent()) {
-        if (lastSent == null) {
-          ALL.add(this);
-        }
-        lastSent = items;
-      } else if (!items.areOverdue(nowNanos, lastSent)
-          || !ALL.stream().allMatch(other -> items.areOverdue(nowNanos, other.lastSent))) {
+        continue;
+      }
+      if (!items.areOverdue(nowNanos)) {
         return calls.firstKey();
-      } else if (!warned) {
+      }
+      if (!warned) {
         warned = true;
         LOG.warn(
             "A sealed item that the handler of {} queued was not dealt with in time. Such inputs"

@@ -37,6 +37,7 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
   private boolean inTransaction;
   private volatile @Nullable Future<RecordMetadata> sent;
   private volatile @Nullable Exception unheard;
+  private volatile boolean turnedAway;
 
   /** A handler returned, but something that it sent was not stored. */
   static final class Lost extends RuntimeException {
@@ -82,8 +83,12 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
     try {
       sent = wire.send(record, this);
     } catch (RuntimeException | Error thrownAtTheSender) {
+      turnedAway = isThePartitioners(thrownAtTheSender);
       sent = Futures.immediateFailedFuture(thrownAtTheSender);
-      if (call != null && isTheClientsOwn(thrownAtTheSender)) {
+      if (call != null
+          && !turnedAway
+          && (thrownAtTheSender instanceof KafkaException
+              || thrownAtTheSender instanceof IllegalStateException)) {
         call.notTaken((RuntimeException) thrownAtTheSender);
       }
       answer();
@@ -92,11 +97,15 @@ final class Output extends ForwardingFuture<RecordMetadata> implements Callback 
   }
 
   /** What the application's partitioner throws for a record, it would throw at each try. */
-  private static boolean isTheClientsOwn(Throwable thrown) {
-    return (thrown instanceof KafkaException || thrown instanceof IllegalStateException)
-        && Arrays.stream(thrown.getStackTrace())
-            .takeWhile(frame -> !frame.getClassName().equals(Output.class.getName()))
-            .noneMatch(frame -> frame.getMethodName().equals("partition"));
+  private static boolean isThePartitioners(Throwable thrown) {
+    return Arrays.stream(thrown.getStackTrace())
+        .takeWhile(frame -> !frame.getClassName().equals(Output.class.getName()))
+        .anyMatch(frame -> frame.getMethodName().equals("partition"));
+  }
+
+  /** Whether the partitioner threw at the sender, so that the record is in no transaction. */
+  boolean wasTurnedAway() {
+    return turnedAway;
   }
 
   @Override

@@ -56,6 +56,9 @@ final class StoredRecords<T> {
   }
 
   private void take(Sent<T> sent) {
+    if (sent.output.wasTurnedAway()) {
+      return;
+    }
     RecordMetadata place;
     try {
       place = place(sent.output);

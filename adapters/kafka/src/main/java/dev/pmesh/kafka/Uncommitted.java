@@ -163,6 +163,7 @@ final class Uncommitted {
 
   private void makeAgain(Producer<byte[], byte[]> wire, Map<Write, Label> raised, Policy policy) {
     wire.flush();
+    copies.removeIf(copy -> copy.output.wasTurnedAway());
     // A send that failed must fail the commit, as its sender was told.
     List<RecordMetadata> places =
         copies.stream().map(copy -> StoredRecords.place(copy.output)).toList();

@@ -16,6 +16,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The records of a transaction carry what was read before the decision to commit it. */
 class DecisionTest extends KafkaScenario {
@@ -57,6 +59,26 @@ class DecisionTest extends KafkaScenario {
     var ann = broker.readRaw(out).get(0);
     assertThat(List.of(ann.key(), ann.timestamp())).isEqualTo(List.of("key", 1234L));
     assertThat(ann.headers().lastHeader("trace").value()).containsExactly(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecordThatThePartitionerTurnedAwayIsNoPartOfTheTransaction(boolean tooLargeToKeep) {
+    producer = transactional(Map.of("partitioner.class", HandlerTasksTest.Picky.class));
+    String padding = broker.topic("padding", 1);
+    try (Scope scope = zone("worker")) {
+      producer.beginTransaction();
+      assertThatThrownBy(() -> send(out, "")).isInstanceOf(IllegalStateException.class);
+      send(out, "ann");
+      for (int n = 0; tooLargeToKeep && n <= Uncommitted.MAX_KEPT_BYTES; n += 1_000_000) {
+        send(padding, "x".repeat(1_000_000));
+      }
+      readReligion();
+      producer.commitTransaction();
+    }
+    commitPublic(out);
+    expect(watch("ads", out), "weather []");
+    expect(watch("matchmaking", out), "ann [religion]", "weather []");
   }
 
   @Test

@@ -33,6 +33,7 @@ class QueuedItemsTest extends KafkaScenario {
   private static final long LIMIT = Tasks.LIMIT.toNanos();
 
   private final Queue<Sealed<String>> queue = new LinkedBlockingDeque<>();
+  private final Turns turns = new Turns(Tasks.LIMIT);
   private final TopicPartition first = new TopicPartition("events", 0);
   private final TopicPartition second = new TopicPartition("events", 1);
 
@@ -180,6 +181,28 @@ class QueuedItemsTest extends KafkaScenario {
     assertThat(ahead.oldest(first, System.nanoTime())).isEqualTo(Long.MAX_VALUE);
   }
 
+  /** The earlier call has more items to go, and a rebalance may have let go of its input. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesTheTurnOfOneItemOfABatch(boolean dropped) {
+    Outbox outbox = new Outbox();
+    Outbox.Items batch = new Outbox.Items(turns);
+    outbox.add(first, 3, batch);
+    Runnable open = batch.add();
+    var unused = batch.add();
+    unused = hold(outbox, second, 9);
+    if (dropped) {
+      outbox.drop(List.of(first));
+    }
+    long late = System.nanoTime() + LIMIT + 1;
+    try (Scope job = zone("worker")) {
+      open.run();
+    }
+    assertThat(outbox.oldest(first, late)).isEqualTo(dropped ? Long.MAX_VALUE : 3);
+    assertThat(outbox.oldest(second, late)).isEqualTo(9);
+    assertThat(outbox.oldest(second, System.nanoTime() + LIMIT + 1)).isEqualTo(Long.MAX_VALUE);
+  }
+
   @Test
   void anItemCountsOnceThoughAQueuesMethodsCallEachOther() {
     Outbox outbox = new Outbox();
@@ -195,8 +218,8 @@ class QueuedItemsTest extends KafkaScenario {
     assertThat(outbox.oldest(first, now)).isEqualTo(Long.MAX_VALUE);
   }
 
-  private static Runnable hold(Outbox outbox, TopicPartition partition, long offset) {
-    Outbox.Items items = new Outbox.Items();
+  private Runnable hold(Outbox outbox, TopicPartition partition, long offset) {
+    Outbox.Items items = new Outbox.Items(turns);
     outbox.add(partition, offset, items);
     return items.add();
   }
