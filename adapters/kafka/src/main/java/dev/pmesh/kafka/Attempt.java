@@ -267,7 +267,7 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   }
 
   synchronized boolean hasTasks() {
-    return callbacks > 0 || errands.remain(Tasks.LIMIT.toNanos());
+    return callbacks > 0 || errands.remainInTheirQueue(Tasks.LIMIT.toNanos());
   }
 
   /** For a thread that keeps the consumer from polling meanwhile. */

@@ -36,7 +36,11 @@ final class Errands {
     while (!running.isEmpty() && running.element().isOver()) {
       // One whose end was not seen may have ended long ago, behind a task that was given up.
       long guess = lookedNanos - tasks.gaveUpNanos > 0 ? System.nanoTime() : lookedNanos;
-      long ended = running.remove().endedNanos().orElse(guess);
+      Tasks.Task task = running.remove();
+      long ended = task.endedNanos().orElse(guess);
+      if (waiting) {
+        Tasks.ENDS.note(task.bornNanos, ended);
+      }
       if (waiting && !left && ended - lastEndNanos > 0) {
         lastEndNanos = ended;
       }
@@ -63,10 +67,22 @@ final class Errands {
   }
 
   /**
+   * As {@link #remain}, for a call that holds no transaction open and so can wait for longer. Its
+   * clock starts again whenever a task ends that any call had handed on before the wait began.
+   */
+  boolean remainInTheirQueue(long limitNanos) {
+    return remain(limitNanos, true);
+  }
+
+  /**
    * Whether any is still waited for. The first call starts the clock. It starts again when an
    * earlier call's tasks end, since these may be queued behind them.
    */
   boolean remain(long limitNanos) {
+    return remain(limitNanos, false);
+  }
+
+  private boolean remain(long limitNanos, boolean behindAny) {
     dropOver();
     long now = System.nanoTime();
     lookedNanos = now;
@@ -80,7 +96,9 @@ final class Errands {
       waiting = true;
       sinceNanos = now;
       lastEndNanos = now;
-    } else if (now - sinceNanos > limitNanos && now - tasks.progressNanos > limitNanos) {
+    } else if (now - sinceNanos > limitNanos
+        && now - tasks.progressNanos > limitNanos
+        && !(behindAny && Tasks.ENDS.anyUpTo(sinceNanos, now - limitNanos))) {
       tasks.gaveUpNanos = now;
       abandoned = tasks.isClosing();
       if (!abandoned) {

@@ -91,7 +91,7 @@ final class Outbox {
 
     private synchronized void opened() {
       unopened--;
-      turns.note(bornNanos);
+      turns.note(bornNanos, System.nanoTime());
       jobs.removeIf(Job::isDone);
       jobs.add(Job.begin());
     }

@@ -33,6 +33,9 @@ final class Tasks {
           "io.grpc.",
           "com.google.common.util.concurrent.");
 
+  /** Consumers may share a pool, so one's tasks can be waiting behind another's. */
+  static final Turns ENDS = new Turns(LIMIT);
+
   /** The limit for a call that the consumer does not go past. */
   final long inCallNanos;
 
@@ -53,7 +56,7 @@ final class Tasks {
 
   static final class Task {
     private final Errand errand;
-    private final long bornNanos = System.nanoTime();
+    final long bornNanos = System.nanoTime();
 
     /** Cheap until it is read. */
     private final Throwable origin = new Throwable();

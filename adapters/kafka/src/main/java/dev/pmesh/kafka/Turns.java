@@ -1,48 +1,42 @@
 package dev.pmesh.kafka;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
-/** When workers last opened items of what age. That tells whether a queue still moves. */
+/** When work of what age last had its turn. That tells whether a queue still moves. */
 final class Turns {
-  /** Turns within this time are noted as one, so an item may be waited for that much longer. */
-  private static final long SPELL_NANOS = Duration.ofSeconds(1).toNanos();
+  /** A second's turns are noted as one, so work may be waited for that much longer. */
+  private record Second(long lastNanos, long oldestBornNanos) {
+    Second with(Second other) {
+      return new Second(
+          Math.max(lastNanos, other.lastNanos), Math.min(oldestBornNanos, other.oldestBornNanos));
+    }
+  }
 
-  private record Spell(long firstNanos, long lastNanos, long oldestBornNanos) {}
+  /** Times count from here, so that they can be compared. */
+  private final long origin = System.nanoTime();
 
-  private final Deque<Spell> spells = new ArrayDeque<>();
-  private final long memoryNanos;
+  private final NavigableMap<Long, Second> seconds = new TreeMap<>();
+  private final Duration memory;
 
   Turns(Duration memory) {
-    memoryNanos = memory.toNanos();
+    this.memory = memory;
   }
 
-  /** Notes that an item of that birth is opened now. */
-  synchronized void note(long bornNanos) {
-    long now = System.nanoTime();
-    Spell last = spells.peekLast();
-    if (last == null || now - last.firstNanos > SPELL_NANOS) {
-      spells.add(new Spell(now, now, bornNanos));
-    } else {
-      long oldest = bornNanos - last.oldestBornNanos < 0 ? bornNanos : last.oldestBornNanos;
-      spells.removeLast();
-      spells.add(new Spell(last.firstNanos, now, oldest));
-    }
-    while (now - spells.getFirst().lastNanos > memoryNanos) {
-      spells.removeFirst();
-    }
+  synchronized void note(long bornNanos, long turnNanos) {
+    Second turn = new Second(turnNanos - origin, bornNanos - origin);
+    seconds.merge(TimeUnit.NANOSECONDS.toSeconds(turn.lastNanos), turn, Second::with);
+    seconds.headMap(seconds.lastKey() - memory.toSeconds()).clear();
   }
 
-  /** Whether an item of that birth, or an earlier one, has been opened since that time. */
+  /** Whether work of that birth, or an earlier one, has had a turn since that time. */
   synchronized boolean anyUpTo(long bornNanos, long sinceNanos) {
-    for (Iterator<Spell> newestFirst = spells.descendingIterator(); newestFirst.hasNext(); ) {
-      Spell spell = newestFirst.next();
-      if (spell.oldestBornNanos - bornNanos <= 0) {
-        return spell.lastNanos - sinceNanos >= 0;
-      }
-    }
-    return false;
+    return seconds.values().stream()
+        .anyMatch(
+            second ->
+                second.oldestBornNanos <= bornNanos - origin
+                    && second.lastNanos >= sinceNanos - origin);
   }
 }
