@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param primaryKey empty if there is none
  * @param uniqueColumns those that unique indexes and exclusion constraints depend on, apart from
  *     that key
- * @param keyDefaults the defaults of key columns, except those that give a new value each time
+ * @param keyDefaults the defaults of key columns
  * @param definition a view's query, or null for a table
  * @param unreadable why no statement may touch it (row security, say), or null
  * @param unwritable why no statement may write it (a trigger, say), or null
@@ -24,12 +24,15 @@ public record Relation(
     List<Column> columns,
     List<String> primaryKey,
     List<String> uniqueColumns,
-    Map<String, String> keyDefaults,
+    Map<String, Default> keyDefaults,
     @Nullable String definition,
     @Nullable String unreadable,
     @Nullable String unwritable) {
 
   public static final String DEFAULT_SCHEMA = "public";
+
+  /** A column's default, and whether computing it again may give another value. */
+  public record Default(String text, boolean isVolatile) {}
 
   public Relation {
     columns = List.copyOf(columns);

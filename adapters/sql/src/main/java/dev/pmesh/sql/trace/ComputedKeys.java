@@ -3,6 +3,7 @@ package dev.pmesh.sql.trace;
 import dev.pmesh.sql.Column;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.KeyType;
+import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.syntax.Span;
@@ -22,12 +23,17 @@ import org.jspecify.annotations.Nullable;
  * @param columns those that the INSERT gives values to
  */
 record ComputedKeys(Template template, Target target, List<String> columns) {
-  /** Each call gives a new value, so nobody could ask for a key that it left free. */
-  private static final Set<String> FRESH =
+  /** Computing one of these again gives another value. */
+  private static final Set<String> VOLATILE =
       Vocabulary.words(
-          "nextval random gen_random_uuid uuidv4 uuidv7 clock_timestamp statement_timestamp");
+          "nextval random random_normal clock_timestamp statement_timestamp timeofday");
 
-  /** The cells of those rows whose keys somebody could ask for. */
+  private static final Set<String> UUIDS =
+      Vocabulary.words(
+          "gen_random_uuid uuidv4 uuidv7 uuid_generate_v1 uuid_generate_v1mc uuid_generate_v4"
+              + " uuid_generate_v7");
+
+  /** The cells of those rows that somebody could ask for, if only by the first key column. */
   List<List<Span>> guessable(List<List<Span>> rows) {
     List<String> key = target.table().primaryKey();
     if (key.isEmpty()
@@ -35,9 +41,7 @@ record ComputedKeys(Template template, Target target, List<String> columns) {
         || KeyType.of(target.column(key.get(0))) == null) {
       return List.of();
     }
-    return rows.stream()
-        .filter(cells -> key.stream().noneMatch(column -> isFresh(cells, column)))
-        .toList();
+    return rows.stream().filter(cells -> !isFresh(cells, key.get(0))).toList();
   }
 
   /** The leading key columns of such rows, as far as they can be computed. */
@@ -56,9 +60,11 @@ record ComputedKeys(Template template, Target target, List<String> columns) {
 
   /** A key column's default as it is stored, or null if it cannot be computed. */
   static @Nullable Sql byDefault(Target target, String key) {
-    String text = target.table().keyDefaults().get(key);
+    Relation.Default value = target.table().keyDefaults().get(key);
     // The driver could take a question mark for a parameter.
-    return text == null || text.contains("?") ? null : stored(Sql.of(text), target.column(key));
+    return value == null || value.isVolatile() || value.text().contains("?")
+        ? null
+        : stored(Sql.of(value.text()), target.column(key));
   }
 
   private @Nullable Sql value(List<Span> cells, String key) {
@@ -66,12 +72,18 @@ record ComputedKeys(Template template, Target target, List<String> columns) {
     if (cell == null) {
       return byDefault(target, key);
     }
-    if (hasQuery(template.tokens(), cell) || calls(cell, Vocabulary.SET_FUNCTIONS)) {
+    if (hasQuery(template.tokens(), cell)
+        || calls(cell, Vocabulary.SET_FUNCTIONS)
+        || !isRepeatable(cell)) {
       return null;
     }
+    return stored(print(cell), target.column(key));
+  }
+
+  private Sql print(Span cell) {
     Sql.Builder text = Sql.builder();
     template.print(cell, Rewrite.NONE, text);
-    return stored(text.build(), target.column(key));
+    return text.build();
   }
 
   static boolean hasQuery(Tokens tokens, Span cell) {
@@ -87,13 +99,22 @@ record ComputedKeys(Template template, Target target, List<String> columns) {
   private boolean isFresh(List<Span> cells, String key) {
     Span cell = cell(cells, key);
     return cell == null
-        ? !target.table().keyDefaults().containsKey(key)
-        : calls(cell, FRESH) && !hasQuery(template.tokens(), cell) && !hasChoice(cell);
+        ? Freshness.ofDefault(target.table().keyDefaults().get(key)) != Freshness.NONE
+        : !hasQuery(template.tokens(), cell) && Freshness.of(print(cell).text()) != Freshness.NONE;
   }
 
-  /** As in {@code coalesce(?, gen_random_uuid())}, which is fresh only if no key is given. */
-  private boolean hasChoice(Span cell) {
-    return has(template.tokens(), cell, "coalesce") || has(template.tokens(), cell, "case");
+  /** Also {@code coalesce(?, gen_random_uuid())}, which is either the given key or a fresh one. */
+  private boolean isRepeatable(Span cell) {
+    if (!calls(cell, VOLATILE) && !calls(cell, UUIDS)) {
+      return true;
+    }
+    Tokens tokens = template.tokens();
+    int open = cell.from() + 1;
+    return tokens.is(cell.from(), "coalesce", "(")
+        && tokens.partner(open) == cell.to() - 1
+        && tokens.split(tokens.inside(open)).stream()
+            .allMatch(
+                each -> isRepeatable(each) || Freshness.of(print(each).text()) != Freshness.NONE);
   }
 
   private static boolean has(Tokens tokens, Span cell, String word) {

@@ -3,6 +3,7 @@ package dev.pmesh.sql.trace;
 import com.google.common.collect.Lists;
 import dev.pmesh.sql.Column;
 import dev.pmesh.sql.KeyRange;
+import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.UntraceableException;
@@ -82,13 +83,7 @@ record InsertedRows(
     }
     List<String> columns =
         given.subList(0, width).stream().map(c -> target.column(c).name()).toList();
-    List<String> key = target.table().primaryKey();
-    boolean givesKey =
-        !key.isEmpty()
-            && (columns.contains(key.get(0))
-                || key.stream()
-                    .allMatch(
-                        c -> columns.contains(c) || target.table().keyDefaults().containsKey(c)));
+    boolean givesKey = givesKey(target.table(), columns);
     if (listed) {
       template.replace(new Span(target.end(), listEnd), "");
     }
@@ -161,6 +156,20 @@ record InsertedRows(
         }
       }
     }
+  }
+
+  /** Whether a reader could ask for a row of these columns by its key, or the start of that. */
+  private static boolean givesKey(Relation table, List<String> columns) {
+    List<String> key = table.primaryKey();
+    if (key.isEmpty() || columns.contains(key.get(0))) {
+      return !key.isEmpty();
+    }
+    return switch (Freshness.ofDefault(table.keyDefaults().get(key.get(0)))) {
+      case RANDOM -> false;
+      // A reader can try each number with the rest of the key.
+      case SEQUENCE -> key.stream().anyMatch(columns::contains);
+      case NONE -> true;
+    };
   }
 
   private static boolean hasQueryInKey(

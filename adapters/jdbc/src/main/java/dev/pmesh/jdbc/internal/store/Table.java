@@ -96,7 +96,10 @@ public final class Table {
                 primaryKey,
                 uniqueColumns,
                 pairs(row.getArray("key_defaults")).stream()
-                    .collect(Collectors.toMap(pair -> pair.get(0), pair -> pair.get(1))),
+                    .collect(
+                        Collectors.toMap(
+                            each -> each.get(0),
+                            each -> new Relation.Default(each.get(1), each.get(2).equals("true")))),
                 null,
                 row.getString("unreadable"),
                 row.getString("unwritable"));

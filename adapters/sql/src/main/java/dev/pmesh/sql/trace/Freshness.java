@@ -1,0 +1,46 @@
+package dev.pmesh.sql.trace;
+
+import com.google.common.base.Ascii;
+import dev.pmesh.sql.Relation;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether an expression gives a value that it never gave before. Being volatile is not enough, as
+ * {@code clock_timestamp()::date} and {@code nextval('s') % 4} show.
+ */
+enum Freshness {
+  /** Nobody can ask for a value that it would have given. */
+  RANDOM,
+  SEQUENCE,
+  NONE;
+
+  private static final Pattern LITERAL = Pattern.compile("'[^']*'");
+  private static final Pattern SCHEMA = Pattern.compile("\\w+\\.");
+  private static final Pattern NEXT = Pattern.compile("\\bnextval\\s*\\(");
+  private static final Pattern DRAW =
+      Pattern.compile(
+          "\\b(gen_random_uuid|uuidv[47]|uuid_generate_v(1|1mc|4|7))\\s*\\(\\s*\\)"
+              + "|\\bmd5[\\s(]+random\\s*\\(\\s*\\)[\\s)]*::\\s*text");
+
+  /** What keeps different values apart. The figures of a length are not among it. */
+  private static final Pattern WRAPPING =
+      Pattern.compile(
+          "[\\s(),?]|::|\\|\\||\\b(cast|as|text|varchar|character varying|uuid|regclass|int|integer"
+              + "|bigint|concat|replace|lower|upper|md5)\\b");
+
+  static Freshness of(String expression) {
+    String bare = LITERAL.matcher(Ascii.toLowerCase(expression)).replaceAll(" ").replace("\"", "");
+    String calls = SCHEMA.matcher(bare).replaceAll("");
+    String rest = NEXT.matcher(DRAW.matcher(calls).replaceAll(" ")).replaceAll(" ");
+    if (rest.equals(calls) || !WRAPPING.matcher(rest).replaceAll("").isEmpty()) {
+      return NONE;
+    }
+    return DRAW.matcher(calls).find() ? RANDOM : SEQUENCE;
+  }
+
+  /** A key column that has no default, and needs no value, is an identity column. */
+  static Freshness ofDefault(Relation.@Nullable Default value) {
+    return value == null ? SEQUENCE : value.isVolatile() ? of(value.text()) : NONE;
+  }
+}
