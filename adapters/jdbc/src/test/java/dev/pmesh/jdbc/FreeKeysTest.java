@@ -256,7 +256,48 @@ class FreeKeysTest extends OnDatabase {
     Throwable failure = catchThrowable(() -> run("app", "COMMIT"));
     run("app", "ROLLBACK");
     vacuum.get();
-    ExpectedFailure.of("free-keys-wait-behind-vacuum", () -> assertThat(failure).isNull());
+    assertThat(failure).isNull();
+    assertThat(site.labelOf("notes", 10)).contains("religion");
+  }
+
+  @Test
+  void vacuumDoesNotLetAnOlderSnapshotTakeAFreeKey() throws Exception {
+    site.write("INSERT INTO notes (id) VALUES (9)", "religion");
+    site.write("INSERT INTO notes (id) SELECT id" + OTHERS + " AND id = 2");
+    run("app", "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT id FROM notes WHERE id = 8");
+    run("matcher", "INSERT INTO notes (id) SELECT id" + OTHERS + " ON CONFLICT DO NOTHING");
+    run("app", "INSERT INTO notes (id) VALUES (1)");
+    Future<?> vacuum = site.waiting(() -> site.admin("VACUUM FULL pmesh.tombstones"));
+    assertFails("40001", () -> run("app", "COMMIT"));
+    vacuum.get();
+    assertThat(site.admin("SELECT id FROM notes WHERE id = 1")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO notes (id) SELECT id" + OTHERS,
+        "UPDATE notes SET n = 1 WHERE id IN (SELECT id" + OTHERS + ")",
+        "SELECT id" + OTHERS + " FOR UPDATE"
+      })
+  void statementThatMustPassAVacuumThatWaitsForItRunsAgain(String sql) throws Exception {
+    run("app", "BEGIN", "SELECT id FROM notes WHERE id = 8");
+    Future<?> vacuum = site.waiting(() -> site.admin("VACUUM FULL pmesh.tombstones"));
+    assertFails("40001", () -> run("app", sql));
+    vacuum.get();
+    run("app", "ROLLBACK", "BEGIN", sql, "COMMIT");
+  }
+
+  @Test
+  void writeThatMustPassAVacuumOfTheTablesLabelsRunsAgain() throws Exception {
+    site.write("INSERT INTO notes (id) SELECT id" + OTHERS);
+    run("app", "BEGIN", "INSERT INTO notes (id) VALUES (10)");
+    Future<?> vacuum = site.waiting(() -> site.admin("VACUUM FULL pmesh.tables"));
+    String insert = "INSERT INTO notes (id) VALUES (11)";
+    assertFails("40001", () -> site.write(insert, "no_ads"));
+    vacuum.get();
+    run("app", "ROLLBACK");
+    site.write(insert, "no_ads");
   }
 
   @Test

@@ -120,7 +120,7 @@ final class Conflicts {
         String keys = transaction.isCallers() ? transaction.decision().keysOf(table) : null;
         Map<Long, Label> seen = ofFreeKeys(own, table, keys);
         Label everywhere = seen.getOrDefault(Tombstones.EVERY_SLOT, Label.PUBLIC);
-        for (Map.Entry<Long, Label> now : ofFreeKeys(session.access(), table, keys).entrySet()) {
+        for (Map.Entry<Long, Label> now : ofFreeKeysNow(own, table, keys).entrySet()) {
           if (!everywhere
               .join(seen.getOrDefault(now.getKey(), Label.PUBLIC))
               .covers(now.getValue())) {
@@ -128,6 +128,23 @@ final class Conflicts {
           }
         }
       }
+    }
+  }
+
+  /** None if the tombstones are locked, but the snapshot is known to have them all. */
+  private Map<Long, Label> ofFreeKeysNow(Access own, Table table, @Nullable String keys)
+      throws SQLException {
+    Access beside = session.beside();
+    try {
+      return ofFreeKeys(beside, table, keys);
+    } catch (SQLException e) {
+      if (Stop.of(e) == Stop.IN_THE_WAY
+          && beside
+              .run(FreeKeys.VERSION, table.id())
+              .equals(own.run(FreeKeys.VERSION, table.id()))) {
+        return Map.of();
+      }
+      throw e;
     }
   }
 
@@ -163,7 +180,7 @@ final class Conflicts {
         (table, read) ->
             inputs.add(new Input(table, gate.target(table.name()).asStore(), read, null, true)));
     Footprint footprint = new Footprint(inputs, List.copyOf(views), plans.schema().stamp());
-    Access access = session.access();
+    Access access = session.beside();
     RowLabels rows = new RowLabels(footprint).addList(access.run(footprint.probe().text()).get(0));
     Clearance clearance = new Clearance(session.readers(), footprint, rows);
     StoredLabel others = plans.locks().read(access, gate.policy(), columns.keySet(), locked);
@@ -218,7 +235,7 @@ final class Conflicts {
   private void raise(Plans plans, List<Table> tables, Label label) throws SQLException {
     List<Table> below = plans.locks().below(tables, label);
     if (!below.isEmpty()) {
-      plans.locks().raise(session.access(), session.database(), below, label);
+      plans.locks().raise(session.beside(), session.database(), below, label);
     }
   }
 }

@@ -83,10 +83,10 @@ record Errors(Session session, Plans plans) {
     return shown;
   }
 
-  /** The guard's request to run again. If another transaction raised a label, it is a conflict. */
+  /** The guard's request to run again. If another transaction caused it, it is a conflict. */
   SQLException labelled(Stop stop, @Nullable Plan plan) throws SQLException {
     SQLException error = stop.giveUp();
-    if (stop == Stop.INPUT_ROSE) {
+    if (stop == Stop.INPUT_ROSE || stop == Stop.IN_THE_WAY) {
       deliver(error.getSQLState(), plan, true);
     }
     return error;

@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Queries;
@@ -31,6 +32,12 @@ record FreeKeys(
   /** Tombstones that are committed ahead are filed from this number on, by their label's hash. */
   private static final int AHEAD = 1 << 30;
 
+  /** Gives what changes whenever a table's tombstones are committed ahead. */
+  static final String VERSION = "SELECT xmin::text FROM pmesh.tables WHERE id = ?";
+
+  private static final String NEW_VERSION =
+      "SELECT pmesh.raise(ARRAY[key], ARRAY[high_water], '{}', '{}') FROM pmesh.tables WHERE id = ?";
+
   private static final Sql LABEL = Sql.of("?::text", -1);
   private static final Sql NOTE_SHARED =
       Sql.of(
@@ -58,8 +65,9 @@ record FreeKeys(
                   own.timeoutSeconds = access.timeoutSeconds();
                   try {
                     Queries.run(idle, Relabelling.ON_ITS_OWN);
-                    if (!Access.on(idle).within(own.timeoutSeconds).run(isDue, stamp).isEmpty()) {
-                      share(own, statement, grounds);
+                    if (!Access.on(idle).within(own.timeoutSeconds).run(isDue, stamp).isEmpty()
+                        && share(own, statement, grounds)) {
+                      own.runOwn(Sql.of(NEW_VERSION, -1), table.id());
                     }
                     return true;
                   } finally {
@@ -85,9 +93,12 @@ record FreeKeys(
     return Runner.text(runner.run(each, parameters, StoredLabel.text(grounds)).getResultSet());
   }
 
-  private void share(Runner on, Sql statement, Label grounds) throws SQLException {
+  /** Gives whether any tombstone was needed. */
+  @CanIgnoreReturnValue
+  private boolean share(Runner on, Sql statement, Label grounds) throws SQLException {
     on.runOwn(NOTE_SHARED, table.id());
-    on.run(statement, parameters, StoredLabel.text(grounds));
+    return !Runner.text(on.run(statement, parameters, StoredLabel.text(grounds)).getResultSet())
+        .equals("0");
   }
 
   /** Null unless the keys can be listed. */

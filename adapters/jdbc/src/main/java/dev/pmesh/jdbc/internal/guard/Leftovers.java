@@ -35,7 +35,7 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
    */
   void expect(Label label) throws SQLException {
     if (chooses() && plan.updates() && !hasOneSubject()) {
-      session.database().choices().raise(session.access(), plans.schema(), plan.table(), label);
+      session.database().choices().raise(session.beside(), plans.schema(), plan.table(), label);
     }
   }
 
@@ -52,7 +52,7 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
     Policy policy = session.readers().gate().policy();
     Label grounds = ofFreeKeys(policy, rows);
     if (!done.covers(grounds) && !everyReadHas(policy, grounds)) {
-      freeKeys(parameters).expect(session.access(), plans.schema().stamp(), grounds);
+      freeKeys(parameters).expect(session.beside(), plans.schema().stamp(), grounds);
     }
     return grounds;
   }

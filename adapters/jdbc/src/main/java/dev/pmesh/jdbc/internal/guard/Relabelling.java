@@ -123,7 +123,7 @@ record Relabelling(Session session, List<Debt> debts) {
     }
   }
 
-  private static void throwUnlessLocked(SQLException e) throws SQLException {
+  static void throwUnlessLocked(SQLException e) throws SQLException {
     if (!"55P03".equals(e.getSQLState())) {
       throw e;
     }

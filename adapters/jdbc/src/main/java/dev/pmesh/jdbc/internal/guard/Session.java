@@ -96,6 +96,13 @@ final class Session {
     return (isFree() ? Access.on(physical) : database().spare()).within(runner.timeoutSeconds);
   }
 
+  /** The same for statements on those of the mesh's tables that the transaction may have locked. */
+  Access beside() throws SQLException {
+    return isFree() || guard.isStandby() || physical.isClosed()
+        ? access()
+        : new Beside(access(), physical.unwrap(BaseConnection.class).getBackendPID());
+  }
+
   private boolean isFree() throws SQLException {
     return !guard.isStandby()
         && !physical.isClosed()

@@ -10,7 +10,8 @@ enum Stop {
   STALE(Database.STALE, "the schema or the server changed"),
   LATE("PM002", "the lease on the policy ran out before the commit"),
 
-  INPUT_ROSE("PM004", "the label of an input rose meanwhile");
+  INPUT_ROSE("PM004", "the label of an input rose meanwhile"),
+  IN_THE_WAY("PM005", "an operator's command is waiting for this transaction");
 
   private final String state;
   private final String text;

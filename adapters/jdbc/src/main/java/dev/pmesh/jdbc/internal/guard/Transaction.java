@@ -380,7 +380,7 @@ final class Transaction {
         holdings.checkAgain(gate);
       }
       for (Map.Entry<Table, Label> floor : floors.entrySet()) {
-        session.access().run(RAISE_FLOOR, floor.getKey().id(), StoredLabel.text(floor.getValue()));
+        session.beside().run(RAISE_FLOOR, floor.getKey().id(), StoredLabel.text(floor.getValue()));
       }
       String confirm = unconfirmed ? CONFIRM + "; " : "";
       return Deadline.within(

@@ -69,7 +69,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     }
     session.database().noteWrite();
     if (!plan.table().highWater().covers(label)) {
-      session.database().raise(session.access(), plans.schema(), plan.table(), label);
+      session.database().raise(session.beside(), plans.schema(), plan.table(), label);
     }
     return label;
   }

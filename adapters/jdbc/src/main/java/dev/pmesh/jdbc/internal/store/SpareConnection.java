@@ -14,7 +14,10 @@ final class SpareConnection implements Access {
   private static final long HELD_UP_MILLIS = 100;
 
   private final Servers servers;
-  private final ReentrantLock lock = new ReentrantLock();
+
+  /** Fair, so that one who waits for a lock in short turns lets the others in between. */
+  private final ReentrantLock lock = new ReentrantLock(true);
+
   private @Nullable Connection open;
   private boolean used;
 
