@@ -14,7 +14,7 @@ rows keys compares, at its commit, the tombstones on its snapshot with the prese
 **Cost.** The label stays if the insert fails or is rolled back. Such an insert takes a short transaction more, over the spare connection if its own is busy. The check is one round trip for each table,
 or three if it has had such tombstones. In auto-commit mode it reads all of the table's. None of this was measured.
 
-**Limit.** Nothing is committed ahead until the guards of format 1 are shut out: a slot then has one tombstone, which the caller may have locked. Those guards label no free keys at all.
+**Limit.** At first nothing was committed ahead while format 1 was served: see [free-keys-before-close](free-keys-before-close.md).
 
 **Test.** `FreeKeysTest.freeKeyThatIsTakenBeforeTheCommitHasTheLabel`, the former expected failure, `freeKeyThatIsTakenWhileTheInsertRunsHasTheLabel` and
 `olderSnapshotThatTakesAFreeKeyMustRunAgain`.

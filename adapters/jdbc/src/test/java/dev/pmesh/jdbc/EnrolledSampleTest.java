@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.io.InputStream;
@@ -247,8 +246,57 @@ class EnrolledSampleTest extends OnDatabase {
       }
     }
     assertThat(ask("app", "SELECT id FROM t_new WHERE id = 2").label()).contains("religion");
-    List<String> label = ask("app", "SELECT id FROM t_new WHERE id = 1").label();
-    ExpectedFailure.of("free-keys-before-close", () -> assertThat(label).contains("religion"));
+    assertThat(ask("app", "SELECT id FROM t_new WHERE id = 1").label()).contains("religion");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void freeKeysUnderAFirstValueHaveTheLabelBesideGuardsOfFormatOne(
+      boolean repeatable, boolean deletesFirst) throws IOException, SQLException {
+    restore(1);
+    Site.run(operator, "GRANT pmesh_guard TO \"service:app\"");
+    Site.run(operator, "CREATE TABLE t_likes (member int, other int, PRIMARY KEY (member, other))");
+    migrate();
+    int id =
+        Integer.parseInt(
+            Site.run(operator, "SELECT id FROM pmesh.tables WHERE key = 't_likes'").get(0));
+    ask("app", "INSERT INTO t_likes VALUES (7, 9), (8, 9)");
+    try (var source = source("matcher");
+        Connection matcher = source.getConnection();
+        Connection old = server.plain(database, Role.SERVICE, "app").getConnection()) {
+      String[] copy = {
+        repeatable ? "BEGIN ISOLATION LEVEL REPEATABLE READ" : "BEGIN",
+        deletesFirst ? "DELETE FROM t_likes WHERE member = 7 AND other = 9" : "SELECT 1",
+        "INSERT INTO t_likes SELECT 7, id FROM members WHERE faith <> 'quaker'"
+      };
+      if (repeatable) {
+        // Its snapshot is older than its own tombstone.
+        assertFails(
+            "40001",
+            () -> {
+              asMatcher(matcher, copy);
+              asMatcher(matcher, "COMMIT");
+            });
+        asMatcher(matcher, "ROLLBACK");
+      }
+      asMatcher(matcher, copy);
+      ask("app", "INSERT INTO t_likes VALUES (7, 1)");
+      assertThat(labelOfLike(7, 1)).contains("religion");
+      Site.run(old, OLD_INSERT.formatted(id), 7, 50);
+      asMatcher(matcher, "COMMIT");
+      assertThat(Site.run(old, OLD_MISS.formatted(id), 7)).doesNotContainNull().hasSize(1);
+    }
+    assertThat(labelOfLike(7, 50)).contains("religion");
+    assertThat(labelOfLike(8, 9)).isEmpty();
+    assertThat(labelOfLike(8, 1).isEmpty()).isEqualTo(!deletesFirst);
+  }
+
+  private void asMatcher(Connection matcher, String... statements) throws SQLException {
+    try (Scope request = site.enter("matcher")) {
+      for (String sql : statements) {
+        Site.run(matcher, sql);
+      }
+    }
   }
 
   private void closeBesideAGuard() throws SQLException {

@@ -32,6 +32,9 @@ record FreeKeys(
   /** Tombstones that are committed ahead are filed from this number on, by their label's hash. */
   private static final int AHEAD = 1 << 30;
 
+  private static final Sql AHEAD_KEY =
+      Sql.of("%d + (hashtext(?::text) & %d)".formatted(AHEAD, AHEAD - 1), -1);
+
   /** Gives what changes whenever a table's tombstones are committed ahead. */
   static final String VERSION = "SELECT xmin::text FROM pmesh.tables WHERE id = ?";
 
@@ -39,6 +42,9 @@ record FreeKeys(
       "SELECT pmesh.raise(ARRAY[key], ARRAY[high_water], '{}', '{}') FROM pmesh.tables WHERE id = ?";
 
   private static final Sql LABEL = Sql.of("?::text", -1);
+  private static final Sql NOTE =
+      Sql.of(
+          "SELECT pmesh.note_delete(id) FROM CAST(? AS int) id WHERE pmesh.never_deleted(id)", -1);
   private static final Sql NOTE_SHARED =
       Sql.of(
           "SELECT pmesh.note_delete(id) FROM pmesh.shared_bit(?) id WHERE pmesh.never_deleted(id)",
@@ -47,15 +53,15 @@ record FreeKeys(
   /**
    * Call before the insert. It commits the tombstones that stand for many keys, since a row takes
    * those in only when it gets its key, and nothing makes it wait for the insert.
+   *
+   * @param written whether the caller's transaction has written to the table
    */
-  void expect(Access access, String stamp, Label grounds) throws SQLException {
+  void expect(Access access, String stamp, Label grounds, boolean written) throws SQLException {
     if (eachKey("") != null) {
       return;
     }
-    String key = "%d + (hashtext(?::text) & %d)".formatted(AHEAD, AHEAD - 1);
-    Sql statement = shared(Sql.of(key, -1));
-    // Beside guards of format 1 a slot has one tombstone, which the caller may have locked.
-    String isDue = "SELECT 1 WHERE pmesh.at(?) IS NULL AND pmesh.filed_under(1) = 1";
+    Sql inSlots = underFirstValues(AHEAD_KEY);
+    String isOpen = "SELECT 1 WHERE pmesh.at(?) IS NULL AND pmesh.filed_under(1) = 0";
     access.call(
         idle ->
             Queries.inTransaction(
@@ -65,8 +71,9 @@ record FreeKeys(
                   own.timeoutSeconds = access.timeoutSeconds();
                   try {
                     Queries.run(idle, Relabelling.ON_ITS_OWN);
-                    if (!Access.on(idle).within(own.timeoutSeconds).run(isDue, stamp).isEmpty()
-                        && share(own, statement, grounds)) {
+                    boolean open =
+                        !Access.on(idle).within(own.timeoutSeconds).run(isOpen, stamp).isEmpty();
+                    if (ahead(own, inSlots, grounds, open && written)) {
                       own.runOwn(Sql.of(NEW_VERSION, -1), table.id());
                     }
                     return true;
@@ -74,6 +81,43 @@ record FreeKeys(
                     own.release();
                   }
                 }));
+  }
+
+  /**
+   * Gives whether any tombstone was needed.
+   *
+   * @param contested whether the caller may have locked a slot's tombstone, of which there is only
+   *     one beside guards of format 1. If it is locked, all free keys take the label.
+   */
+  private boolean ahead(Runner own, @Nullable Sql inSlots, Label grounds, boolean contested)
+      throws SQLException {
+    if (inSlots != null && !contested) {
+      return share(own, inSlots, grounds);
+    }
+    if (inSlots != null) {
+      // First, so that only a row's lock can make the attempt fail.
+      own.runOwn(Sql.of("LOCK TABLE pmesh.tombstones IN ROW EXCLUSIVE MODE"));
+      if (own.attempt(() -> share(own, inSlots, grounds), e -> "55P03".equals(e.getSQLState()))) {
+        return true;
+      }
+    }
+    own.runOwn(NOTE, table.id());
+    return share(own, everywhereAhead(), grounds);
+  }
+
+  /**
+   * Not by {@code pmesh.bury}, which keeps one tombstone in a slot for guards of format 1. They
+   * never look for one in this slot.
+   */
+  private Sql everywhereAhead() {
+    Sql slot = Sql.of("" + Tombstones.EVERY_SLOT);
+    return Sql.concat(
+        "WITH w AS (INSERT INTO pmesh.tombstones AS t (tbl, slot, key, label, had)",
+        Sql.concat(" SELECT " + table.id() + ", ", slot, ", ", AHEAD_KEY, ", ", LABEL, ", ", LABEL),
+        unlessCovered(slot),
+        " ON CONFLICT (tbl, slot, key) DO UPDATE",
+        " SET label = pmesh.joined(t.label, excluded.label), had = '-' RETURNING 1)",
+        " SELECT count(*) FROM w");
   }
 
   /**
@@ -127,6 +171,14 @@ record FreeKeys(
 
   /** Files tombstones for many keys under a number, unless one that is there will do. */
   private Sql shared(Sql number) throws SQLException {
+    Sql narrow = underFirstValues(number);
+    return narrow != null
+        ? narrow
+        : inSlots(Sql.of("" + Tombstones.EVERY_SLOT), Sql.of(""), number);
+  }
+
+  /** The same, or null unless the values of the first key column can be listed. */
+  private @Nullable Sql underFirstValues(Sql number) throws SQLException {
     List<KeyRange.Bound> listed = listed(candidates);
     if (!listed.isEmpty() && table.slot() != Slot.SHARED) {
       Sql slot = table.slot().of(Sql.of("k." + Sql.quote(listed.get(0).column())));
@@ -135,7 +187,7 @@ record FreeKeys(
         return statement;
       }
     }
-    return inSlots(Sql.of("" + Tombstones.EVERY_SLOT), Sql.of(""), number);
+    return null;
   }
 
   /** Whether each key column lists one value for each row. */
@@ -197,6 +249,11 @@ record FreeKeys(
         Sql.concat("SELECT count(pmesh.bury(" + table.id() + ", ", slot, ", ", number),
         Sql.concat(", ", LABEL, ", ", LABEL, "))"),
         from,
+        unlessCovered(slot));
+  }
+
+  private Sql unlessCovered(Sql slot) {
+    return Sql.concat(
         " WHERE NOT EXISTS (SELECT FROM pmesh.tombstones g WHERE (g.tbl, g.slot) = (%d, %s) AND %s AND pmesh.covers(g.label, "
             .formatted(table.id(), slot.text(), Tombstones.FOR_SLOT),
         LABEL,

@@ -93,6 +93,10 @@ final class Transaction {
     return !labels.isEmpty();
   }
 
+  boolean hasWritten(Input table) {
+    return labels.containsKey(table.store());
+  }
+
   /** Whether a statement would commit by itself. */
   boolean isAbsent() throws SQLException {
     return isUntouched() && physical.getAutoCommit();
