@@ -84,6 +84,10 @@ BEGIN
   SELECT string_agg(prosrc, ' ') INTO bodies FROM pg_proc f JOIN pg_language l ON l.oid = prolang
   WHERE f.oid >= 16384 AND pronamespace <> 'pmesh'::regnamespace AND lanname NOT IN ('c', 'internal')
     AND pmesh.mentions(said, proname);
+  -- As for plain VALUES, whose foreign key has locked a table.
+  IF bodies IS NULL AND said !~* '\m(from|table|using)\M' THEN
+    RETURN;
+  END IF;
   said := concat_ws(' ', said, lower(bodies COLLATE "C"));
   lenders := ARRAY(SELECT oid FROM pg_class
     WHERE said ~* '\m(from|table|using)\M'

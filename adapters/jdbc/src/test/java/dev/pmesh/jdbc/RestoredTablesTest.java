@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.util.PSQLWarning;
+import org.postgresql.util.ServerErrorMessage;
 
 /** Rows that come back from a dump are never read under less than they once had. */
 class RestoredTablesTest extends OnDatabase {
@@ -489,6 +493,28 @@ class RestoredTablesTest extends OnDatabase {
     site.admin(write);
     assertThat(site.ask("ads", "SELECT faith FROM t_notes"))
         .isEqualTo(new Site.Answer(List.of("none"), List.of()));
+  }
+
+  @Test
+  void theCheckOfAForeignKeyStartsNoSearchForCopiedColumns() throws Exception {
+    site.create("CREATE TABLE t_visits (member bigint REFERENCES members)");
+    assertThat(searchesPlannedBy("INSERT INTO t_visits VALUES (1, '-')")).isZero();
+    assertThat(searchesPlannedBy("INSERT INTO t_visits SELECT id, '-' FROM members")).isPositive();
+  }
+
+  /** Only that search reads pg_attrdef, whose id is 2604. A new connection has no plan for it. */
+  private int searchesPlannedBy(String write) throws SQLException {
+    try (Connection operator = site.operator();
+        Statement statement = operator.createStatement()) {
+      statement.execute("SET debug_print_plan = on; SET client_min_messages = log");
+      statement.execute(write);
+      int plans = 0;
+      for (SQLWarning each = statement.getWarnings(); each != null; each = each.getNextWarning()) {
+        ServerErrorMessage sent = ((PSQLWarning) each).getServerErrorMessage();
+        plans += sent != null && String.valueOf(sent.getDetail()).contains(":relid 2604") ? 1 : 0;
+      }
+      return plans;
+    }
   }
 
   @Test
