@@ -249,6 +249,16 @@ class FreeKeysTest extends OnDatabase {
   }
 
   @Test
+  void insertThatLacksAKeyColumnLabelsNoKeys() throws SQLException {
+    String table = table("id int, k int, n int UNIQUE, PRIMARY KEY (id, k)");
+    String insert = "INSERT INTO " + table;
+    site.write(insert + " VALUES (7, 7, 7)", "religion");
+    assertFails("23502", () -> site.write(insert + " (k) SELECT id" + OTHERS));
+    assertFails("23502", () -> site.write(insert + " VALUES (1, DEFAULT) ON CONFLICT DO NOTHING"));
+    assertThat(labelWhere(table, "id = 1")).isEmpty();
+  }
+
+  @Test
   void anInsertCommitsThoughAVacuumWaitsForIt() throws Exception {
     site.write("INSERT INTO notes (id) SELECT id" + OTHERS);
     run("app", "BEGIN ISOLATION LEVEL REPEATABLE READ", "INSERT INTO notes (id) VALUES (10)");

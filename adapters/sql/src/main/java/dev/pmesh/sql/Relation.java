@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param primaryKey empty if there is none
  * @param uniqueColumns those that unique indexes and exclusion constraints depend on, apart from
  *     that key
- * @param keyDefaults the defaults of key columns
+ * @param keyDefaults the defaults of key columns, with {@code nextval()} for an identity column
  * @param definition a view's query, or null for a table
  * @param unreadable why no statement may touch it (row security, say), or null
  * @param unwritable why no statement may write it (a trigger, say), or null

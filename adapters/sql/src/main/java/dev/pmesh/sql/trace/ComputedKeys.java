@@ -12,6 +12,7 @@ import dev.pmesh.sql.syntax.Tokens;
 import dev.pmesh.sql.syntax.Vocabulary;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,7 +42,10 @@ record ComputedKeys(Template template, Target target, List<String> columns) {
         || KeyType.of(target.column(key.get(0))) == null) {
       return List.of();
     }
-    return rows.stream().filter(cells -> !isFresh(cells, key.get(0))).toList();
+    return rows.stream()
+        .filter(
+            cells -> key.stream().allMatch(c -> isFilled(cells, c)) && !isFresh(cells, key.get(0)))
+        .toList();
   }
 
   /** The leading key columns of such rows, as far as they can be computed. */
@@ -96,10 +100,16 @@ record ComputedKeys(Template template, Target target, List<String> columns) {
         : Sql.concat("CAST(", value, " AS " + column.type() + ")");
   }
 
+  /** If not, the insert fails whatever the table holds. */
+  private boolean isFilled(List<Span> cells, String key) {
+    return cell(cells, key) != null || target.table().keyDefaults().containsKey(key);
+  }
+
   private boolean isFresh(List<Span> cells, String key) {
     Span cell = cell(cells, key);
     return cell == null
-        ? Freshness.ofDefault(target.table().keyDefaults().get(key)) != Freshness.NONE
+        ? Freshness.ofDefault(Objects.requireNonNull(target.table().keyDefaults().get(key)))
+            != Freshness.NONE
         : !hasQuery(template.tokens(), cell) && Freshness.of(print(cell).text()) != Freshness.NONE;
   }
 

@@ -3,7 +3,6 @@ package dev.pmesh.sql.trace;
 import com.google.common.base.Ascii;
 import dev.pmesh.sql.Relation;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Whether an expression gives a value that it never gave before. Being volatile is not enough, as
@@ -39,8 +38,7 @@ enum Freshness {
     return DRAW.matcher(calls).find() ? RANDOM : SEQUENCE;
   }
 
-  /** A key column that has no default, and needs no value, is an identity column. */
-  static Freshness ofDefault(Relation.@Nullable Default value) {
-    return value == null ? SEQUENCE : value.isVolatile() ? of(value.text()) : NONE;
+  static Freshness ofDefault(Relation.Default value) {
+    return value.isVolatile() ? of(value.text()) : NONE;
   }
 }

@@ -164,7 +164,13 @@ record InsertedRows(
     if (key.isEmpty() || columns.contains(key.get(0))) {
       return !key.isEmpty();
     }
-    return switch (Freshness.ofDefault(table.keyDefaults().get(key.get(0)))) {
+    Relation.Default first = table.keyDefaults().get(key.get(0));
+    if (first == null
+        || !key.stream().allMatch(c -> columns.contains(c) || table.keyDefaults().containsKey(c))) {
+      // It can insert no row.
+      return false;
+    }
+    return switch (Freshness.ofDefault(first)) {
       case RANDOM -> false;
       // A reader can try each number with the rest of the key.
       case SEQUENCE -> key.stream().anyMatch(columns::contains);
