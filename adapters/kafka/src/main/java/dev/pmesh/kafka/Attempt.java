@@ -1,5 +1,6 @@
 package dev.pmesh.kafka;
 
+import com.google.common.base.Throwables;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
@@ -7,9 +8,11 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.carry.Errand;
+import dev.pmesh.enforcer.internal.carry.FutureRun;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -41,10 +44,6 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long FIRST_LOOK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
-  private static final List<String> FUTURES =
-      List.of(
-          "java.util.concurrent.FutureTask", "com.google.common.util.concurrent.InterruptibleTask");
-
   final Zone zone;
   final @Nullable GuardedProducer<?, ?> transactions;
 
@@ -57,8 +56,16 @@ final class Attempt implements AutoCloseable, Errand.Sender {
   /** The application's own transactions that hold outputs of the call, and have not ended. */
   private List<Uncommitted> open = List.of();
 
-  /** A record that Kafka can never take, and the task that has learnt so from its future. */
-  private record Unsendable(Output output, Object task) {}
+  /**
+   * A record that Kafka can never take, and the task that has learnt so from its future.
+   *
+   * @param run the future within that task whose code learnt it, as on a direct executor
+   */
+  private record Unsendable(Output output, Object task, @Nullable FutureRun run) {
+    boolean isKnownTo(Object current) {
+      return task.equals(current) && (run == null || !run.isOver());
+    }
+  }
 
   private List<Unsendable> unsendable = List.of();
 
@@ -140,44 +147,43 @@ final class Attempt implements AutoCloseable, Errand.Sender {
     oneAnswered();
   }
 
-  /** A full pool or a finished future runs a task on the handler's own thread. */
+  /** A full pool, a finished future or a direct executor runs a task on the handler's thread. */
   synchronized boolean mayBeInTask() {
-    return !caller.equals(Thread.currentThread()) || errands.anyUnfinished() || runsAFuture();
-  }
-
-  /** As on a direct executor, where a task is no errand, and its future takes what it throws. */
-  private static boolean runsAFuture() {
-    return StackWalker.getInstance()
-        .walk(
-            frames ->
-                frames
-                    .map(StackWalker.StackFrame::getClassName)
-                    .takeWhile(type -> !type.equals(Delivery.class.getName()))
-                    .anyMatch(FUTURES::contains));
-  }
-
-  /** The futures that the handler runs itself cannot be told apart, and count as one task. */
-  private Object currentTask() {
-    Object task = errands.current();
-    return task.equals(caller) && runsAFuture() ? FUTURES : task;
+    return !caller.equals(Thread.currentThread())
+        || errands.anyUnfinished()
+        || FutureRun.current() != null;
   }
 
   /** A future has told this thread that Kafka can never take its record. */
   synchronized void toldUnsendable(Output output) {
-    Object task = currentTask();
-    if (task.equals(caller)) {
+    Object task = errands.current();
+    FutureRun run = FutureRun.current();
+    if (task.equals(caller) && run == null) {
       output.dealtWith();
     } else {
-      unsendable = plus(unsendable, new Unsendable(output, task));
+      unsendable = plus(unsendable, new Unsendable(output, task, run));
+    }
+  }
+
+  /** Code that takes such a failure from a future that it ran itself has been told as well. */
+  @Override
+  public synchronized void took(ExecutionException failure) {
+    Object task = errands.current();
+    for (Unsendable told : List.copyOf(unsendable)) {
+      if (told.task.equals(task)
+          && Throwables.getCausalChain(failure).contains(told.output.unheardFailure())) {
+        unsendable.remove(told);
+        toldUnsendable(told.output);
+      }
     }
   }
 
   /** A task that sends again has caught what it was told. One that ends may have thrown it away. */
   synchronized void sendsAgain() {
     if (!unsendable.isEmpty()) {
-      Object task = currentTask();
-      unsendable.stream().filter(u -> u.task.equals(task)).forEach(u -> u.output.dealtWith());
-      unsendable.removeIf(u -> u.task.equals(task));
+      Object task = errands.current();
+      unsendable.stream().filter(u -> u.isKnownTo(task)).forEach(u -> u.output.dealtWith());
+      unsendable.removeIf(u -> u.isKnownTo(task));
     }
   }
 

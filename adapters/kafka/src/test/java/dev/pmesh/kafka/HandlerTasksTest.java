@@ -29,6 +29,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -50,6 +51,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tasks that a handler hands on are part of its call, however that is committed. */
@@ -469,12 +471,65 @@ class HandlerTasksTest extends KafkaScenario {
                   }
                 }));
     until(() -> !seen.isEmpty() || committed() == 1);
-    if (way.equals("followed")) {
-      ExpectedFailure.of("kafka-direct-task-loses-output", () -> assertThat(seen).isNotEmpty());
-    } else if (way.equals("replaced by the handler")) {
-      ExpectedFailure.of("kafka-direct-future-fallback-stops", () -> assertThat(seen).isEmpty());
-    } else {
-      assertThat(seen.isEmpty()).isEqualTo(way.equals("replaced"));
+    assertThat(seen.isEmpty()).isEqualTo(way.startsWith("replaced"));
+    if (way.startsWith("replaced")) {
+      assertThat(values(broker.readRaw(out))).containsExactly("small");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "get, true",
+    "getUnchecked, true",
+    "jdk, true",
+    "derived, true",
+    "nothing, false",
+    "list, false",
+    "text, false",
+    "another failure, false",
+    "another future, false"
+  })
+  void onlyCodeThatTookADirectFuturesFailureReplacesItsRecord(String taken, boolean replaced) {
+    var producer = producer("worker");
+    var direct = MoreExecutors.directExecutor();
+    Callable<Object> large =
+        () -> producer.send(new ProducerRecord<>(out, "x".repeat(2 << 20))).get();
+    Runnable work =
+        () -> {
+          if (taken.equals("jdk")) {
+            var task = new FutureTask<>(large);
+            task.run();
+            var unused = catchThrowable(task::get);
+          } else {
+            var sent = Futures.submit(large, direct);
+            var unused =
+                switch (taken) {
+                  case "get" -> catchThrowable(sent::get);
+                  case "getUnchecked" -> catchThrowable(() -> Futures.getUnchecked(sent));
+                  case "derived" -> catchThrowable(Futures.transform(sent, x -> x, direct)::get);
+                  case "list" -> Futures.allAsList(List.of(sent));
+                  case "text" -> sent.toString();
+                  case "another failure" ->
+                      catchThrowable(Futures.immediateFailedFuture(new Exception())::get);
+                  case "another future" -> Futures.submit(() -> sent.get(), direct);
+                  default -> sent;
+                };
+          }
+          producer.send(new ProducerRecord<>(out, "small"));
+        };
+    free.complete(null);
+    for (Executor where : List.of(direct, pool)) {
+      Attempt call;
+      try (Scope scope = zone("worker")) {
+        call = new Attempt(scope.zone(), null, false, new Tasks(Tasks.LIMIT, () -> false));
+        where.execute(work);
+      }
+      Throwable lost = catchThrowable(call::confirm);
+      if (replaced) {
+        assertThat(lost).as("in %s", where).isNull();
+      } else {
+        assertThat(lost).as("in %s", where).isNotNull().matches(Output::isUnsendable);
+      }
     }
   }
 

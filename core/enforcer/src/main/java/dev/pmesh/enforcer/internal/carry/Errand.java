@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.Zone;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ public final class Errand {
 
     /** That task could not do its work for now, and may tell nobody. */
     default void refused(RefusedException refusal) {}
+
+    /** The application's code on this thread has taken a failure from a future. */
+    default void took(ExecutionException failure) {}
 
     /** Its work puts a sealed item in a queue. Gives what to run in the zone that opens that. */
     default Runnable queued() {

@@ -14,6 +14,7 @@ import dev.pmesh.enforcer.internal.weave.Weaving;
 import dev.pmesh.policy.Label;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -46,6 +47,8 @@ public final class Futures implements Weaving {
     weaver.advise(future, namedOneOf("getNow", "toString"), TakeIfDone.class);
     weaver.advise(FUTURE_TASK, namedOneOf("set", "setException", "cancel"), FinishTask.class);
     weaver.advise(FUTURE_TASK, named("set"), Fill.class);
+    weaver.advise(FUTURE_TASK, namedOneOf("run", "runAndReset"), FutureRun.Run.class);
+    weaver.advise(GUAVA + "InterruptibleTask", named("run"), FutureRun.Run.class);
     weaver.advise(FUTURE_TASK, named("toString"), TakeIfFutureDone.class);
     weaver.advise(
         FORK_JOIN, namedOneOf("setDone", "trySetThrown", "trySetCancelled"), Finish.class);
@@ -271,6 +274,9 @@ public final class Futures implements Weaving {
               || thrown instanceof IllegalStateException;
       if (!mayBePending || future.isDone()) {
         Mark.takeResult(future, value);
+      }
+      if (thrown instanceof ExecutionException failure) {
+        FutureRun.failureTaken(failure);
       }
     }
   }

@@ -111,6 +111,11 @@ public final class ThreadLocals implements Weaving {
     }
   }
 
+  /** For advice, whose thread local would else be taken for that of the code it runs in. */
+  static <T extends @Nullable Object> ThreadLocal<T> unfollowed() {
+    return new Own<>();
+  }
+
   @Override
   public void declare(Weaver weaver) {
     String type = ThreadLocal.class.getName();
