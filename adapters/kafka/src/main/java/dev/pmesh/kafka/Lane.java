@@ -41,6 +41,9 @@ final class Lane {
   /** The offset last sent to be committed. */
   long sent = NONE;
 
+  /** Whether a plain commit has failed in a way that leaves open whether it is still on its way. */
+  boolean commitMayArrive;
+
   /** The record at which the partition waits for an admin. */
   long stoppedAt = NONE;
 

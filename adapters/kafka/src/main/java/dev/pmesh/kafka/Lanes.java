@@ -16,6 +16,9 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.consumer.CloseOptions.GroupMembershipOperation;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,7 @@ final class Lanes implements AutoCloseable {
   private Consumer<byte[], byte[]> consumer;
   private @Nullable GuardedProducer<?, ?> stateWriter;
   private boolean committing;
+  private @Nullable Exception commitFailure;
   private long nextBareCommitNanos = System.nanoTime();
   private volatile boolean closing;
 
@@ -79,7 +83,18 @@ final class Lanes implements AutoCloseable {
    */
   GuardedProducer<?, ?> stateWriter() {
     awaitCommit();
+    if (mustRejoin()) {
+      throw Transaction.Failed.forNow(new KafkaException("an earlier commit may yet arrive"));
+    }
     return ownProducer();
+  }
+
+  /**
+   * Whether a plain commit, from before the consumer knew of its state, could still move the
+   * offsets of writes back. The group turns it down once its sender is no member.
+   */
+  boolean mustRejoin() {
+    return tasks.expectsState() && held.values().stream().anyMatch(lane -> lane.commitMayArrive);
   }
 
   private GuardedProducer<?, ?> ownProducer() {
@@ -101,7 +116,11 @@ final class Lanes implements AutoCloseable {
     unconfirmed.outbox.drop(held.keySet());
     try {
       if (committing) {
-        commitNow();
+        // With offsets, Kafka's client would send again and not tell of a try that got no answer.
+        consumer.commitSync(Map.of(), COMMIT_LIMIT);
+      }
+      if (committing) {
+        throw new TimeoutException("a commit is still under way");
       }
     } catch (KafkaException e) {
       throw Transaction.Failed.forNow(e);
@@ -118,18 +137,24 @@ final class Lanes implements AutoCloseable {
   }
 
   /**
-   * Replaces a fenced client with one that claims no instance id. Claiming it again would fence
-   * whoever holds it now, and two live instances would take it from each other for ever.
+   * Replaces the client with a new member. That claims no instance id if the old one was fenced: it
+   * would fence whoever holds it now, and two instances would take it from each other for ever.
    */
-  void replaceFenced() {
+  void replaceMember(boolean fenced) {
     try {
-      consumer.close(CloseOptions.timeout(Duration.ZERO));
+      consumer.close(
+          fenced
+              ? CloseOptions.timeout(Duration.ZERO)
+              : CloseOptions.timeout(OFFSETS_LIMIT)
+                  .withGroupMembershipOperation(GroupMembershipOperation.LEAVE_GROUP));
     } catch (KafkaException e) {
-      LOG.debug("The fenced client did not close cleanly", e);
+      LOG.debug("The former member's client did not close cleanly", e);
     }
     held.clear();
     committing = false;
-    settings.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
+    if (fenced) {
+      settings.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
+    }
     consumer = kafka.clients().member(group, settings);
   }
 
@@ -232,7 +257,8 @@ final class Lanes implements AutoCloseable {
       commitInTransaction(offsets);
       nextBareCommitNanos = System.nanoTime() + BARE_COMMITS_APART.toNanos();
     } else {
-      consumer.commitAsync(offsets, (committed, failure) -> answered(failure));
+      List<Lane> covered = offsets.keySet().stream().map(this::of).toList();
+      consumer.commitAsync(offsets, (committed, failure) -> answered(covered, failure));
       committing = true;
     }
     offsets.forEach((partition, next) -> of(partition).sent = next.offset());
@@ -259,35 +285,42 @@ final class Lanes implements AutoCloseable {
 
   /** As {@link #commitNow}, for a member that keeps its partitions. */
   void commitRewind() {
-    if (countsOnce()) {
-      awaitCommit();
-      nextBareCommitNanos = System.nanoTime();
-      commit();
-    } else {
-      commitNow();
+    awaitCommit();
+    nextBareCommitNanos = System.nanoTime();
+    commitFailure = null;
+    commit();
+    awaitCommit();
+    if (commitFailure != null) {
+      throw commitFailure instanceof KafkaException e ? e : new KafkaException(commitFailure);
     }
   }
 
-  private void answered(@Nullable Exception failure) {
+  private void answered(List<Lane> covered, @Nullable Exception failure) {
     committing = false;
+    commitFailure = failure;
     if (failure != null) {
       held.values().forEach(lane -> lane.sent = Lane.NONE);
+      covered.forEach(lane -> lane.commitMayArrive |= failure instanceof RetriableException);
     }
   }
 
-  /** Goes past queued items, or a member that never stays for long might never commit. */
-  void commitNow() {
+  /**
+   * Only for partitions that the member gives up, since that alone voids the commit if it arrives
+   * late. Goes past queued items, or a member that never stays for long might never commit.
+   */
+  void commitNow(Collection<TopicPartition> leaving) {
     Map<TopicPartition, OffsetAndMetadata> offsets = progress();
-    unconfirmed.outbox.drop(held.keySet());
+    offsets.keySet().retainAll(leaving);
+    unconfirmed.outbox.drop(leaving);
     consumer.commitSync(offsets, COMMIT_LIMIT);
     offsets.forEach((partition, next) -> of(partition).sent = next.offset());
   }
 
   /** Commits before partitions go to another member. A failure only repeats some records. */
-  void commitIfPossible() {
+  void commitIfPossible(Collection<TopicPartition> leaving) {
     try {
       unconfirmed.await(COMMIT_LIMIT);
-      commitNow();
+      commitNow(leaving);
     } catch (KafkaException e) {
       LOG.warn("Could not commit, so some records will be handled again: {}", e.toString());
     }

@@ -60,6 +60,9 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
   private final Queue<Rewind> rewinds = new ConcurrentLinkedQueue<>();
   private boolean fenced;
 
+  /** Whether the member is being replaced, though it was not fenced. */
+  private boolean leaving;
+
   /** What broke the transactions' client, until it is known that no rival has its id. */
   private Transaction.@Nullable Failed broken;
 
@@ -105,7 +108,12 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         if (unsettled != null) {
           settle(unsettled);
         }
-        if (fenced) {
+        if (!fenced && lanes.mustRejoin()) {
+          LOG.warn("The consumer of {} rejoins, to void a commit that got no answer", topics);
+          lanes.commitIfPossible(announcer.held());
+          leaving = true;
+        }
+        if (fenced || leaving) {
           rejoin();
         }
         round();
@@ -136,9 +144,9 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
    */
   private void commitBeforeLeaving() {
     long deadline = System.nanoTime() + LEAVING_NANOS;
-    while (!fenced && unsettled == null && deadline - System.nanoTime() > 0) {
+    while (!fenced && !leaving && unsettled == null && deadline - System.nanoTime() > 0) {
       try {
-        lanes.commitNow();
+        lanes.commitNow(announcer.held());
         return;
       } catch (RebalanceInProgressException e) {
         lanes.pause();
@@ -152,9 +160,10 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
   /** Starts again from the committed offsets, so what was not committed comes once more. */
   private void rejoin() {
     onPartitionsLost(announcer.held());
-    lanes.replaceFenced();
+    lanes.replaceMember(fenced);
     lanes.consumer().subscribe(topics, this);
     fenced = false;
+    leaving = false;
   }
 
   /** Has Kafka end the transaction, and passes over its records if it committed. */
@@ -339,8 +348,8 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
 
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-    if (!fenced && unsettled == null) {
-      lanes.commitIfPossible();
+    if (!fenced && !leaving && unsettled == null) {
+      lanes.commitIfPossible(partitions);
     }
     onPartitionsLost(partitions);
   }
