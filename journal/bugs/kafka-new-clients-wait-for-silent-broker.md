@@ -1,11 +1,15 @@
-# kafka-new-clients-wait-for-silent-broker
+# New clients waited for a frozen broker
 
-**Found by** an independent tester (a model). Open: no fix was tried.
+**Found by** an independent tester (a model).
 
-**How it shows.** With one broker frozen and long since fenced, opening an empty keyed state takes 5 to 14 s. In 2 freezes of 8, a consumer with transactions and state gave no output for 45 s. Counts stayed exact.
+**How it showed.** With one broker frozen and long since fenced, opening an empty keyed state took 5 to 14 s. In 2 freezes of 8, a consumer with transactions and state gave no output for 45 s. Counts stayed exact.
 
-**Cause.** The adapter makes short-lived clients as it works. Each picks a bootstrap address at random, and waits out Kafka's `socket.connection.setup.timeout.ms` of 10 s at the silent one.
+**Cause.** The adapter makes short-lived clients as it works. Each picked a bootstrap address at random, and waited out Kafka's `socket.connection.setup.timeout.ms` of 10 s at the silent one.
 
-**A possible fix.** Bootstrap from the brokers last known to be live, or shorten that timeout. A short one can fail handshakes on a busy machine, and there was no time to test that.
+**Fix.** A client that has no metadata after 1 s connects to all its bootstrap addresses, and leaves the silent ones once another is ready (`SilentBootstrap`).
 
-**Test.** None. The finder's script judges by the clock.
+**Not taken.** A shorter timeout, which can fail handshakes on a busy machine.
+
+**Cost.** Up to a handshake with each bootstrap broker when the first is slow. A client that picks the frozen broker still loses 1 s.
+
+**Test.** `SilentBootstrapTest`, with sockets that say nothing. All its cases failed without the fix. The finder's script was not run again, so it is not shown that the 45 s stall had no other cause.

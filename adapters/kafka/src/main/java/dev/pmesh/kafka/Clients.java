@@ -98,7 +98,7 @@ record Clients(Credentials credentials, String bootstrap, BrokerTls.Proof proof)
   Admin admin() {
     Map<String, Object> settings = KafkaSettings.client(credentials, bootstrap);
     settings.put(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, 15_000);
-    return Admin.create(proven(settings));
+    return SilentBootstrap.leftBy(Admin.create(proven(settings)));
   }
 
   boolean sharesBrokersWith(Clients other) {

@@ -39,6 +39,7 @@ public final class SilentBrokers {
 
   private final KafkaClient client;
   private final Metadata metadata;
+  private final SilentBootstrap bootstrap;
   private final int patienceMillis;
   private final int askEveryMillis;
 
@@ -65,6 +66,7 @@ public final class SilentBrokers {
   private SilentBrokers(KafkaClient client, Metadata metadata, int patienceMillis) {
     this.client = client;
     this.metadata = metadata;
+    this.bootstrap = new SilentBootstrap(client, metadata::fetch);
     this.patienceMillis = patienceMillis;
     this.askEveryMillis = patienceMillis / QUESTIONS_A_PATIENCE;
   }
@@ -104,7 +106,7 @@ public final class SilentBrokers {
     try {
       return switch (method.getName()) {
         case "ready" -> ready((Node) args[0], (long) args[1]);
-        case "poll" -> poll((long) args[0], (long) args[1]);
+        case "poll" -> poll(bootstrap.beforePoll((long) args[0], (long) args[1]), (long) args[1]);
         default -> method.invoke(client, args);
       };
     } catch (InvocationTargetException e) {

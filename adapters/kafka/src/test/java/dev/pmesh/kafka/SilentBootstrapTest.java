@@ -1,0 +1,76 @@
+package dev.pmesh.kafka;
+
+import static dev.pmesh.kafka.SharedBroker.READ;
+import static dev.pmesh.kafka.SharedBroker.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.protocol.tls.Role;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serdes;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Most bootstrap addresses take a connection and say nothing, as a frozen broker does. */
+class SilentBootstrapTest extends KafkaScenario {
+  private static final int SILENT = 12;
+
+  /** No timeout of its own takes such a client to another address. */
+  private static final Map<String, Object> PATIENT =
+      Map.of(
+          "socket.connection.setup.timeout.ms", 3_600_000,
+          "socket.connection.setup.timeout.max.ms", 3_600_000);
+
+  private GuardedKafka kafka;
+
+  @BeforeEach
+  void listen() throws IOException {
+    StringBuilder addresses = new StringBuilder(broker.bootstrap());
+    for (int i = 0; i < SILENT; i++) {
+      var silent = closing(new ServerSocket(0, 200, InetAddress.getByName("127.0.0.1")));
+      addresses.append(",127.0.0.1:").append(silent.getLocalPort());
+    }
+    kafka =
+        new GuardedKafka(
+            mesh.enforcer("worker").gate(),
+            broker.credentials(Role.SERVICE, "worker"),
+            addresses.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void aProducerAndAConsumerFindTheBrokerThatAnswers(String protocol) {
+    var producer = closing(kafka.producer(WRITE, WRITE, PATIENT));
+    try (Scope scope = zone("worker")) {
+      var unused = producer.send(new ProducerRecord<>(events, "a"));
+    }
+    List<String> seen = new CopyOnWriteArrayList<>();
+    closing(
+        kafka
+            .consumer(group("worker", events), READ, READ)
+            .topics(events)
+            .settings(PATIENT)
+            .settings(Map.of("group.protocol", protocol))
+            .start(record -> seen.add(record.value())));
+    expect(seen, "a");
+  }
+
+  @Test
+  void soDoTheClientsOfAKeyedState() {
+    var log = new TopicPartition(broker.topic("log", 1), 0);
+    var state = closing(kafka.state(log, Serdes.String(), Serdes.Long()));
+    try (Scope scope = zone("worker")) {
+      state.put("a", 1L);
+      assertThat(state.get("a")).contains(1L);
+    }
+  }
+}
