@@ -8,4 +8,4 @@
 
 **A possible fix.** About 5 s for both. There was no time to test that on busy brokers.
 
-**Test.** None. The finder's script needs a firewall, and judges by the clock.
+**Test.** `OpenBugsTest.aBrokerWaitsLongerForAPeerThanAClientDoesForIt` is expected to fail. It shows only the two settings: the finder's script needs a firewall, and judges by the clock.

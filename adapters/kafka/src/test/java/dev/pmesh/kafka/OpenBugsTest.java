@@ -84,6 +84,18 @@ class OpenBugsTest extends KafkaScenario {
     ExpectedFailure.of("K37", () -> assertThat(stored).isEqualTo(told));
   }
 
+  /** Shows the cause. The stall itself needs a firewall between brokers, and a clock. */
+  @Test
+  void aBrokerWaitsLongerForAPeerThanAClientDoesForIt() {
+    var node = new ConfigResource(ConfigResource.Type.BROKER, "0");
+    var config = Calls.await(broker.brokers.admin().describeConfigs(List.of(node)).all()).get(node);
+    for (String wait : List.of("replica.socket.timeout.ms", "request.timeout.ms")) {
+      int millis = Integer.parseInt(config.get(wait).value());
+      ExpectedFailure.of(
+          "kafka-brokers-keep-dead-links", () -> assertThat(millis).isLessThanOrEqualTo(5000));
+    }
+  }
+
   @Test
   void anAdapterMayKeepAnyTopicFromExpiring() {
     var change = new AlterConfigOp(new ConfigEntry("retention.ms", "-1"), AlterConfigOp.OpType.SET);
