@@ -36,7 +36,7 @@ class SilentBootstrapTest extends KafkaScenario {
   void listen() throws IOException {
     StringBuilder addresses = new StringBuilder(broker.bootstrap());
     for (int i = 0; i < SILENT; i++) {
-      var silent = closing(new ServerSocket(0, 200, InetAddress.getByName("127.0.0.1")));
+      var silent = closing(new ServerSocket(0, 200, InetAddress.getLoopbackAddress()));
       addresses.append(",127.0.0.1:").append(silent.getLocalPort());
     }
     kafka =
