@@ -227,6 +227,35 @@ class RecoveryTest {
   }
 
   @Test
+  void aVouchDoesNotOpenADatabaseThatIsOlderThanTheRestoredControlPlane() throws Exception {
+    start(false);
+    a.backup(backup);
+    loseWrites();
+    site.source("app").renewRestoreToken();
+    site.mesh.backUpControl();
+    onA.kill();
+    a.restore(backup);
+    site.mesh.restoreControl(Site.POLICY);
+    server.start(a);
+    site.vouch();
+    assertLostRowsKeepTheirLabels();
+  }
+
+  @Test
+  void aTokenThatHasExpiredSinceTheControlPlanesBackupIsNoLoss() throws Exception {
+    start(false);
+    site.mesh.backUpControl();
+    loseWrites();
+    site.source("app").renewRestoreToken();
+    site.admin("DELETE FROM pmesh.tokens WHERE id < (SELECT max(id) FROM pmesh.tokens)");
+    site.mesh.restoreControl(Site.POLICY);
+    site.vouch();
+    site.reconnect();
+    assertThat(site.labelOf("notes", 1)).contains("religion");
+    assertThat(site.labelOf("notes", 2)).isEmpty();
+  }
+
+  @Test
   void controlPlaneThatStartsOverWithOtherIdsIsRefused() throws Exception {
     start(false);
     site.write(RAISE, "religion");

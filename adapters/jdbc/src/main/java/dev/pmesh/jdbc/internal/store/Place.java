@@ -96,6 +96,15 @@ record Place(
     return startMillis < mark.standbyMillis() ? Commits.COMPLETE : Commits.IN_DOUBT;
   }
 
+  /** Whether it was restored for certain, however old the mark is. Failovers since do not count. */
+  boolean wentBackSince(Mark mark, Access access) throws SQLException {
+    String oldest = access.run("SELECT coalesce(min(id), 0) FROM pmesh.tokens").get(0);
+    boolean tokenExpired = Long.parseLong(oldest) > mark.token().id();
+    return !(hasToken || tokenExpired)
+        || !objects.equals(mark.objects())
+        || (isKept(server) && isKept(mark.server()) && !sharesOrigin(mark.server()));
+  }
+
   /** Whether it is that server, or the same three copies after a crash. */
   boolean sharesOrigin(String other) {
     return isKept(server)

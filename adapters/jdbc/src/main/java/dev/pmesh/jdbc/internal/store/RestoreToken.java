@@ -138,7 +138,8 @@ public final class RestoreToken {
       inTransaction(access, own -> own.run(END_RAISES));
       new HighWater(control, database).registerAll(access);
       new Renamings(registry, database).registerAll(access);
-      Token token = begin(access, rolledBack ? Commits.MAY_BE_LOST : Commits.COMPLETE);
+      boolean lost = rolledBack || (!begun.isBlank() && found.wentBackSince(begun, access));
+      Token token = begin(access, lost ? Commits.MAY_BE_LOST : Commits.COMPLETE);
       long now = Long.parseLong(access.run(NOW).get(0));
       Place place = Place.read(access, null);
       if (!replace(begun, Mark.of(token, place, Mark.formerAfterVouch(begun, place, now)))) {
