@@ -3,12 +3,14 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.expected.ExpectedFailure;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -159,7 +161,14 @@ class FreeKeysTest extends OnDatabase {
     site.write("INSERT INTO notes (id) VALUES (10)");
     site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
     assertThat(site.labelOf("notes", 10)).contains("religion");
-    Throwable denial = catchThrowable(() -> site.ask("ads", "SELECT id FROM notes"));
+    List<String> shown = new ArrayList<>();
+    Throwable denial =
+        catchThrowable(() -> shown.addAll(site.ask("ads", "SELECT id FROM notes").rows()));
+    if (denial == null) {
+      assertThat(shown).containsExactly("9");
+    } else {
+      assertThat(denial).isInstanceOf(BlockedException.class);
+    }
     ExpectedFailure.of("free-keys-close-permitted-rows", () -> assertThat(denial).isNull());
   }
 
