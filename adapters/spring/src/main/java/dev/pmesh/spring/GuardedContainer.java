@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -30,12 +31,12 @@ import org.springframework.kafka.support.KafkaUtils;
 /** Runs one listener on guarded consumers, each record or batch in a zone with its label. */
 final class GuardedContainer implements MessageListenerContainer {
   private static final Logger LOG = LoggerFactory.getLogger(GuardedContainer.class);
-  private static final int BATCH_RECORDS = 500;
   private static final Duration BATCH_WAIT = Duration.ofMillis(20);
 
   private final KafkaListenerEndpoint endpoint;
   private final Supplier<ConsumerBuilder<Object, Object>> consumers;
   private final Supplier<String> group;
+  private final IntSupplier batchSize;
   private final int concurrency;
   private final boolean autoStartup;
   private final ContainerProperties properties;
@@ -48,11 +49,13 @@ final class GuardedContainer implements MessageListenerContainer {
       KafkaListenerEndpoint endpoint,
       Supplier<ConsumerBuilder<Object, Object>> consumers,
       Supplier<String> group,
+      IntSupplier batchSize,
       int concurrency,
       boolean autoStartup) {
     this.endpoint = endpoint;
     this.consumers = consumers;
     this.group = group;
+    this.batchSize = batchSize;
     this.concurrency = concurrency;
     this.autoStartup = autoStartup;
     this.properties =
@@ -80,7 +83,7 @@ final class GuardedContainer implements MessageListenerContainer {
       return consumers
           .get()
           .startBatches(
-              BATCH_RECORDS, BATCH_WAIT, batch -> inGroup(id, () -> hand(batches, batch)));
+              batchSize.getAsInt(), BATCH_WAIT, batch -> inGroup(id, () -> hand(batches, batch)));
     }
     var records = (AcknowledgingConsumerAwareMessageListener<Object, Object>) listener;
     return consumers

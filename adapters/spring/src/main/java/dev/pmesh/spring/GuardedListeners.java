@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
 import org.springframework.boot.context.properties.bind.Bindable;
@@ -80,6 +81,7 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
             endpoint,
             () -> consumer(endpoint),
             () -> group(endpoint),
+            () -> batchSize(endpoint),
             Objects.requireNonNullElse(
                 endpoint.getConcurrency(),
                 binder.bind("spring.kafka.listener.concurrency", Integer.class).orElseGet(() -> 1)),
@@ -120,6 +122,13 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
     Object configured = settings(endpoint).get(ConsumerConfig.GROUP_ID_CONFIG);
     Object group = endpoint.getGroupId() != null ? endpoint.getGroupId() : configured;
     return group != null ? group.toString() : beans.getBean(Enforcer.class).service();
+  }
+
+  /** In Spring a batch is one poll. A guarded consumer gathers it from several. */
+  private int batchSize(KafkaListenerEndpoint endpoint) {
+    String name = ConsumerConfig.MAX_POLL_RECORDS_CONFIG;
+    Object size = settings(endpoint).getOrDefault(name, ConsumerConfig.DEFAULT_MAX_POLL_RECORDS);
+    return (Integer) ConfigDef.parseType(name, size, ConfigDef.Type.INT);
   }
 
   private ConsumerBuilder<Object, Object> consumer(KafkaListenerEndpoint endpoint) {

@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -120,6 +121,26 @@ class ListenersTest {
     }
   }
 
+  @EnableAutoConfiguration
+  static class Batches {
+    final List<List<String>> common = new CopyOnWriteArrayList<>();
+    final List<List<String>> own = new CopyOnWriteArrayList<>();
+
+    @KafkaListener(topics = "t-many", groupId = "common", batch = "true")
+    void common(List<String> batch) {
+      common.add(List.copyOf(batch));
+    }
+
+    @KafkaListener(
+        topics = "t-many",
+        groupId = "own",
+        batch = "true",
+        properties = "max.poll.records=3")
+    void own(List<String> batch) {
+      own.add(List.copyOf(batch));
+    }
+  }
+
   /** Listeners that stop their container, die, or do not return. */
   @EnableAutoConfiguration
   static class Troubled {
@@ -196,7 +217,19 @@ class ListenersTest {
       admin.awaitReady(1, PATIENCE);
       admin.applyAcls(mesh.policy());
       admin.createTopics(
-          Map.of("t-ages", 1, "t-scores", 1, "t-failed", 1, "t-payments", 1, "t-pair", 2));
+          Map.of(
+              "t-ages",
+              1,
+              "t-scores",
+              1,
+              "t-failed",
+              1,
+              "t-payments",
+              1,
+              "t-pair",
+              2,
+              "t-many",
+              1));
     }
     app = run(Application.class);
     send("t-scores", "ann", "7");
@@ -257,6 +290,29 @@ class ListenersTest {
   @Test
   void aBatchListenerCanTakeConsumerRecords() {
     await().atMost(PATIENCE).until(() -> polled.contains(7));
+  }
+
+  @Test
+  void aBatchIsNoLargerThanMaxPollRecords() {
+    List<String> sent = IntStream.range(0, 200).mapToObj(i -> "v" + i).toList();
+    try (Scope request = mesh.enforcer("profiles").enter("job");
+        var producer =
+            app.getBean(GuardedKafka.class)
+                .producer(new StringSerializer(), new StringSerializer())) {
+      for (String value : sent) {
+        var unused = producer.send(new ProducerRecord<>("t-many", value));
+      }
+    }
+    try (var bounded = run(Batches.class, "spring.kafka.consumer.max-poll-records=10")) {
+      Batches got = bounded.getBean(Batches.class);
+      for (List<List<String>> calls : List.of(got.common, got.own)) {
+        await()
+            .atMost(PATIENCE)
+            .until(() -> calls.stream().flatMap(List::stream).toList().containsAll(sent));
+      }
+      assertThat(got.common).allMatch(batch -> batch.size() <= 10);
+      assertThat(got.own).allMatch(batch -> batch.size() <= 3);
+    }
   }
 
   @Test
