@@ -1,5 +1,6 @@
 package dev.pmesh.spring;
 
+import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.http.MeshHttpClient;
 import java.net.URI;
@@ -18,6 +19,8 @@ import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.boot.http.client.ClientHttpRequestFactoryBuilder;
+import org.springframework.boot.http.client.HttpClientSettings;
+import org.springframework.boot.http.client.HttpRedirects;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.env.Environment;
@@ -42,24 +45,19 @@ public final class HttpClientGuards {
 
   @Bean
   Routes pmeshRoutes(Enforcer enforcer, Environment environment) {
-    Settings settings = Settings.of(environment);
-    if (settings.services() == null && settings.outside() == null) {
-      return new Routes(null, null);
-    }
-    MeshHttpClient.Routes routes = MeshHttpClient.newBuilder(enforcer);
-    Objects.requireNonNullElse(settings.services(), Map.<String, List<URI>>of())
-        .forEach((name, origins) -> routes.service(name, origins.toArray(URI[]::new)));
-    Objects.requireNonNullElse(settings.outside(), Map.<String, List<URI>>of())
-        .forEach((name, origins) -> routes.outside(name, origins.toArray(URI[]::new)));
-    if (!bootsSetting(environment, "redirects", String.class)
-        .orElse("follow")
-        .matches("(?i)dont.?follow")) {
-      routes.followRedirects();
-    }
-    bootsSetting(environment, "connect-timeout", Duration.class)
-        .ifPresent(limit -> routes.settings(client -> client.connectTimeout(limit)));
-    return new Routes(
-        routes.build(), bootsSetting(environment, "read-timeout", Duration.class).orElse(null));
+    Options defaults =
+        new Options(
+            !bootsSetting(environment, "redirects", String.class)
+                .orElse("follow")
+                .matches("(?i)dont.?follow"),
+            bootsSetting(environment, "connect-timeout", Duration.class).orElse(null),
+            bootsSetting(environment, "read-timeout", Duration.class).orElse(null));
+    return new Routes(enforcer, Settings.of(environment), defaults);
+  }
+
+  /** Some clients take zero or less for no limit, which the JDK's rejects. */
+  private static @Nullable Duration positive(@Nullable Duration limit) {
+    return limit == null || limit.isZero() || limit.isNegative() ? null : limit;
   }
 
   /** Boot 4 has these under {@code clients}, and Boot 3 under {@code client}. */
@@ -71,8 +69,68 @@ public final class HttpClientGuards {
                 Optional.ofNullable(binder.bind("spring.http.client." + name, type).orElse(null)));
   }
 
-  /** The client for the declared origins, if there are any. */
-  record Routes(@Nullable HttpClient client, @Nullable Duration readTimeout) {}
+  /** What a client asks for. Null leaves it open. */
+  record Options(
+      @Nullable Boolean follow, @Nullable Duration connectTimeout, @Nullable Duration readTimeout) {
+    static final Options NONE = new Options(null, null, null);
+
+    Options or(Options other) {
+      return new Options(
+          follow != null ? follow : other.follow,
+          connectTimeout != null ? connectTimeout : other.connectTimeout,
+          readTimeout != null ? readTimeout : other.readTimeout);
+    }
+  }
+
+  /** The clients for the declared origins. */
+  static final class Routes {
+    private final Enforcer enforcer;
+    private final Settings settings;
+    private final Options defaults;
+    private final @Nullable Clients usual;
+    private final Map<Options, HttpClient> others = new MapMaker().weakValues().makeMap();
+
+    /** These share their connections. */
+    private record Clients(HttpClient staying, HttpClient following) {
+      HttpClient that(boolean follows) {
+        return follows ? following : staying;
+      }
+    }
+
+    Routes(Enforcer enforcer, Settings settings, Options defaults) {
+      this.enforcer = enforcer;
+      this.settings = settings;
+      this.defaults = defaults;
+      boolean none = settings.services() == null && settings.outside() == null;
+      this.usual = none ? null : build(defaults.connectTimeout());
+    }
+
+    /** Null if no origin is declared. */
+    @Nullable HttpClient client(Options options) {
+      if (usual == null) {
+        return null;
+      }
+      Duration limit = options.connectTimeout();
+      boolean follow = Boolean.TRUE.equals(options.follow());
+      if (Objects.equals(limit, defaults.connectTimeout())) {
+        return usual.that(follow);
+      }
+      return others.computeIfAbsent(
+          new Options(follow, limit, null), key -> build(limit).that(follow));
+    }
+
+    private Clients build(@Nullable Duration connectTimeout) {
+      MeshHttpClient.Routes routes = MeshHttpClient.newBuilder(enforcer);
+      Objects.requireNonNullElse(settings.services(), Map.<String, List<URI>>of())
+          .forEach((name, origins) -> routes.service(name, origins.toArray(URI[]::new)));
+      Objects.requireNonNullElse(settings.outside(), Map.<String, List<URI>>of())
+          .forEach((name, origins) -> routes.outside(name, origins.toArray(URI[]::new)));
+      Optional.ofNullable(connectTimeout)
+          .ifPresent(limit -> routes.settings(client -> client.connectTimeout(limit)));
+      HttpClient staying = routes.build();
+      return new Clients(staying, routes.followRedirects().build());
+    }
+  }
 
   /** What Boot's {@code RestTemplateBuilder} makes its clients with. */
   @Configuration(proxyBeanMethods = false)
@@ -81,7 +139,15 @@ public final class HttpClientGuards {
     @Bean
     ClientHttpRequestFactoryBuilder<ClientHttpRequestFactory> pmeshRequestFactories(Routes routes) {
       return settings ->
-          Blocking.requests(routes, settings == null ? null : settings.readTimeout());
+          Blocking.requests(routes, settings == null ? Options.NONE : options(settings));
+    }
+
+    private static Options options(HttpClientSettings settings) {
+      HttpRedirects redirects = settings.redirects();
+      return new Options(
+          redirects == null ? null : redirects != HttpRedirects.DONT_FOLLOW,
+          positive(settings.connectTimeout()),
+          settings.readTimeout());
     }
   }
 
@@ -118,7 +184,7 @@ public final class HttpClientGuards {
             guarded -> new DirectFieldAccessor(wrapper).setPropertyValue(FACTORY, guarded),
             routes);
       } else {
-        replace.accept(requests(routes, factory == null ? null : readTimeout(factory)));
+        replace.accept(requests(routes, factory == null ? Options.NONE : options(factory)));
       }
     }
 
@@ -127,21 +193,32 @@ public final class HttpClientGuards {
       return fields.isReadableProperty(name) ? fields.getPropertyValue(name) : null;
     }
 
-    /** All of Spring's factories keep it in a field of this name, and none has a getter. */
-    private static @Nullable Duration readTimeout(Object factory) {
-      Object limit = field(factory, "readTimeout");
+    /** Spring's factories keep these in fields of the same names, and have no getters. */
+    private static Options options(Object factory) {
+      Duration readTimeout = timeout(factory, "readTimeout");
+      if (field(factory, "httpClient") instanceof HttpClient jdk) {
+        return new Options(
+            jdk.followRedirects() != HttpClient.Redirect.NEVER,
+            jdk.connectTimeout().orElse(null),
+            readTimeout);
+      }
+      return new Options(null, timeout(factory, "connectTimeout"), readTimeout);
+    }
+
+    private static @Nullable Duration timeout(Object factory, String name) {
+      Object limit = field(factory, name);
       if (limit instanceof Number millis) {
-        return millis.longValue() > 0 ? Duration.ofMillis(millis.longValue()) : null;
+        return positive(Duration.ofMillis(millis.longValue()));
       }
       return limit instanceof Duration duration ? duration : null;
     }
 
-    private static ClientHttpRequestFactory requests(Routes routes, @Nullable Duration ownTimeout) {
-      HttpClient client = routes.client();
+    private static ClientHttpRequestFactory requests(Routes routes, Options own) {
+      Options options = own.or(routes.defaults);
+      HttpClient client = routes.client(options);
       if (client != null) {
         var factory = new JdkClientHttpRequestFactory(client);
-        Optional.ofNullable(ownTimeout != null ? ownTimeout : routes.readTimeout())
-            .ifPresent(factory::setReadTimeout);
+        Optional.ofNullable(options.readTimeout()).ifPresent(factory::setReadTimeout);
         return factory;
       }
       return (uri, method) -> {
@@ -167,12 +244,12 @@ public final class HttpClientGuards {
     }
 
     private static ClientHttpConnector connector(Routes routes) {
-      HttpClient client = routes.client();
+      HttpClient client = routes.client(routes.defaults);
       if (client == null) {
         return (method, uri, request) -> Mono.error(new IllegalStateException(NO_ROUTES));
       }
       var connector = new JdkClientHttpConnector(client);
-      Optional.ofNullable(routes.readTimeout()).ifPresent(connector::setReadTimeout);
+      Optional.ofNullable(routes.defaults.readTimeout()).ifPresent(connector::setReadTimeout);
       return connector;
     }
   }

@@ -1,0 +1,207 @@
+package dev.pmesh.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.policy.Label;
+import dev.pmesh.testkit.TestMesh;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.boot.http.client.HttpRedirects;
+import org.springframework.boot.http.client.InetAddressFilter;
+import org.springframework.boot.restclient.RestTemplateBuilder;
+import org.springframework.context.ApplicationContext;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.context.annotation.Bean;
+import org.springframework.http.ResponseEntity;
+import org.springframework.http.client.JdkClientHttpRequestFactory;
+import org.springframework.http.client.SimpleClientHttpRequestFactory;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.client.RestTemplate;
+
+/** The settings that one template has of its own. */
+@SuppressWarnings("removal") // Of RestTemplate.
+class TemplatesTest {
+  @AutoClose private static final TestMesh mesh = TestMesh.start(Policies.DATING);
+  private static final List<ConfigurableApplicationContext> started = new ArrayList<>();
+  private static String profiles;
+  private static ApplicationContext ranker;
+  private static ApplicationContext ads;
+
+  @EnableAutoConfiguration
+  @RestController
+  static class Application {
+    @Bean
+    RestTemplate staying(RestTemplateBuilder builder) {
+      return builder.redirects(HttpRedirects.DONT_FOLLOW).build();
+    }
+
+    @Bean
+    RestTemplate stayingOnTheJdk() {
+      return new RestTemplate(new JdkClientHttpRequestFactory(HttpClient.newHttpClient()));
+    }
+
+    @Bean
+    RestTemplate quickToConnect() {
+      var factory = new SimpleClientHttpRequestFactory();
+      factory.setConnectTimeout(200);
+      return new RestTemplate(factory);
+    }
+
+    @Bean
+    RestTemplate builtQuickToConnect(RestTemplateBuilder builder) {
+      return builder.connectTimeout(Duration.ofMillis(200)).build();
+    }
+
+    @GetMapping("/name")
+    String name() {
+      return "Ann";
+    }
+
+    @GetMapping("/faith")
+    String faith() {
+      Zone.current().join(mesh.label("religion"), "a test");
+      return "quaker";
+    }
+
+    @GetMapping("/moved")
+    ResponseEntity<Void> moved() {
+      return ResponseEntity.status(302).location(URI.create("/name")).build();
+    }
+  }
+
+  @BeforeAll
+  static void start() {
+    profiles =
+        "https://127.0.0.1:"
+            + start("profiles", "server.port=0").getEnvironment().getProperty("local.server.port");
+    String[] client = {
+      "spring.main.web-application-type=none", "pmesh.services.profiles=" + profiles
+    };
+    ranker = start("ranker", client);
+    ads = start("ads", client);
+  }
+
+  private static ApplicationContext start(String service, String... properties) {
+    // Started under Spring's frames, it would have the agent take Spring for the application.
+    Enforcer enforcer = mesh.enforcer(service);
+    ConfigurableApplicationContext app =
+        new SpringApplicationBuilder(Application.class)
+            .initializers(it -> it.getBeanFactory().registerSingleton("enforcer", enforcer))
+            .properties("server.address=127.0.0.1", "pmesh.kafka=127.0.0.1:1")
+            .properties(properties)
+            .run();
+    started.add(app);
+    return app;
+  }
+
+  @AfterAll
+  static void stop() {
+    started.forEach(ConfigurableApplicationContext::close);
+  }
+
+  private static ApplicationContext client(String property) {
+    return start(
+        "ads",
+        "spring.main.web-application-type=none",
+        "pmesh.services.profiles=" + profiles,
+        property);
+  }
+
+  @Test
+  void aTemplateKeepsItsOwnChoiceOfRedirects() {
+    RestTemplateBuilder builder =
+        client("spring.http.clients.redirects=dont-follow").getBean(RestTemplateBuilder.class);
+    try (Scope request = mesh.enforcer("ads").enter("job")) {
+      for (RestTemplate staying :
+          List.of(
+              ads.getBean(RestTemplateBuilder.class).redirects(HttpRedirects.DONT_FOLLOW).build(),
+              ads.getBean("staying", RestTemplate.class),
+              ads.getBean("stayingOnTheJdk", RestTemplate.class),
+              builder.build())) {
+        assertThat(staying.getForEntity(profiles + "/moved", String.class).getStatusCode().value())
+            .isEqualTo(302);
+        assertThatThrownBy(() -> staying.getForObject(profiles + "/faith", String.class))
+            .isInstanceOf(BlockedException.class);
+      }
+      RestTemplate following = builder.redirects(HttpRedirects.FOLLOW).build();
+      assertThat(following.getForObject(profiles + "/moved", String.class)).isEqualTo("Ann");
+    }
+  }
+
+  @Test
+  void aTemplateKeepsItsOwnConnectTimeout() throws IOException {
+    try (var mute = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      String url = "https://127.0.0.1:" + mute.getLocalPort();
+      ApplicationContext caller =
+          start(
+              "ads",
+              "spring.main.web-application-type=none",
+              "pmesh.services.profiles=" + url,
+              "spring.http.clients.read-timeout=30s");
+      try (Scope request = mesh.enforcer("ads").enter("job")) {
+        for (RestTemplate own :
+            List.of(
+                caller.getBean("quickToConnect", RestTemplate.class),
+                caller.getBean("builtQuickToConnect", RestTemplate.class))) {
+          assertThatThrownBy(() -> own.getForObject(url, String.class))
+              .hasCauseInstanceOf(HttpConnectTimeoutException.class);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aClientThatOneRequestMadeGivesTheNextOnlyTheLabelOfItsReply() {
+    RestTemplateBuilder builder =
+        ranker.getBean(RestTemplateBuilder.class).connectTimeout(Duration.ofSeconds(77));
+    RestTemplate first;
+    try (Scope request = mesh.enforcer("ranker").enter("edit-faith")) {
+      first = builder.build();
+    }
+    for (RestTemplate template : List.of(builder.build(), first)) {
+      try (Scope request = mesh.enforcer("ranker").enter("job")) {
+        assertThat(template.getForObject(profiles + "/name", String.class)).isEqualTo("Ann");
+        assertThat(request.zone().label()).isEqualTo(Label.PUBLIC);
+        assertThat(template.getForObject(profiles + "/faith", String.class)).isEqualTo("quaker");
+        assertThat(request.zone().label()).isEqualTo(mesh.label("religion"));
+      }
+    }
+  }
+
+  @Test
+  void aTemplateKeepsItsFilterOfAddresses() {
+    RestTemplate fenced =
+        ads.getBean(RestTemplateBuilder.class)
+            .clientSettings(it -> it.withInetAddressFilter(InetAddressFilter.none()))
+            .build();
+    try (Scope request = mesh.enforcer("ads").enter("job")) {
+      assertThat(
+              ads.getBean("staying", RestTemplate.class)
+                  .getForObject(profiles + "/name", String.class))
+          .isEqualTo("Ann");
+      ExpectedFailure.of(
+          "spring-client-settings-ignored",
+          () -> assertThatThrownBy(() -> fenced.getForObject(profiles + "/name", String.class)));
+    }
+  }
+}
