@@ -41,7 +41,7 @@ final class Mesh implements AutoCloseable {
             node.credentials(),
             node.config().roots().stream().map(Member::address).toList(),
             PATIENCE);
-    audit = new AuditReader(node.credentials(), admin::cells);
+    audit = AuditReader.across(node.credentials(), admin::knownCells);
     status = Suppliers.memoizeWithExpiration(admin::status, Duration.ofMillis(250));
     policies =
         Caffeine.newBuilder()

@@ -29,6 +29,7 @@ import dev.pmesh.protocol.wire.NodeGrpc;
 import dev.pmesh.protocol.wire.RaftCall;
 import dev.pmesh.protocol.wire.RegistryGrpc;
 import dev.pmesh.protocol.wire.Seat;
+import dev.pmesh.protocol.wire.ShadowRequest;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -115,6 +116,37 @@ class AdminApiTest {
         .hasMessageContaining("no version 9999");
     assertThatThrownBy(() -> plane.admin.fence(9_999, step -> {}))
         .hasMessageContaining("no version 9999");
+  }
+
+  @Test
+  void aCommitsIdCannotStandForAnotherRollback() {
+    plane.client(Role.OWNER, "privacy").approve(LOOSE);
+    var loosen = CommitRequest.newBuilder().setId(77).setChange(AdminClient.change(LOOSE)).build();
+    long loose = plane.admin.commit(loosen).getVersion();
+    assertThatThrownBy(() -> plane.admin.commit(rollback(tight).toBuilder().setId(77).build()))
+        .hasMessageContaining("used for another change");
+
+    CommitRequest back = rollback(tight).toBuilder().setId(78).build();
+    assertThat(plane.admin.commit(back).getVersion()).isEqualTo(loose + 1);
+    assertThat(plane.admin.commit(back).getVersion()).isEqualTo(loose + 1);
+    for (long other : List.of(loose, loose + 1)) {
+      assertThatThrownBy(() -> plane.admin.commit(rollback(other).toBuilder().setId(78).build()))
+          .hasMessageContaining("used for another change");
+    }
+    assertThat(plane.admin.policy().version()).isEqualTo(loose + 1);
+  }
+
+  @Test
+  void aShadowMeantForAnEarlierVersionDoesNotStart() {
+    try (Channels channels = new Channels(plane.credentials(Role.ADMIN, "admin"))) {
+      var root = AdminGrpc.newBlockingStub(channels.to(plane.address("c0")));
+      var late = ShadowRequest.newBuilder().setYaml(LOOSE).setReplaces(tight - 1).build();
+      await()
+          .atMost(Plane.LONG)
+          .untilAsserted(
+              () -> assertThatThrownBy(() -> root.shadow(late)).hasMessageContaining("ABORTED"));
+      assertThat(plane.admin.directory().hasShadow()).isFalse();
+    }
   }
 
   @Test

@@ -7,18 +7,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ImmutableList;
 import dev.pmesh.control.Policies.Outcome;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.admin.CellRetirement;
+import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.AdminGrpc;
 import dev.pmesh.protocol.wire.CellEntry;
+import dev.pmesh.protocol.wire.FenceProgress;
+import dev.pmesh.protocol.wire.FenceRequest;
 import io.grpc.StatusRuntimeException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,6 +110,27 @@ class ProgressTest {
           .extracting(CellEntry::getState)
           .containsOnly(CellEntry.State.ACTIVE);
     }
+  }
+
+  @Test
+  void aRootThatHearsNoMajoritySendsAFencesFollowerElsewhere() throws Exception {
+    try (Plane plane = new Plane(dir, 3, TERM);
+        Channels channels = new Channels(plane.credentials(Role.ADMIN, "admin"))) {
+      var fence = FenceRequest.newBuilder().setVersion(plane.admin.apply(LOOSE).getVersion());
+      var root = AdminGrpc.newBlockingStub(channels.to(plane.address("c0")));
+      Callable<List<FenceProgress>> follow = () -> ImmutableList.copyOf(root.fence(fence.build()));
+      await().atMost(Plane.LONG).ignoreExceptions().until(follow, ProgressTest::fenced);
+
+      plane.node("c1").pause();
+      plane.node("c2").pause();
+      // They may answer for a moment yet.
+      assertThatThrownBy(() -> await().atMost(Plane.LONG).until(follow, steps -> !fenced(steps)))
+          .hasMessageContaining("UNAVAILABLE");
+    }
+  }
+
+  private static boolean fenced(List<FenceProgress> steps) {
+    return steps.stream().anyMatch(FenceProgress::getFenced);
   }
 
   private static boolean hasHolders(Plane plane, String warden) {

@@ -32,12 +32,18 @@ import dev.pmesh.protocol.wire.StoredPolicy;
 import dev.pmesh.protocol.wire.VersionInfo;
 import dev.pmesh.protocol.wire.WaiveRequest;
 import dev.pmesh.protocol.wire.Waiver;
+import io.grpc.Channel;
+import io.grpc.Deadline;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -48,6 +54,7 @@ import org.jspecify.annotations.Nullable;
  * fails. A failure is a {@link StatusRuntimeException} whose description is meant for people.
  */
 public final class AdminClient implements AutoCloseable {
+  private static final Duration ONE_ROUND = Duration.ofSeconds(1);
   private static final Duration QUICK = Duration.ofSeconds(5);
   private static final Duration SLOW = Duration.ofSeconds(30);
   private static final Duration WHOLE_AUDIT = Duration.ofMinutes(2);
@@ -108,7 +115,10 @@ public final class AdminClient implements AutoCloseable {
     FenceRequest request = FenceRequest.newBuilder().setVersion(version).build();
     long end = System.nanoTime() + patience.toNanos();
     // A root ends each stream after a second, so that a frozen root is soon told from a slow fence.
-    while (!call(Duration.ofMillis(2_500), admin -> follow(admin.fence(request), progress))) {
+    while (!call(
+        Duration.ofMillis(2_500),
+        Duration.ofNanos(end - System.nanoTime()),
+        admin -> follow(admin.fence(request), progress))) {
       if (System.nanoTime() - end > 0) {
         throw Status.DEADLINE_EXCEEDED
             .withDescription("version " + version + " is committed, but not yet fenced")
@@ -122,8 +132,11 @@ public final class AdminClient implements AutoCloseable {
     return approve(ApproveRequest.newBuilder().setChange(change(yaml)).build());
   }
 
+  /** The version is fixed before the first attempt, so that a retry cannot approve a later one. */
   public ApproveReply approve(ApproveRequest request) {
-    return call(SLOW, admin -> admin.approve(request));
+    ApproveRequest bound =
+        request.hasReplaces() ? request : request.toBuilder().setReplaces(version()).build();
+    return call(SLOW, admin -> admin.approve(bound));
   }
 
   /** The stores that may hold copies which lack what the change adds to their sources. */
@@ -133,16 +146,23 @@ public final class AdminClient implements AutoCloseable {
 
   /** As an owner: lets exactly this change leave earlier copies in some stores as they are. */
   public Waiver waive(WaiveRequest request) {
-    return call(WHOLE_AUDIT, admin -> admin.waive(request));
+    WaiveRequest bound =
+        request.hasReplaces() ? request : request.toBuilder().setReplaces(version()).build();
+    return call(WHOLE_AUDIT, admin -> admin.waive(bound));
   }
 
   /** Runs a candidate in shadow on all enforcers; null ends that, and so does the next commit. */
   public void shadow(@Nullable String yaml) {
     ShadowRequest.Builder request = ShadowRequest.newBuilder();
     if (yaml != null) {
-      request.setYaml(yaml);
+      request.setYaml(yaml).setReplaces(version());
     }
     call(SLOW, admin -> admin.shadow(request.build()));
+  }
+
+  /** The number of the current version; 0 before the first. */
+  public long version() {
+    return stored(PolicyQuery.getDefaultInstance()).getInfo().getVersion();
   }
 
   /** The current policy; {@link Policy#EMPTY} before the first. */
@@ -188,18 +208,44 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /**
-   * Where the roots and cells are. While the roots can commit nothing, this is the last that any
-   * node has heard, so that the audit can still be read.
+   * Where the roots and cells are. While the roots can commit nothing, this is the newest that any
+   * of them or of the given nodes has heard, so that the audit can still be read.
    */
   public Directory directory() {
+    return confirmedDirectory().orElseGet(this::lastHeardDirectory);
+  }
+
+  /** As {@link #cells}, and whether others may be missing. */
+  public KnownCells knownCells() {
+    Optional<Directory> confirmed = confirmedDirectory();
+    return new KnownCells(
+        Directories.auditCells(confirmed.orElseGet(this::lastHeardDirectory)),
+        confirmed.isPresent());
+  }
+
+  private Optional<Directory> confirmedDirectory() {
+    roots.preferQuickest(this::learnRoots);
     try {
-      return call(QUICK, Duration.ofSeconds(1), admin -> admin.getDirectory(NOTHING));
+      return Optional.of(
+          roots.callAny(
+              QUICK,
+              ONE_ROUND,
+              (root, deadline) ->
+                  AdminGrpc.newFutureStub(root).withDeadline(deadline).getDirectory(NOTHING)));
     } catch (StatusRuntimeException e) {
       if (e.getStatus().getCode() != Status.Code.UNAVAILABLE) {
         throw e;
       }
-      return nodes.call(QUICK, patience, Directories::discover);
+      return Optional.empty();
     }
+  }
+
+  private Directory lastHeardDirectory() {
+    Directory first = nodes.call(QUICK, patience, Directories::discover);
+    learnRoots(first);
+    return Stream.concat(Stream.of(first), nodes.discoverAll().stream())
+        .max(Comparator.comparingLong(Directory::getRevision))
+        .orElseThrow();
   }
 
   /** The cells that hold audit records. */
@@ -262,14 +308,13 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private <T> T call(Duration each, Duration inAll, Function<AdminGrpc.AdminBlockingStub, T> call) {
-    roots.preferQuickest(this::learnRoots);
-    return roots.call(
-        each,
-        inAll,
+    AtomicBoolean timedOut = new AtomicBoolean();
+    BiFunction<Channel, Deadline, T> attempt =
         (channel, deadline) -> {
           try {
             return call.apply(AdminGrpc.newBlockingStub(channel).withDeadline(deadline));
           } catch (StatusRuntimeException e) {
+            timedOut.set(e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED);
             if (e.getStatus().getCode() == Status.Code.UNIMPLEMENTED) {
               // Only a warden, but it knows where the roots are.
               Directory directory = Directories.discover(channel, deadline);
@@ -277,6 +322,18 @@ public final class AdminClient implements AutoCloseable {
             }
             throw e;
           }
-        });
+        };
+    roots.preferQuickest(this::learnRoots);
+    try {
+      return roots.call(each, inAll, attempt);
+    } catch (StatusRuntimeException e) {
+      // One root that froze during the call may have used up all the patience.
+      if (e.getStatus().getCode() == Status.Code.UNAVAILABLE
+          && timedOut.get()
+          && roots.preferQuickest(this::learnRoots)) {
+        return roots.call(each, ONE_ROUND, attempt);
+      }
+      throw e;
+    }
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import dev.pmesh.audit.store.IdSet;
 import dev.pmesh.audit.store.Wanted;
 import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.admin.KnownCells;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.audit.EventColumns;
 import dev.pmesh.protocol.audit.wire.AuditGrpc.AuditBlockingStub;
@@ -38,7 +39,16 @@ public final class AuditReader implements AutoCloseable {
 
   /** Reads with an auditor's credentials. Flows are also open to admins and owners. */
   public AuditReader(Credentials credentials, Supplier<List<Cell>> cells) {
-    wardens = new Wardens(credentials, cells);
+    this(new Wardens(credentials, () -> new KnownCells(cells.get(), true)));
+  }
+
+  private AuditReader(Wardens wardens) {
+    this.wardens = wardens;
+  }
+
+  /** As the constructor, but no answer is complete unless the roots confirmed the list of cells. */
+  public static AuditReader across(Credentials credentials, Supplier<KnownCells> cells) {
+    return new AuditReader(new Wardens(credentials, cells));
   }
 
   /** Hands over the records with these ids, one at a time and in any order. */

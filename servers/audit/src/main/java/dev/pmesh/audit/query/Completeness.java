@@ -9,7 +9,8 @@ import java.util.Map;
 /**
  * Whether an answer can be trusted to hold everything.
  *
- * @param unreached the wardens that did not answer, each with the cause
+ * @param unreached the wardens that did not answer, each with the cause, and the roots if they
+ *     could not confirm which cells there are
  */
 public record Completeness(Map<String, String> unreached) {
   /** Every warden answered. */

@@ -1,8 +1,8 @@
 package dev.pmesh.audit.query;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.Member;
+import dev.pmesh.protocol.admin.KnownCells;
 import dev.pmesh.protocol.audit.WardenChannels;
 import dev.pmesh.protocol.audit.wire.AuditGrpc;
 import dev.pmesh.protocol.audit.wire.AuditGrpc.AuditBlockingStub;
@@ -23,13 +23,17 @@ import java.util.function.Supplier;
 
 /** Puts a question to every warden of every cell, and notes which gave no answer. */
 final class Wardens implements AutoCloseable {
+  private static final String ROOTS = "a majority of the roots";
+  private static final Completeness UNCONFIRMED =
+      new Completeness(Map.of(ROOTS, "a new cell may be missing"));
+
   private final WardenChannels channels;
-  private final Supplier<List<Cell>> cells;
+  private final Supplier<KnownCells> cells;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-audit-ask-%d").build());
 
-  Wardens(Credentials credentials, Supplier<List<Cell>> cells) {
+  Wardens(Credentials credentials, Supplier<KnownCells> cells) {
     this.channels = new WardenChannels(credentials);
     this.cells = cells;
   }
@@ -52,7 +56,8 @@ final class Wardens implements AutoCloseable {
 
   private Completeness ask(
       Consumer<AuditBlockingStub> question, Executor executor, Completeness skipped) {
-    List<Member> all = cells.get().stream().flatMap(cell -> cell.wardens().stream()).toList();
+    KnownCells known = cells.get();
+    List<Member> all = known.cells().stream().flatMap(cell -> cell.wardens().stream()).toList();
     Map<String, String> unreached = new ConcurrentHashMap<>(skipped.unreached());
     CompletableFuture<?>[] calls =
         all.stream()
@@ -65,12 +70,12 @@ final class Wardens implements AutoCloseable {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
     Completeness completeness = new Completeness(unreached);
-    if (unreached.size() == all.size()) {
+    if (all.stream().allMatch(warden -> unreached.containsKey(warden.name()))) {
       throw Status.UNAVAILABLE
           .withDescription(all.isEmpty() ? "no cell is known" : "the audit is " + completeness)
           .asRuntimeException();
     }
-    return completeness;
+    return known.confirmed() ? completeness : completeness.and(UNCONFIRMED);
   }
 
   private void askOne(

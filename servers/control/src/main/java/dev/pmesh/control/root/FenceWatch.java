@@ -13,6 +13,7 @@ import dev.pmesh.protocol.wire.NodeStatus;
 import dev.pmesh.protocol.wire.ProbeRequest;
 import dev.pmesh.protocol.wire.RootReport;
 import dev.pmesh.protocol.wire.Seat;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -44,7 +45,10 @@ final class FenceWatch {
     this.roots = new Peers(channels, Directories.roots(ledger.view().directory()), news::release);
   }
 
-  /** Tells whom it waits for, and gives the last step if the version is fenced in time. */
+  /**
+   * Tells whom it waits for, and gives the last step if the version is fenced in time. It fails if
+   * this root hears too few others ever to see that, so that the caller turns to another.
+   */
   Optional<FenceProgress.Builder> follow(Consumer<FenceProgress> out) {
     long start = System.nanoTime();
     CompletableFuture<List<NodeStatus>> nodes = null;
@@ -63,6 +67,15 @@ final class FenceWatch {
       }
       roots.probe(ProbeRequest.newBuilder().setClear(version).build());
       var unused = Uninterruptibles.tryAcquireUninterruptibly(news, RETRY);
+    }
+    List<Seat> seats = ledger.view().directory().getRoster().getSeatsList();
+    long heard = roots.reports().stream().filter(r -> seats.contains(r.getSeat())).count();
+    if (heard <= seats.size() / 2) {
+      throw Status.UNAVAILABLE
+          .withDescription(
+              "version %d is committed, but not yet fenced as far as this root knows: it hears from no majority"
+                  .formatted(version))
+          .asRuntimeException();
     }
     return Optional.empty();
   }

@@ -102,19 +102,27 @@ final class PolicyDesk {
     return outcome.getCommit().toBuilder().addAllNotes(notes).build();
   }
 
-  /** The first answer would pass for that of another text, which nobody has committed. */
-  private static CommitReply repeated(CommitRequest request, CommitReply first, History history) {
-    Change change = request.getChange();
-    if (first.getVersion() == 0
-        || (change.hasYaml()
-            && History.yaml(history.version(first.getVersion()))
-                .filter(text -> !text.equals(change.getYaml()))
-                .isPresent())) {
+  /** The first answer would pass for that of another change, which nobody has committed. */
+  private CommitReply repeated(CommitRequest request, CommitReply first, History history) {
+    if (first.getVersion() == 0 || differs(request.getChange(), first, history)) {
       throw Status.INVALID_ARGUMENT
           .withDescription("this id was used for another change; draw a new one")
           .asRuntimeException();
     }
     return first;
+  }
+
+  private boolean differs(Change change, CommitReply first, History history) {
+    if (change.hasRollbackTo() && change.getRollbackTo() > first.getReplaced()) {
+      return true;
+    }
+    String wanted =
+        change.hasRollbackTo()
+            ? Proposal.of(change, history.policy(first.getReplaced()), history, compiler).yaml()
+            : change.getYaml();
+    return History.yaml(history.version(first.getVersion()))
+        .filter(text -> !text.equals(wanted))
+        .isPresent();
   }
 
   ApproveReply approve(ApproveRequest request, String owner) throws IOException {
@@ -190,6 +198,9 @@ final class PolicyDesk {
     if (request.hasYaml()) {
       Ledger ledger = consensus.read();
       Policy current = ledger.view().policy();
+      if (request.hasReplaces()) {
+        Ledger.requireCurrent(request.getReplaces(), current);
+      }
       Change change = Change.newBuilder().setYaml(request.getYaml()).build();
       Policy next = Proposal.of(change, current, ledger.history(), compiler).next();
       candidate.setBase(current.version()).setVersion(next.version());

@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.pmesh.control.raft.RootDisk;
 import dev.pmesh.control.raft.StateFile;
+import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.RegistryRequest;
 import dev.pmesh.protocol.wire.RootState;
@@ -51,6 +53,20 @@ class LedgerTest {
     Ledger restored = new Ledger(ledger.save());
     assertThat(restored.apply(swap(1, "k", 1)).getRegistry().getSwapped()).isTrue();
     assertThat(restored.apply(swap(2, "k", 1)).getRegistry().getSwapped()).isFalse();
+  }
+
+  @Test
+  void aCommitsIdOutlastsWritesToTheRegistry() {
+    Ledger ledger = new Ledger(NEW);
+    Policy first = Policy.EMPTY.next("purposes: [ads]\ncategories: {}\ndestinations: {}\n");
+    Command.Builder commit = Ledger.command().setId(-1);
+    commit.getVersionBuilder().setDelta(ByteString.copyFrom(first.deltaFrom(Policy.EMPTY)));
+    assertThat(ledger.apply(commit.build()).getCommit().getVersion()).isEqualTo(1);
+    assertThat(ledger.outcome(-1)).isPresent();
+    for (int id = 1; id <= 21_000; id++) {
+      ledger.apply(swap(id, "k", 1));
+    }
+    ExpectedFailure.of("commit-id-forgotten", () -> assertThat(ledger.outcome(-1)).isPresent());
   }
 
   @Test

@@ -18,7 +18,8 @@ record AuditSession(AdminClient admin, AuditReader reader) implements AutoClosea
   static AuditSession open(ControlOptions control) {
     Credentials credentials = control.credentials(Role.AUDITOR);
     AdminClient admin = control.client(credentials, PATIENCE);
-    return new AuditSession(admin, new AuditReader(credentials, Suppliers.memoize(admin::cells)));
+    return new AuditSession(
+        admin, AuditReader.across(credentials, Suppliers.memoize(admin::knownCells)));
   }
 
   /** A script must not take a partial answer for a whole one, so that is never exit code 0. */

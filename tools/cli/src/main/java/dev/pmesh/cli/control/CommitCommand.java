@@ -57,9 +57,7 @@ abstract class CommitCommand extends AdminCommand {
   int run(AdminClient admin) throws IOException {
     var request =
         CommitRequest.newBuilder().setChange(change()).setComment(comment).setResume(resume);
-    if (replaces != null) {
-      request.setReplaces(replaces);
-    }
+    request.setReplaces(replaces != null ? replaces : admin.version());
     CommitReply reply = admin.commit(request.build());
     long start = System.nanoTime();
     output.note(

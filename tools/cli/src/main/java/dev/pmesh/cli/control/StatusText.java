@@ -19,6 +19,9 @@ final class StatusText {
   static final int LEASES_SHOWN = 5;
   private static final String ROW = "%-12s %-22s %-12s %-10s %-8s %-8s %-12s %s";
 
+  /** Many times the pause between sweeps, and as long as a root takes to count as stalled. */
+  private static final long MOST_AUDIT_LAG_MILLIS = 10_000;
+
   private StatusText() {}
 
   static boolean healthy(ClusterStatus status) {
@@ -32,10 +35,16 @@ final class StatusText {
                     node.getReachable()
                         && !node.getStalled()
                         && !hasNoPolicy(node, status)
+                        && !lags(node)
                         && (!node.hasAsWarden()
                             || (node.getAudit().getWritable() && node.getAudit().getCaughtUp()))
                         && (!node.hasRoot()
                             || node.getRoot().getPhase() == RootReport.Phase.MEMBER));
+  }
+
+  private static boolean lags(NodeStatus node) {
+    return node.getAudit().getCaughtUp()
+        && node.getAudit().getRepairLagMillis() > MOST_AUDIT_LAG_MILLIS;
   }
 
   private static boolean noWardenGrants(ClusterStatus status) {
@@ -66,6 +75,13 @@ final class StatusText {
             node ->
                 lines.add(
                     "Warden %s has no policy yet. If that lasts, check its --roots."
+                        .formatted(node.getNode().getName())));
+    status.getNodesList().stream()
+        .filter(StatusText::lags)
+        .forEach(
+            node ->
+                lines.add(
+                    "Warden %s is behind with the audit. Check its links to the other wardens."
                         .formatted(node.getNode().getName())));
     if (status.getDirectory().hasShadow()) {
       lines.add("A candidate runs in shadow.");

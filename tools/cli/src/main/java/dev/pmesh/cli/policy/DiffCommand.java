@@ -79,7 +79,7 @@ public final class DiffCommand implements Subcommand {
     Moments.requireSpan(since, Instant.now());
     Credentials credentials = control.credentials(Role.ADMIN);
     try (var admin = control.client(credentials);
-        var audit = new AuditReader(credentials, Suppliers.memoize(admin::cells))) {
+        var audit = AuditReader.across(credentials, Suppliers.memoize(admin::knownCells))) {
       Policy current = admin.policy();
       Policy candidate = PolicyFile.after(current, file);
       // First, as it has the enforcers report their last seconds.

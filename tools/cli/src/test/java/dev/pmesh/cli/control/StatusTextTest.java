@@ -32,6 +32,16 @@ class StatusTextTest {
     assertThat(StatusText.healthy(status.build())).isFalse();
   }
 
+  @Test
+  void aWardenThatHasStoppedCopyingIsNotHealthy() {
+    ClusterStatus.Builder status = withGrants(4_000, 4_000).toBuilder();
+    status.getNodesBuilder(0).getAuditBuilder().setRepairLagMillis(3_000);
+    assertThat(StatusText.healthy(status.build())).isTrue();
+    status.getNodesBuilder(0).getAuditBuilder().setRepairLagMillis(39_000);
+    assertThat(StatusText.healthy(status.build())).isFalse();
+    assertThat(StatusText.of(status.build())).contains("is behind with the audit");
+  }
+
   private static ClusterStatus withGrants(long... millis) {
     ClusterStatus.Builder status = ClusterStatus.newBuilder().setVersion(2).setFenced(2);
     for (long grant : millis) {

@@ -14,6 +14,7 @@ import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Tries a repeatable call on one node after another, starting with the one that last answered. */
@@ -96,6 +98,38 @@ public final class Failover {
         });
   }
 
+  /** As {@link #callHedged}, but if the first node is slow or fails, all the others are asked. */
+  public <T> T callAny(
+      Duration each, Duration patience, BiFunction<Channel, Deadline, ListenableFuture<T>> call) {
+    return inTurn(
+        patience,
+        (known, next) -> {
+          Deadline deadline = after(each);
+          try (Race<T> race =
+              new Race<>(node -> call.apply(channels.to(known.get(node)), deadline))) {
+            int first = next.getAsInt();
+            race.enter(first);
+            if (!race.isOverWithin(HEDGE) || !race.firstHasAnswered()) {
+              IntStream.range(0, known.size()).filter(node -> node != first).forEach(race::enter);
+            }
+            return race.winner();
+          }
+        });
+  }
+
+  /** The directory of each node that answers a ping. */
+  public List<Directory> discoverAll() {
+    var pings = addresses.get().stream().map(this::ping).toList();
+    var unused = Futures.getUnchecked(Futures.successfulAsList(pings));
+    return pings.stream().filter(Failover::succeeded).map(Futures::getUnchecked).toList();
+  }
+
+  private ListenableFuture<Directory> ping(String address) {
+    return LeasesGrpc.newFutureStub(channels.to(address))
+        .withDeadline(after(PING))
+        .discover(Empty.getDefaultInstance());
+  }
+
   /** An attempt draws the nodes that it asks, so the next attempt and call begin after them. */
   private <T> T inTurn(
       Duration patience, BiFunction<List<String>, IntSupplier, Answer<T>> attempt) {
@@ -138,8 +172,10 @@ public final class Failover {
    * Pings all nodes, so that a frozen one costs no timeout. It keeps to its node if that answers
    * promptly, since a root compiles faster what it has seen before, and otherwise prefers the first
    * to answer. Each answer is a directory, which {@code onAnswer} is given.
+   *
+   * @return whether any node answered
    */
-  public void preferQuickest(Consumer<Directory> onAnswer) {
+  public boolean preferQuickest(Consumer<Directory> onAnswer) {
     List<String> known = addresses.get();
     BlockingQueue<Integer> answers = new LinkedBlockingQueue<>();
     CompletableFuture<Boolean> kept = new CompletableFuture<>();
@@ -147,10 +183,7 @@ public final class Failover {
     Duration patience = served ? LOYALTY : PAUSE;
     for (int i = 0; i < known.size(); i++) {
       int index = i;
-      var ping =
-          LeasesGrpc.newFutureStub(channels.to(known.get(i)))
-              .withDeadline(after(PING))
-              .discover(Empty.getDefaultInstance());
+      var ping = ping(known.get(i));
       ping.addListener(
           () -> {
             boolean answered = succeeded(ping);
@@ -164,14 +197,17 @@ public final class Failover {
           },
           Runnable::run);
     }
-    Stream.generate(() -> Uninterruptibles.takeUninterruptibly(answers))
-        .limit(known.size())
-        .filter(index -> index >= 0)
-        .findFirst()
+    Optional<Integer> quickest =
+        Stream.generate(() -> Uninterruptibles.takeUninterruptibly(answers))
+            .limit(known.size())
+            .filter(index -> index >= 0)
+            .findFirst();
+    quickest
         .filter(
             index ->
                 !kept.completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS).join())
         .ifPresent(index -> preferred = index);
+    return quickest.isPresent();
   }
 
   /** Whether another node may well answer. */
@@ -180,7 +216,7 @@ public final class Failover {
         && !Thread.currentThread().isInterrupted();
   }
 
-  private static boolean succeeded(Future<?> done) {
+  static boolean succeeded(Future<?> done) {
     try {
       Futures.getDone(done);
       return true;

@@ -44,6 +44,10 @@ final class Race<T> implements AutoCloseable {
     }
   }
 
+  boolean firstHasAnswered() {
+    return runners.get(0).isDone() && Failover.succeeded(runners.get(0));
+  }
+
   /**
    * The first answer.
    *
