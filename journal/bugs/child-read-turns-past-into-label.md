@@ -6,10 +6,6 @@
 
 **Cause.** A child gets its starter's past, and `ChildPipe` gives that to each reader as a label, even at the end of the stream. A past does not enter later zones, but a kept label does. It came with the fix that labels a child's output, which stays, as that was a leak.
 
-**Fix.** If each word of the command is a string literal, and the child gets no folder, environment, input file or pipeline, its starter's past stays a past (`Intake`). A reader in no zone that has that past gains nothing. Any other reader gains the label as before.
+**Open. A fix was tried and undone.** It kept the starter's past a past if each word of the command was a string literal, and the child got no folder, environment, input file or pipeline. That leaked: see [constant-command-drops-label](constant-command-drops-label.md). Literal words do not show that the output is free of the past.
 
-**What stays blocked, and why.** A computed word may be a variable from the zone that was left, and the output may repeat it. That includes the words into which `Runtime.exec` splits one string. An empty stream of a child that was fed labelled data tells something too, as with `grep`.
-
-**Cost.** One look at the stack for each child that such code starts.
-
-**Tests.** In `AfterTheScopeTest`: `theOutputOfACommandThatGotOnlyThePast`, `theOutputOfACommandThatMayHaveGotAVariable` and `aReaderThatLacksTheStartersPastGainsIt`.
+**Test.** `AfterTheScopeTest.theOutputOfACommandThatGotOnlyThePast` is expected to fail. The empty stream has no test.

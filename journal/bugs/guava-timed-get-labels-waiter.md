@@ -12,4 +12,4 @@
 
 **Tests.** In `AfterTheScopeTest`: `aWaitForGuavasFutureThatTimesOut` and `aTimeoutShowsTheTaskOnlyToAWaiterThatHasItsLabel`.
 
-**Wrong guess.** The first test never showed this bug. Its executor was a lambda, so the future had no label, and the waiter gained one from the concurrent queue that held the future. It now has a real pool and a plain queue, and fails without the fix.
+**Wrong guess.** The first test never showed this bug. Its executor was a lambda, so the future had no label, which was [a leak](guava-timeout-shows-unmarked-task.md), and the waiter gained one from the concurrent queue that held the future. It now has a real pool and a plain queue, and fails without the fix.

@@ -8,10 +8,10 @@
 
 A file that kept both names leaked in the same way, as did a child's output file.
 
-**Fix.** Before labelled code opens or writes a file, `HardLinks` asks how many names it has. If it has any besides the one that is checked, the places that forbid the label are searched for it, and each name found is checked. So links that other programs made count too. A folder that this process may not list is not searched.
+**Fix.** `HardLinks` remembers the names that this process gives a file by a link or a move. Before labelled code opens or writes a file with several names, it checks each of those that still leads to the file. An open file that has lost its name, and has one that is not known, is checked against every `file:` entry. Other links of other programs stay open as [foreign-hard-link-unchecked](foreign-hard-link-unchecked.md).
 
-**Cost.** Two more `stat` calls for each labelled write. Each such write to a file with several names walks the forbidden places.
+**Cost.** Two more `stat` calls for each labelled write, one more for each remembered name, and one for each move. The names are kept until the process ends. If an open file is deleted while a backup by hard link remains, its labelled writes are blocked wherever any `file:` entry forbids them.
 
-**Tests.** `AfterTheScopeTest.anOpenFileThatIsLinkedElsewhereAndLosesItsFirstName`, and in `ReadBackTest`: `aFileIsCheckedUnderEachOfItsNames`, `aChildsOutputThatIsLinkedElsewhere` and `anOpenFileWhoseOtherNameIsMoved`.
+**Tests.** `AfterTheScopeTest.anOpenFileThatIsLinkedElsewhereAndLosesItsFirstName`, and in `ReadBackTest`: `aFileIsCheckedUnderEachOfItsNames`, `aChildsOutputThatIsLinkedElsewhere`, `anOpenFileWhoseOtherNameIsMoved`, `anOpenFileThatIsLeftWithOnlyAnUnknownName` and `anOpenFileThatIsLeftWithOnlyAPermittedName`.
 
-**Wrong guess.** A first version remembered a search that found nothing. Another program can move a link into a forbidden place without changing the count, so nothing is remembered.
+**Wrong guess.** A first fix searched the forbidden places for the other names: see [hard-link-walks-at-each-write](hard-link-walks-at-each-write.md).

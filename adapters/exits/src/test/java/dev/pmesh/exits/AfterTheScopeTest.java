@@ -10,15 +10,19 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import ch.qos.logback.core.read.ListAppender;
+import com.google.common.base.Function;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListeningExecutorService;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.SettableFuture;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zones;
 import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.expected.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.FileWriter;
 import java.io.RandomAccessFile;
@@ -118,7 +122,7 @@ class AfterTheScopeTest {
               app.withFaithKept(() -> {});
               echo.run();
             });
-    assertThat(raised).isFalse();
+    ExpectedFailure.of("child-read-turns-past-into-label", () -> assertThat(raised).isFalse());
   }
 
   private boolean raisesAfterAPast(GuardedProcess.Step inNoZone) throws Exception {
@@ -140,13 +144,12 @@ class AfterTheScopeTest {
     app.close();
     app = new GuardedProcess("process:*", "matchmaking");
     String faith = new String(FAITH.getBytes(UTF_8), UTF_8);
-    ProcessBuilder constant = new ProcessBuilder("echo", "home");
     ProcessBuilder argument = new ProcessBuilder("echo", faith);
     ProcessBuilder environment = new ProcessBuilder("printenv", "FAITH");
     environment.environment().put("FAITH", faith);
     ProcessBuilder folder =
         new ProcessBuilder("pwd").directory(Files.createDirectory(dir.resolve(faith)).toFile());
-    assertThat(raisesAfterAPast(() -> readALine(constant.start()))).isFalse();
+    assertThat(raisesTheNextRequest(() -> readALine(argument.start()))).isFalse();
     for (ProcessBuilder command : List.of(argument, environment, folder)) {
       assertThat(raisesAfterAPast(() -> readALine(command.start()))).isTrue();
     }
@@ -177,9 +180,23 @@ class AfterTheScopeTest {
           child[0].waitFor();
           readOne.run();
         };
-    assertThat(raisesAfterAPast(start)).isFalse();
+    assertThat(raisesAfterAPast(start)).isTrue();
     assertThat(raisesTheNextRequest(readOne)).isTrue();
     child[0].destroy();
+  }
+
+  @Test
+  void theOutputOfAConstantCommandThatRepeatsThePast() throws Exception {
+    app.close();
+    app = new GuardedProcess("process:echo", "matchmaking");
+    GuardedProcess.Step echo =
+        () -> {
+          try (var lines = new ProcessBuilder("echo", FAITH).start().inputReader(UTF_8)) {
+            assertThat(lines.readLine()).isEqualTo(FAITH);
+          }
+        };
+    assertThat(raisesTheNextRequest(echo)).isFalse();
+    assertThat(raisesAfterAPast(echo)).isTrue();
   }
 
   private static ListeningExecutorService poolWithNoThread() {
@@ -207,6 +224,54 @@ class AfterTheScopeTest {
     @Override
     public String call() {
       return about;
+    }
+  }
+
+  private record Chore(String about) implements Runnable, Function<Object, String> {
+    @Override
+    public void run() {}
+
+    @Override
+    public String apply(Object input) {
+      return about;
+    }
+  }
+
+  private static List<Future<?>> futuresThatAreNotThemselvesQueued(String about) {
+    var pool = Executors.newScheduledThreadPool(1, worker -> null);
+    var timer = MoreExecutors.listeningDecorator(pool);
+    Job job = new Job(about);
+    Chore chore = new Chore(about);
+    return List.of(
+        timer.schedule(job, 1, TimeUnit.HOURS),
+        timer.scheduleAtFixedRate(chore, 1, 1, TimeUnit.HOURS),
+        Futures.submit(job, neverRun -> {}),
+        Futures.submit(job, MoreExecutors.newSequentialExecutor(pool)),
+        Futures.submit(job, Zones.executor(pool)),
+        Futures.transform(SettableFuture.create(), chore, pool),
+        Futures.catching(SettableFuture.<String>create(), Exception.class, chore, pool),
+        new FutureTask<>(job));
+  }
+
+  @Test
+  void theTextOfAFutureThatIsNotItselfQueued() throws Exception {
+    List<Future<?>> open = new ArrayList<>();
+    List<Future<?>> labelled = new ArrayList<>();
+    app.inPublic(() -> open.addAll(futuresThatAreNotThemselvesQueued("home")));
+    app.withFaith(() -> labelled.addAll(futuresThatAreNotThemselvesQueued(FAITH)));
+    for (Future<?> future : open) {
+      assertThat(raisesTheNextRequest(() -> assertThat(future.toString()).contains("home")))
+          .isFalse();
+    }
+    for (Future<?> future : labelled) {
+      GuardedProcess.Step await =
+          () ->
+              assertThatThrownBy(() -> future.get(0, TimeUnit.SECONDS))
+                  .isInstanceOf(TimeoutException.class)
+                  .hasMessageNotContaining(FAITH);
+      assertThat(raisesTheNextRequest(await)).isFalse();
+      assertThat(raisesTheNextRequest(() -> assertThat(future.toString()).contains(FAITH)))
+          .isTrue();
     }
   }
 

@@ -12,6 +12,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Custody;
@@ -19,6 +20,7 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.GuardedProcess.Step;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
@@ -40,14 +42,20 @@ import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.UserDefinedFileAttributeView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Scanner;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -244,6 +252,7 @@ class ReadBackTest {
         source -> Channels.newReader(Channels.newChannel(source), UTF_8)::read,
         source -> new Scanner(source, UTF_8)::nextLine,
         source -> new Scanner(source, UTF_8)::next,
+        source -> new Scanner(source, UTF_8).findAll("\\w+").iterator()::next,
         source -> new BufferedReader(new InputStreamReader(source, UTF_8)).lines().iterator()::next,
         source -> {
           var in = new BufferedInputStream(source);
@@ -313,6 +322,42 @@ class ReadBackTest {
   }
 
   @Test
+  void whatAnEarlierRequestHasLeftInAnArchivesEntry() throws Exception {
+    for (Path file : List.of(dir.resolve("open"), secret)) {
+      boolean labelled = file.equals(secret);
+      Step write =
+          () -> {
+            try (var out = new ZipOutputStream(Files.newOutputStream(file))) {
+              out.putNextEntry(new ZipEntry("list"));
+              out.write("one two three".getBytes(UTF_8));
+            }
+          };
+      if (labelled) {
+        app.withFaith(write);
+      } else {
+        app.inPublic(write);
+      }
+      List<AutoCloseable> archives = new ArrayList<>();
+      List<Step> takes = new ArrayList<>();
+      app.inPublic(
+          () -> {
+            var zip = new ZipFile(file.toFile());
+            var system = FileSystems.newFileSystem(file);
+            archives.addAll(List.of(zip, system));
+            takes.add(zip.getInputStream(zip.getEntry("list"))::read);
+            takes.add(Files.newInputStream(system.getPath("list"))::read);
+          });
+      for (Step take : takes) {
+        app.inPublic(take);
+        assertThat(raises(take)).isEqualTo(labelled);
+      }
+      for (AutoCloseable archive : archives) {
+        archive.close();
+      }
+    }
+  }
+
+  @Test
   void aLineThatFollowsFromAnotherReadersBuffer() throws Exception {
     app.withFaith(() -> Files.writeString(secret, "\n" + FAITH + "\n" + FAITH + "\n"));
     try (var inner = new BufferedInputStream(Files.newInputStream(secret));
@@ -332,11 +377,11 @@ class ReadBackTest {
     Path ads = Files.createDirectories(dir.resolve("ads/new")).resolve("list");
     Files.writeString(secret, "home");
     Files.createLink(dir.resolve("backup"), secret);
-    assertThat(new ProcessBuilder("ln", secret.toString(), ads.toString()).start().waitFor())
-        .isZero();
+    Files.createLink(ads, secret);
     assertBlocked(() -> Files.writeString(secret, FAITH));
     assertBlocked(() -> Files.write(secret, FAITH.getBytes(UTF_8), APPEND));
     assertBlocked(() -> new ProcessBuilder("cat", FAITH).redirectOutput(secret.toFile()).start());
+    app.withFaith(() -> assertThat(secret.toFile().createNewFile()).isFalse());
     assertThat(ads).hasContent("home");
 
     Files.delete(ads);
@@ -358,16 +403,76 @@ class ReadBackTest {
   @Test
   void anOpenFileWhoseOtherNameIsMoved() throws Exception {
     try (var open = new FileOutputStream(secret.toFile())) {
+      Path link = Files.createLink(dir.resolve("matches-link"), secret);
+      Step write = () -> open.write(FAITH.getBytes(UTF_8));
+      Path ads = Files.move(link, dir.resolve("ads"));
+      assertBlocked(write);
+      assertThat(ads).isEmptyFile();
+    }
+  }
+
+  private static void run(String command, Path from, Path to) throws Exception {
+    assertThat(new ProcessBuilder(command, from.toString(), to.toString()).start().waitFor())
+        .isZero();
+  }
+
+  @Test
+  void aLinkThatAnotherProgramMakes() throws Exception {
+    Path ads = dir.resolve("ads");
+    run("ln", Files.createFile(secret), ads);
+    var unused = catchThrowable(() -> app.withFaith(() -> Files.writeString(secret, FAITH)));
+    String content = GuardedProcess.contentOf(ads);
+    ExpectedFailure.of("foreign-hard-link-unchecked", () -> assertThat(content).isEmpty());
+  }
+
+  @Test
+  void aLinkThatAnotherProgramMoves() throws Exception {
+    Path ads = dir.resolve("ads");
+    try (var open = new FileOutputStream(secret.toFile())) {
       Path link = Files.createLink(dir.resolve("link"), secret);
       Step write = () -> open.write(FAITH.getBytes(UTF_8));
       app.withFaith(write);
-      // The move itself is another program's, and no guard sees it.
-      Path ads = dir.resolve("ads");
-      assertThat(new ProcessBuilder("mv", link.toString(), ads.toString()).start().waitFor())
-          .isZero();
-      assertBlocked(write);
-      assertThat(GuardedProcess.contentOf(ads)).isEqualTo(FAITH);
+      run("mv", link, ads);
+      var unused = catchThrowable(() -> app.withFaith(write));
     }
+    String content = GuardedProcess.contentOf(ads);
+    ExpectedFailure.of("foreign-hard-link-unchecked", () -> assertThat(content).isEqualTo(FAITH));
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void anOpenFileThatIsLeftWithOnlyAnUnknownName() throws Exception {
+    Path ads = dir.resolve("ads");
+    try (var open = new FileOutputStream(secret.toFile())) {
+      run("ln", secret, ads);
+      Files.delete(secret);
+      assertBlocked(() -> open.write(FAITH.getBytes(UTF_8)));
+    }
+    assertThat(ads).isEmptyFile();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void anOpenFileThatIsLeftWithOnlyAPermittedName() throws Exception {
+    Path kept = dir.resolve("matches-kept");
+    try (var open = new FileOutputStream(secret.toFile())) {
+      Files.createLink(kept, secret);
+      Files.delete(secret);
+      app.withFaith(() -> open.write(FAITH.getBytes(UTF_8)));
+    }
+    assertThat(GuardedProcess.contentOf(kept)).isEqualTo(FAITH);
+  }
+
+  /** Listing a folder would renew an access time that is older than its last change. */
+  @Test
+  void aWriteToAFileWithABackupSearchesNoFolder() throws Exception {
+    Path ads = Files.createDirectory(dir.resolve("ads"));
+    FileTime old = FileTime.fromMillis(1_000_000);
+    Files.getFileAttributeView(ads, BasicFileAttributeView.class).setTimes(null, old, null);
+    run("ln", Files.createFile(secret), dir.resolve("matches-backup"));
+    app.withFaith(() -> Files.writeString(secret, FAITH));
+    assertThat(GuardedProcess.contentOf(secret)).isEqualTo(FAITH);
+    assertThat(Files.getAttribute(ads, "lastAccessTime")).isEqualTo(old);
   }
 
   @Test

@@ -1,8 +1,7 @@
 package dev.pmesh.enforcer.exits;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.MapMaker;
+import dev.pmesh.policy.Label;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,18 +10,18 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** A child's output as this process reads it, with the label of all that the child was given. */
 final class ChildPipe extends FilterInputStream {
-  private static final Map<Process, AtomicReference<Intake>> GIVEN =
+  private static final Map<Process, AtomicReference<Label>> GIVEN =
       new MapMaker().weakKeys().makeMap();
 
-  private final AtomicReference<Intake> given;
+  private final AtomicReference<Label> given;
 
-  private ChildPipe(InputStream pipe, AtomicReference<Intake> given) {
+  private ChildPipe(InputStream pipe, AtomicReference<Label> given) {
     super(pipe);
     this.given = given;
   }
 
-  static AtomicReference<Intake> givenTo(Process child) {
-    return GIVEN.computeIfAbsent(child, first -> new AtomicReference<>(Intake.NONE));
+  static AtomicReference<Label> givenTo(Process child) {
+    return GIVEN.computeIfAbsent(child, first -> new AtomicReference<>(Label.PUBLIC));
   }
 
   static InputStream of(Process child, InputStream pipe) {
@@ -32,14 +31,14 @@ final class ChildPipe extends FilterInputStream {
   @Override
   public int read() throws IOException {
     int next = in.read();
-    requireNonNull(given.get()).gain();
+    Contents.gain(given.get());
     return next;
   }
 
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
     int count = in.read(into, offset, length);
-    requireNonNull(given.get()).gain();
+    Contents.gain(given.get());
     return count;
   }
 }

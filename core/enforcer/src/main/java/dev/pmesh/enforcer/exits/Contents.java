@@ -1,5 +1,7 @@
 package dev.pmesh.enforcer.exits;
 
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.internal.carry.Callers;
 import dev.pmesh.policy.Label;
 import java.io.File;
 import java.io.FileDescriptor;
@@ -31,7 +33,7 @@ final class Contents {
   private static final int FIRST_SWEEP = 1024;
   private static final String DESCRIPTORS = "/proc/self/fd";
   private static final boolean HAS_DESCRIPTORS = new File(DESCRIPTORS).isDirectory();
-  private static final String DELETED = " (deleted)";
+  static final String DELETED = " (deleted)";
 
   /** By canonical path. Only files that have had a label or a hard link are here. */
   private static final ConcurrentNavigableMap<String, Contents> ALL = new ConcurrentSkipListMap<>();
@@ -71,7 +73,7 @@ final class Contents {
   }
 
   /** The key of what will be under this name, in place of any link that has it now. */
-  private static String keyOfNew(String path) {
+  static String keyOfNew(String path) {
     File file = new File(path).getAbsoluteFile();
     return file.getParent() == null
         ? key(path)
@@ -287,8 +289,12 @@ final class Contents {
   }
 
   static void gain(@Nullable Label read) {
-    if (read != null && !Exits.isPublic(read)) {
-      Intake.of(read).gain();
+    if (read == null || Exits.isPublic(read)) {
+      return;
+    }
+    ReadAhead.add(read);
+    if (!Custody.covers(read) && !Custody.gain(read, ORIGIN) && Callers.includeTheApplication()) {
+      Custody.gainOrKeep(read, ORIGIN);
     }
   }
 }

@@ -85,6 +85,9 @@ public final class FileNameWeaving implements Weaving {
     if (Contents.any()) {
       Contents.alias(source, target);
     }
+    if (Exits.everGuarded()) {
+      HardLinks.move(source, target);
+    }
     return held;
   }
 
@@ -116,7 +119,7 @@ public final class FileNameWeaving implements Weaving {
   static final class Create {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This File file) throws IOException {
-      check(file);
+      checkNewName(Label.PUBLIC, file, null);
     }
   }
 
@@ -182,6 +185,7 @@ public final class FileNameWeaving implements Weaving {
           checkNewName(Contents.labelOf(second.toString()), first, null);
           if (Exits.everGuarded()) {
             Contents.link(second.toString(), first.toString());
+            HardLinks.link(second.toString(), first.toString());
           }
         }
         case "createSymbolicLink" -> {

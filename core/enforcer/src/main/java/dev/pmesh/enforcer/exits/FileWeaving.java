@@ -7,7 +7,6 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 
 import com.google.auto.service.AutoService;
-import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.weave.Weaver;
@@ -328,32 +327,14 @@ public final class FileWeaving implements Weaving {
     }
 
     @Advice.OnMethodExit(inline = false)
-    static void exit(
-        @Advice.This ProcessBuilder builder,
-        @Advice.FieldValue("environment") @Nullable Object ownEnvironment,
-        @Advice.Argument(0) @Nullable Object pipeline,
-        @Advice.Return Process child)
+    static void exit(@Advice.This ProcessBuilder builder, @Advice.Return Process child)
         throws IOException {
       LocalExit exit = LocalExit.process(builder, child);
       Zone starter = Exits.uncheckedWriter();
       if (starter != null) {
-        boolean onlyChosen =
-            Zone.find().isEmpty()
-                && ownEnvironment == null
-                && pipeline == null
-                && isConstant(builder);
-        exit.give(
-            onlyChosen
-                ? new Intake(Custody.current().label(), starter.label())
-                : Intake.of(starter.label()));
+        exit.give(starter.label());
       }
       guardInput(child, exit);
-    }
-
-    private static boolean isConstant(ProcessBuilder builder) {
-      return builder.directory() == null
-          && builder.redirectInput().file() == null
-          && Literals.areOfCallers(builder.command());
     }
   }
 

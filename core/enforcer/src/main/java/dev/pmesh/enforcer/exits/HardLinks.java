@@ -5,50 +5,98 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
 import java.io.IOException;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The other names of one file. A file system tells only how many there are, so they are looked for
- * in the places that the policy forbids. No outcome is kept, as any program may move a name.
+ * The other names of one file. A file system tells only how many there are, and a search for them
+ * could cover a whole disk. So only those that this process has given are known.
  */
 final class HardLinks {
   private static final String SCHEME = "file:";
+  private static final String KEY = "fileKey";
+
+  /** By the file system's key. A name may lead elsewhere by now, or not be there yet. */
+  private static final Map<Object, Set<String>> GIVEN = new ConcurrentHashMap<>();
 
   private HardLinks() {}
 
+  /** The file is about to get one more name. */
+  static void link(String existing, String name) {
+    remember(attributes(existing), Contents.key(existing), Contents.key(name));
+  }
+
+  /** One name of a file is about to be replaced by another. */
+  static void move(String source, String target) {
+    Map<String, Object> found = attributes(source, LinkOption.NOFOLLOW_LINKS);
+    if (count(found) > 1 || (found.get(KEY) != null && GIVEN.containsKey(found.get(KEY)))) {
+      remember(found, Contents.keyOfNew(target));
+    }
+  }
+
+  private static void remember(Map<String, Object> file, String... names) {
+    Object key = file.get(KEY);
+    if (key != null && count(file) > 0) {
+      GIVEN.computeIfAbsent(key, first -> ConcurrentHashMap.newKeySet()).addAll(List.of(names));
+    }
+  }
+
   /**
-   * The file's names under entries that forbid the label. None if it has only the known name.
+   * The file's known names under entries that forbid the label. An open file that has lost its name
+   * and has an unknown one may be anywhere, so for that one it gives each such entry's place.
    *
    * @param file leads to the file, maybe by way of a descriptor
    * @param name the name that the caller checks, which the file may have lost
    */
   static List<String> forbidden(String file, String name, Policy policy, Label label) {
     Map<String, Object> found = attributes(file);
-    if (!Boolean.TRUE.equals(found.get("isRegularFile"))
-        || !(found.get("nlink") instanceof Integer count)
-        || count == 0
-        || (count == 1 && found.equals(attributes(name, LinkOption.NOFOLLOW_LINKS)))) {
+    Object key = found.get(KEY);
+    if (key == null || count(found) == 0) {
       return List.of();
     }
-    List<String> names = new ArrayList<>();
-    for (String entry : policy.destinations(Kind.SINK)) {
-      if (entry.startsWith(SCHEME) && forbids(policy, entry, label)) {
-        collect(entry.substring(SCHEME.length()), found.get("fileKey"), names);
+    boolean named = leadsTo(name, key);
+    if (named && count(found) == 1) {
+      return List.of();
+    }
+    List<String> names = new ArrayList<>(GIVEN.getOrDefault(key, Set.of()));
+    names.removeIf(one -> !leadsTo(one, key));
+    // Counted again, as the last name may have gone meanwhile.
+    if (!named && hasLostItsName(file) && count(attributes(file)) > names.size()) {
+      for (String entry : policy.destinations(Kind.SINK)) {
+        if (entry.startsWith(SCHEME)) {
+          names.add(entry.substring(SCHEME.length()));
+        }
       }
     }
-    // A longer entry may permit a part of the place.
     names.removeIf(one -> !forbids(policy, SCHEME + one, label));
     return names;
+  }
+
+  /** The number of names of a regular file, and 0 for any other. */
+  private static int count(Map<String, Object> file) {
+    return Boolean.TRUE.equals(file.get("isRegularFile")) && file.get("nlink") instanceof Integer n
+        ? n
+        : 0;
+  }
+
+  private static boolean leadsTo(String name, Object key) {
+    return key.equals(attributes(name, LinkOption.NOFOLLOW_LINKS).get(KEY));
+  }
+
+  /** A rename is no loss, as a descriptor follows it. */
+  private static boolean hasLostItsName(String descriptor) {
+    try {
+      return Files.readSymbolicLink(Path.of(descriptor)).toString().endsWith(Contents.DELETED);
+    } catch (IOException noDescriptor) {
+      return false;
+    }
   }
 
   private static boolean forbids(Policy policy, String sink, Label label) {
@@ -61,52 +109,6 @@ final class HardLinks {
       return Files.readAttributes(Path.of(file), "unix:fileKey,nlink,isRegularFile", options);
     } catch (IOException | UnsupportedOperationException | InvalidPathException unknown) {
       return Map.of();
-    }
-  }
-
-  private static void collect(String place, @Nullable Object key, List<String> names) {
-    if (!place.endsWith("*")) {
-      if (key != null && key.equals(attributes(place).get("fileKey"))) {
-        names.add(place);
-      }
-      return;
-    }
-    String prefix = place.substring(0, place.length() - 1);
-    String folder = prefix.substring(0, prefix.lastIndexOf('/') + 1);
-    try {
-      // The dot leads through a folder that is itself a symbolic link.
-      Path top = Path.of(folder.isEmpty() ? "/" : folder, ".");
-      Files.walkFileTree(
-          top,
-          new SimpleFileVisitor<>() {
-            @Override
-            public FileVisitResult preVisitDirectory(Path inner, BasicFileAttributes kind) {
-              return inner.equals(top) || inner.normalize().toString().startsWith(prefix)
-                  ? FileVisitResult.CONTINUE
-                  : FileVisitResult.SKIP_SUBTREE;
-            }
-
-            @Override
-            public FileVisitResult visitFile(Path file, BasicFileAttributes kind) {
-              String name = file.normalize().toString();
-              if (key != null && key.equals(kind.fileKey()) && name.startsWith(prefix)) {
-                names.add(name);
-              }
-              return FileVisitResult.CONTINUE;
-            }
-
-            @Override
-            public FileVisitResult visitFileFailed(Path goneOrClosedToUs, IOException e) {
-              return FileVisitResult.CONTINUE;
-            }
-
-            @Override
-            public FileVisitResult postVisitDirectory(Path inner, @Nullable IOException e) {
-              return FileVisitResult.CONTINUE;
-            }
-          });
-    } catch (IOException | InvalidPathException noSuchPlace) {
-      // Nothing there can be a name of the file.
     }
   }
 }

@@ -59,7 +59,7 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
   private volatile @Nullable LocalExit next;
 
   /** The label of all that a running child has been given. */
-  private volatile @Nullable AtomicReference<Intake> given;
+  private volatile @Nullable AtomicReference<Label> given;
 
   private LocalExit(String name) {
     this(name, name.substring(0, name.indexOf(':') + 1) + "(unlisted)");
@@ -120,10 +120,12 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
   }
 
   /** What a child is given may come back through its pipes. */
-  void give(Intake more) {
-    AtomicReference<Intake> all = given;
-    if (all != null && !Objects.requireNonNull(all.get()).covers(more) && !isInitializingAClass()) {
-      all.accumulateAndGet(more, Intake::join);
+  void give(Label label) {
+    AtomicReference<Label> all = given;
+    if (all != null
+        && !Objects.requireNonNull(all.get()).covers(label)
+        && !isInitializingAClass()) {
+      all.accumulateAndGet(label, Label::join);
     }
   }
 
@@ -147,7 +149,7 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
       }
     }
     stored = stored.join(label);
-    give(Intake.of(label));
+    give(label);
   }
 
   private static void checkLog(Zone zone) throws IOException {

@@ -9,6 +9,7 @@ import static net.bytebuddy.matcher.ElementMatchers.not;
 
 import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.internal.weave.Weaver;
+import dev.pmesh.policy.Label;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * from them later. A reader has it before its buffer shows the bytes to another thread.
  */
 final class ReadAhead {
-  private static final Map<Object, Intake> HELD = new MapMaker().weakKeys().makeMap();
+  private static final Map<Object, Label> HELD = new MapMaker().weakKeys().makeMap();
 
   /** The readers that this thread is filling, the innermost last. */
   private static final ThreadLocal<@Nullable List<Object>> FILLING = new ThreadLocal<>();
@@ -49,7 +50,10 @@ final class ReadAhead {
     weaver.adviseIfPresent(
         "java.io.BufferedInputStream", namedOneOf("transferTo", "implTransferTo"), Transfer.class);
     weaver.adviseIfPresent("java.io.PushbackInputStream", named("transferTo"), Transfer.class);
+    // The streams of an archive's entries have a fill of their own.
+    weaver.advise("java.util.zip.InflaterInputStream", named("read"), Fill.class);
     String scanner = "java.util.Scanner";
+    weaver.advise(scanner + "$FindSpliterator", named("nextInBuffer"), Find.class);
     weaver.advise(scanner, named("readInput"), Fill.class);
     weaver.advise(
         scanner,
@@ -60,17 +64,17 @@ final class ReadAhead {
   /** Loading a class may use these readers, so the advice must have its own classes beforehand. */
   static void follow() {
     Object reader = new Object();
-    HELD.merge(reader, Intake.NONE, Intake::join).gain();
+    Contents.gain(HELD.merge(reader, Label.PUBLIC, Label::join));
     HELD.remove(reader);
     FILLING.set(FILLING.get());
     following = true;
   }
 
   /** This thread has read such data. */
-  static void add(Intake read) {
+  static void add(Label read) {
     List<Object> readers = FILLING.get();
     for (int i = 0; readers != null && i < readers.size(); i++) {
-      HELD.merge(readers.get(i), read, Intake::join);
+      HELD.merge(readers.get(i), read, Label::join);
       anyHeld = true;
     }
   }
@@ -101,10 +105,17 @@ final class ReadAhead {
   static final class Take {
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
     static void exit(@Advice.This Object reader) {
-      Intake held = anyHeld ? HELD.get(reader) : null;
-      if (held != null) {
-        held.gain();
+      if (anyHeld) {
+        Contents.gain(HELD.get(reader));
       }
+    }
+  }
+
+  /** {@code findAll} matches in the scanner's buffer by itself, and then calls its consumer. */
+  static final class Find {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.FieldValue("this$0") Object scanner) {
+      Take.exit(scanner);
     }
   }
 

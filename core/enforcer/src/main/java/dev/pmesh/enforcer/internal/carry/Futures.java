@@ -59,6 +59,15 @@ public final class Futures implements Weaving {
     for (String task : List.of(FUTURE_TASK, guava)) {
       weaver.advise(task, named("toString"), ShowTask.class);
     }
+    weaver.advise(FUTURE_TASK, isConstructor(), Hold.class);
+    for (String holder :
+        List.of(
+            "TrustedListenableFutureTask",
+            "AbstractTransformFuture",
+            "AbstractCatchingFuture",
+            "MoreExecutors$ScheduledListeningDecorator$NeverSuccessfulListenableFutureTask")) {
+      weaver.advise(GUAVA + holder, isConstructor(), Hold.class);
+    }
     weaver.advise(guava, named("set"), GiveValue.class);
     weaver.advise(guava, namedOneOf("setException", "cancel"), GiveIfPending.class);
     weaver.advise(guava, named("setFuture"), Delegate.class);
@@ -289,6 +298,17 @@ public final class Futures implements Weaving {
         @Advice.Return @Nullable Object value) {
       if (result != null) {
         Mark.takeResult(future, value);
+      }
+    }
+  }
+
+  /** A future holds its task or function from the start, whatever is queued in its place. */
+  static final class Hold {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object future) {
+      Label label = Custody.peek().label();
+      if (!Label.PUBLIC.covers(label)) {
+        Mark.of(future).capture(label);
       }
     }
   }

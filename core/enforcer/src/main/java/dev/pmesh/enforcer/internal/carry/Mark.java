@@ -219,8 +219,12 @@ final class Mark {
     return waiting == null ? captured : captured.join(waiting.custody().label());
   }
 
+  synchronized void capture(Label more) {
+    captured = captured.join(more);
+  }
+
   synchronized void enqueue(Ticket issued) {
-    captured = captured.join(issued.custody().label());
+    capture(issued.custody().label());
     ticket = ticket == null ? issued : ticket.and(issued);
   }
 
