@@ -39,6 +39,20 @@ class StandbyCheckTest {
     }
   }
 
+  @Test
+  void aKeptPrimaryMustWaitForItsStandbys() throws Exception {
+    try (Server server = new Server()) {
+      PostgresNode a = server.node("a");
+      a.create();
+      server.start(a);
+      try (Connection operator = a.admin()) {
+        assertThat(StandbyCheck.problem(operator)).isEmpty();
+        Site.run(operator, "SET pmesh.term = 1");
+        assertThat(StandbyCheck.problem(operator).orElse("")).contains("a failover can lose");
+      }
+    }
+  }
+
   private static String problems(Connection operator) throws Exception {
     return String.join("\n", DatabaseCheck.problems(operator, Policy.EMPTY));
   }

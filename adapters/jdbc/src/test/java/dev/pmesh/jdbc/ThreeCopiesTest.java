@@ -142,6 +142,44 @@ class ThreeCopiesTest {
   }
 
   @Test
+  void nobodyIsToldToDropStalledStandbys() throws Exception {
+    await().atMost(PATIENCE).until(() -> standbyProblem().isEmpty());
+    List<ProcessHandle> senders =
+        site.admin("SELECT pid FROM pg_stat_replication").stream()
+            .map(pid -> ProcessHandle.of(Long.parseLong(pid)).orElseThrow())
+            .toList();
+    senders.forEach(ProcessTrees::pause);
+    try {
+      assertThat(standbyProblem().orElseThrow()).doesNotContain("synchronous_standby_names");
+    } finally {
+      senders.forEach(ProcessTrees::resume);
+    }
+  }
+
+  @Test
+  void aStandbyThatFlushesButCannotTakeOverIsReported() throws Exception {
+    PostgresNode leader = primary();
+    PostgresNode standby =
+        copies.keySet().stream().filter(node -> !node.equals(leader)).findAny().orElseThrow();
+    ProcessHandle replay;
+    try (Connection admin = standby.control()) {
+      String find = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'";
+      replay = ProcessHandle.of(Long.parseLong(Site.run(admin, find).get(0))).orElseThrow();
+    }
+    for (ProcessHandle part : List.of(replay, replay.parent().orElseThrow())) {
+      await().atMost(PATIENCE).until(() -> standbyProblem().isEmpty());
+      assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + part.pid()).start().waitFor())
+          .isZero();
+      String named = part.equals(replay) ? "the standby %s does not replay" : "the keeper of %s";
+      await()
+          .atMost(PATIENCE)
+          .until(() -> standbyProblem().orElse("").contains(named.formatted(standby.name())));
+      ProcessTrees.resume(part);
+    }
+    await().atMost(PATIENCE).until(() -> standbyProblem().isEmpty());
+  }
+
+  @Test
   void theConnectionsThatLookForThePrimaryDoNotPassForThoseOfAnEarlierGuard() throws Exception {
     List<String> all = copies.keySet().stream().map(PostgresNode::address).toList();
     DataSource source = Postgres.dataSource(all, server.credentials(Role.SERVICE, "matcher"));

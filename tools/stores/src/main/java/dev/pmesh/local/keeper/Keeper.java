@@ -193,10 +193,17 @@ public final class Keeper {
   private Reply answer(Request request) {
     return switch (request.kind()) {
       case ASK -> reply(true);
-      case BEAT -> reply(allegiance.hear(request.term(), Objects.requireNonNull(request.beat())));
+      case BEAT -> hear(request);
       case VOTE -> !stopping && allegiance.vote(request.term()) ? vote() : reply(false);
       case LEAD -> reply(takeLead(request.term(), Objects.requireNonNull(request.mandate())));
     };
+  }
+
+  /** A frozen server's other processes go on streaming, so only its keeper can report it. */
+  private Reply hear(Request request) {
+    boolean granted = allegiance.hear(request.term(), Objects.requireNonNull(request.beat()));
+    Standing standing = allegiance.standing();
+    return new Reply(granted, server.isFrozen() ? standing.unready() : standing, null, 0, "");
   }
 
   private Reply reply(boolean granted) {

@@ -1,5 +1,6 @@
 package dev.pmesh.local.keeper;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -17,6 +18,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A keeper's PostgreSQL process. It always starts as a standby, whatever it was before. */
@@ -26,6 +28,9 @@ final class Server {
 
   /** A server that takes longer over the keeper's own small queries is restarted. */
   private static final int HUNG_MILLIS = 5000;
+
+  private static final int LOOK_MILLIS = 1000;
+  private static final Pattern RECOVERY = Pattern.compile(": (startup|walreceiver)\\b");
 
   private static final String PROGRESS =
       """
@@ -47,6 +52,7 @@ final class Server {
 
   private final PostgresNode node;
   private final Path roleFile;
+  private final String awaited;
   private volatile @Nullable Child process;
   private @Nullable Connection session;
   private @Nullable Connection forLease;
@@ -67,7 +73,8 @@ final class Server {
   Server(PostgresNode node, List<String> standbys) {
     this.node = node;
     this.roleFile = node.dir().resolve("conf/role.conf");
-    node.set("synchronous_standby_names", "ANY 1 (\"" + String.join("\", \"", standbys) + "\")")
+    this.awaited = "ANY 1 (\"" + String.join("\", \"", standbys) + "\")";
+    node.set("synchronous_standby_names", awaited)
         .set("wal_retrieve_retry_interval", RETRY_MILLIS + "ms")
         // A copy that is rewound or rebuilt needs the log from the last checkpoint on.
         .set("wal_keep_size", "2GB")
@@ -90,11 +97,47 @@ final class Server {
   /** Whether a signal has stopped it. Unlike a timeout, this never mistakes a busy server. */
   boolean isFrozen() {
     Child started = process;
+    return started != null && isStopped(started.pid());
+  }
+
+  private static boolean isStopped(long pid) {
+    return procFile(pid, "stat").contains(") T ");
+  }
+
+  private static String procFile(long pid, String name) {
     try {
-      return started != null
-          && Files.readString(Path.of("/proc/" + started.pid() + "/stat")).contains(") T ");
+      return Files.readString(Path.of("/proc/" + pid + "/" + name), ISO_8859_1);
     } catch (IOException unknown) {
-      return false;
+      return "";
+    }
+  }
+
+  /** Whether a signal has stopped it, or one of the processes that fetch and replay its log. */
+  private boolean isPartlyFrozen() {
+    Child started = process;
+    return isFrozen()
+        || (started != null
+            && started
+                .handle()
+                .children()
+                .filter(child -> isStopped(child.pid()))
+                .anyMatch(child -> RECOVERY.matcher(procFile(child.pid(), "cmdline")).find()));
+  }
+
+  /** Ends a wait for a frozen process. One that is only slow may take as long as it needs. */
+  private final class Wait {
+    private long lookAt = Keeper.millis() + LOOK_MILLIS;
+    private int frozenLooks;
+
+    void pause(long millis) throws SQLException {
+      LockSupport.parkNanos(millis * 1_000_000);
+      if (Keeper.millis() >= lookAt) {
+        lookAt = Keeper.millis() + LOOK_MILLIS;
+        frozenLooks = isPartlyFrozen() ? frozenLooks + 1 : 0;
+        if (frozenLooks * LOOK_MILLIS >= HUNG_MILLIS) {
+          throw new SQLException("a process of the server is frozen");
+        }
+      }
     }
   }
 
@@ -112,7 +155,9 @@ final class Server {
       Files.write(altered, kept);
     }
     writeRole(role);
-    Child started = Child.start(node.launch().with(TermFile.KEPT));
+    // The command line outranks ALTER SYSTEM and every file.
+    String pinned = "--synchronous_standby_names=" + awaited;
+    Child started = Child.start(node.launch().with(pinned).with(TermFile.KEPT));
     // The keeper shuts it down in good order.
     started.detach();
     process = started;
@@ -211,8 +256,9 @@ final class Server {
   /** Waits until a detached standby has replayed all that is on its disk. */
   Progress settle() throws SQLException {
     Progress last = progress();
+    Wait wait = new Wait();
     for (int still = 0; still < 10; ) {
-      LockSupport.parkNanos(RETRY_MILLIS * 1_000_000L);
+      wait.pause(RETRY_MILLIS);
       Progress now = progress();
       still = now.replayed != last.replayed ? 0 : still + (now.starved ? 1 : 0);
       last = now;
@@ -252,8 +298,9 @@ final class Server {
   }
 
   private void awaitFalse(String sql) throws SQLException {
+    Wait wait = new Wait();
     while (query(sql).equals("t")) {
-      LockSupport.parkNanos(2_000_000);
+      wait.pause(2);
     }
   }
 

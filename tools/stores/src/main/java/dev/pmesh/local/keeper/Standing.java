@@ -14,4 +14,8 @@ package dev.pmesh.local.keeper;
 record Standing(
     int copy, long term, boolean leads, boolean led, boolean ready, boolean whole, int needs) {
   static final int NOBODY = -1;
+
+  Standing unready() {
+    return new Standing(copy, term, leads, led, false, whole, needs);
+  }
 }

@@ -27,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three real servers under their keepers. Every row that was acknowledged must stay. */
 class FailoverTest {
@@ -325,6 +327,36 @@ class FailoverTest {
     eventually(() -> run(next, "SELECT is_called FROM pmesh.lease").equals("t"));
   }
 
+  @Test
+  void alterSystemDoesNotChangeWhomACommitWaitsFor() throws Exception {
+    Node first = primary(nodes);
+    String names = run(first, "SHOW synchronous_standby_names");
+    run(first, "ALTER SYSTEM SET synchronous_standby_names = ''");
+    run(first, "ALTER SYSTEM SET work_mem = '7MB'");
+    run(first, "SELECT pg_reload_conf()");
+    eventually(() -> run(first, "SHOW work_mem").equals("7MB"));
+    assertThat(run(first, "SHOW synchronous_standby_names")).startsWith("ANY 1").isEqualTo(names);
+    write(nodes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"startup", "postmaster"})
+  void standbyWithOneFrozenProcessDoesNotHoldUpAFailover(String part) throws Exception {
+    Node first = primary(nodes);
+    Node standby = without(first).get(0);
+    String pid = run(standby, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'");
+    ProcessHandle replay = ProcessHandle.of(Long.parseLong(pid)).orElseThrow();
+    ProcessHandle frozen = part.equals("startup") ? replay : replay.parent().orElseThrow();
+    signal("STOP", frozen.pid());
+    write(List.of(first));
+
+    first.keeper.kill();
+    first.keeper.start();
+    eventually(() -> !ProcessTrees.running(frozen));
+    awaitServing(nodes);
+    write(nodes);
+  }
+
   /** Only a firewall could show what the setting does. */
   @Test
   void standbyGivesUpOnAConnectionThatDeliversNothing() {
@@ -368,7 +400,11 @@ class FailoverTest {
 
   /** Reaches the keeper, and not its server. */
   private static void signal(String signal, Node node) throws Exception {
-    var kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + node.keeper.pid());
+    signal(signal, node.keeper.pid());
+  }
+
+  private static void signal(String signal, long pid) throws Exception {
+    var kill = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid);
     assertThat(kill.start().waitFor()).isZero();
   }
 
