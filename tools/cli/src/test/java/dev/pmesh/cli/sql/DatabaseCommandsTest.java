@@ -11,6 +11,7 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.Postgres;
+import dev.pmesh.local.ProcessTrees;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
@@ -18,9 +19,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -101,14 +105,28 @@ class DatabaseCommandsTest {
         Statement sql = operator.createStatement()) {
       sql.execute("ALTER ROLE \"service:ads\" SET role = pmesh_guard");
       sql.execute("ALTER ROLE \"service:app\" SET role = pmesh_guard");
-      sql.execute("ALTER SYSTEM SET synchronous_standby_names = gone");
-      sql.execute("SELECT pg_reload_conf()");
+      String control = "--control=" + cluster().controlAddresses().get(0);
+      String hangs = "every write hangs, as the synchronous standby ANY 1";
+      List<ProcessHandle> senders = new ArrayList<>();
+      try {
+        await()
+            .atMost(Duration.ofMinutes(2))
+            .untilAsserted(
+                () -> {
+                  // A standby that has given up on its sender gets a new one.
+                  try (ResultSet rows = sql.executeQuery("SELECT pid FROM pg_stat_replication")) {
+                    while (rows.next()) {
+                      ProcessHandle.of(rows.getLong(1)).ifPresent(senders::add);
+                    }
+                  }
+                  senders.forEach(ProcessTrees::pause);
+                  assertThat(pmesh(1, "status", control)).contains(hangs);
+                  assertThat(pmesh(1, "doctor")).contains(hangs, "a client with no guard can read");
+                });
+      } finally {
+        senders.forEach(ProcessTrees::resume);
+      }
     }
-    String control = "--control=" + cluster().controlAddresses().get(0);
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .untilAsserted(() -> assertThat(pmesh(1, "status", control)).contains("standby gone"));
-    assertThat(pmesh(1, "doctor")).contains("standby gone", "a client with no guard can read");
   }
 
   private void run(String service, String route, String sql) throws SQLException {
