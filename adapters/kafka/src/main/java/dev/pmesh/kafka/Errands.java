@@ -8,9 +8,17 @@ import java.util.Deque;
 final class Errands {
   private static final int LONG_WAITS_A_LIMIT = 30;
 
+  /** A task may hand itself on for ever. */
+  private static final int MOST_GENERATIONS = 4;
+
   private final Tasks tasks;
   private final Deque<Tasks.Task> running = new ArrayDeque<>(0);
   private long sinceNanos;
+
+  /** Tasks that were handed on up to then may be in front of this call's. */
+  private long horizonNanos;
+
+  private int generations;
   private long lookedNanos;
   private long lastEndNanos;
   private boolean waiting;
@@ -95,10 +103,11 @@ final class Errands {
     } else if (!waiting) {
       waiting = true;
       sinceNanos = now;
+      horizonNanos = now;
       lastEndNanos = now;
     } else if (now - sinceNanos > limitNanos
         && now - tasks.progressNanos > limitNanos
-        && !(behindAny && Tasks.ENDS.anyUpTo(sinceNanos, now - limitNanos))) {
+        && !(behindAny && queueHasMovedSince(now - limitNanos))) {
       tasks.gaveUpNanos = now;
       abandoned = tasks.isClosing();
       if (!abandoned) {
@@ -109,6 +118,17 @@ final class Errands {
       left = true;
     }
     return !left;
+  }
+
+  private boolean queueHasMovedSince(long nanos) {
+    if (Tasks.ENDS.anyUpTo(horizonNanos, nanos)) {
+      return true;
+    }
+    // If all that is left was handed on by tasks that have ended, it has a place of its own.
+    if (running.getFirst().bornNanos - horizonNanos > 0 && generations++ < MOST_GENERATIONS) {
+      horizonNanos = running.getLast().bornNanos;
+    }
+    return Tasks.ENDS.anyUpTo(horizonNanos, nanos);
   }
 
   /** Whether the wait ran out while the consumer was closing, as their pool may have too. */

@@ -63,6 +63,8 @@ final class Tasks {
 
     Task(Errand errand) {
       this.errand = errand;
+      long born = bornNanos;
+      errand.atEnd(() -> ENDS.note(born, System.nanoTime()));
     }
 
     boolean isOver() {

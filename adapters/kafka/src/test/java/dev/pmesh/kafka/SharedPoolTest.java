@@ -7,6 +7,8 @@ import dev.pmesh.enforcer.internal.carry.Errand;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -18,11 +20,11 @@ class SharedPoolTest extends KafkaScenario {
     return new Errands(new Tasks(Duration.ZERO, () -> false));
   }
 
-  private void handOn(Errands call, Future<?> task) {
+  private @Nullable Errand handOn(Errands call, Future<?> task) {
     try (Scope scope = zone("worker")) {
       Errand.Sender sender = call::add;
       scope.zone().belongTo(sender);
-      Errand.begin(scope.zone(), task);
+      return Errand.begin(scope.zone(), task);
     }
   }
 
@@ -51,5 +53,48 @@ class SharedPoolTest extends KafkaScenario {
     assertThat(other.anyUnfinished()).isEqualTo(other == call);
     assertThat(waits(call)).isEqualTo(earlier);
     until(() -> !waits(call));
+  }
+
+  /** As after a rebalance, when the earlier call's input is no longer the consumer's. */
+  @Test
+  void soDoesOneWhoseCallNobodyLooksAt() throws InterruptedException {
+    Errand earlier = handOn(callOfANewConsumer(), new CompletableFuture<>());
+    Errands call = callOfANewConsumer();
+    handOn(call, new CompletableFuture<>());
+    assertThat(waits(call)).isTrue();
+    Thread.sleep(LIMIT.toMillis() + 1_100);
+    Errand.end(earlier);
+    assertThat(waits(call)).isTrue();
+    until(() -> !waits(call));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesOneThatATaskHasHandedOnIfThatHasEnded(boolean ended) throws InterruptedException {
+    Errands call = callOfANewConsumer();
+    Errand parent = handOn(call, new CompletableFuture<>());
+    assertThat(waits(call)).isTrue();
+    Errand child = handOn(call, new CompletableFuture<>());
+    handOn(call, new CompletableFuture<>());
+    if (ended) {
+      Errand.end(parent);
+    }
+    Thread.sleep(LIMIT.toMillis() + 1_100);
+    Errand.end(child);
+    assertThat(waits(call)).isEqualTo(ended);
+    until(() -> !waits(call));
+  }
+
+  @Test
+  void aTaskThatHandsItselfOnForEverIsGivenUp() {
+    Errands call = callOfANewConsumer();
+    Errand[] last = {handOn(call, new CompletableFuture<>())};
+    until(
+        () -> {
+          Errand next = handOn(call, new CompletableFuture<>());
+          Errand.end(last[0]);
+          last[0] = next;
+          return !call.remainInTheirQueue(Duration.ofMillis(300).toNanos());
+        });
   }
 }

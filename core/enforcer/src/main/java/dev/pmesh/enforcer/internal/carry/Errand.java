@@ -36,6 +36,7 @@ public final class Errand {
 
   private volatile @Nullable Future<?> result;
   private volatile @Nullable Thread runner;
+  private volatile @Nullable Runnable atEnd;
   private volatile boolean ended;
   private volatile long endedNanos;
   private volatile long zoneUntilNanos = System.nanoTime();
@@ -122,7 +123,16 @@ public final class Errand {
     if (errand != null && !errand.ended) {
       errand.endedNanos = System.nanoTime();
       errand.ended = true;
+      Runnable listener = errand.atEnd;
+      if (listener != null) {
+        listener.run();
+      }
     }
+  }
+
+  /** Has {@link #end} call this, which must be quick. */
+  public void atEnd(Runnable listener) {
+    atEnd = listener;
   }
 
   /** Whether this thread is running it. */
