@@ -5,16 +5,23 @@ import static dev.pmesh.kafka.SharedBroker.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,5 +79,58 @@ class SilentBootstrapTest extends KafkaScenario {
       state.put("a", 1L);
       assertThat(state.get("a")).contains(1L);
     }
+  }
+
+  @Test
+  void aProducerThatNeedsNoIdTriesEveryAddress() throws IOException {
+    var producer = amongSilentAddresses(false);
+    wrapAndSend(producer);
+    until(() -> connections(producer) == SILENT);
+  }
+
+  @Test
+  void soDoesOneThatAlreadyWaitsForItsId() throws Exception {
+    var producer = amongSilentAddresses(true);
+    Thread sender = (Thread) ClientFields.read(producer, "ioThread");
+    until(
+        () ->
+            Arrays.stream(sender.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals("awaitReady")));
+    wrapAndSend(producer);
+    // Well past the patience of 1 s. While the bug stands, no wait changes the outcome.
+    Thread.sleep(3000);
+    int tried = connections(producer);
+    ExpectedFailure.of(
+        "kafka-new-producer-waits-for-frozen-broker", () -> assertThat(tried).isEqualTo(SILENT));
+  }
+
+  private KafkaProducer<String, String> amongSilentAddresses(boolean idempotent)
+      throws IOException {
+    List<ServerSocket> sockets = new ArrayList<>();
+    for (int i = 0; i < SILENT; i++) {
+      sockets.add(new ServerSocket(0, 200, InetAddress.getLoopbackAddress()));
+    }
+    Map<String, Object> settings = new HashMap<>(PATIENT);
+    settings.put(
+        "bootstrap.servers", sockets.stream().map(s -> "127.0.0.1:" + s.getLocalPort()).toList());
+    settings.put("enable.idempotence", idempotent);
+    settings.put("request.timeout.ms", 3_600_000);
+    settings.put("max.block.ms", 1);
+    var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    closing(() -> producer.close(Duration.ZERO));
+    // These close first, which ends the sender's wait.
+    sockets.forEach(this::closing);
+    return producer;
+  }
+
+  private void wrapAndSend(KafkaProducer<String, String> producer) {
+    var unused = SilentBrokers.leftBy(producer).send(new ProducerRecord<>(events, "a"));
+  }
+
+  private static int connections(KafkaProducer<?, ?> producer) {
+    return producer.metrics().entrySet().stream()
+        .filter(metric -> metric.getKey().name().equals("connection-count"))
+        .mapToInt(metric -> ((Number) metric.getValue().metricValue()).intValue())
+        .sum();
   }
 }
