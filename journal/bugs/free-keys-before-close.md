@@ -13,6 +13,7 @@ For a first value it raises the slot's one tombstone. If that is locked and the 
 
 **Cost**, until the database is closed. A transaction that deletes under a first value and then copies rows there labels all of the table's free keys, for good, after a wait of 250 ms.
 One above `READ COMMITTED` fails with 40001 once for each insert that raises a slot's tombstone, which its snapshot lacks. Labelling all free keys would spare most of that, but lasts.
+With a new first value at each try it never commits: see [format-1-orders-never-commit](format-1-orders-never-commit.md).
 A wait for another's lock on that tombstone ends after 10 s.
 
 **Test.** Both cases of `EnrolledSampleTest.aKeyThatAnInsertLeavesFreeBeforeItIsClosedHasTheLabel`, the former expected failure, and `freeKeysUnderAFirstValueHaveTheLabelBesideGuardsOfFormatOne`.

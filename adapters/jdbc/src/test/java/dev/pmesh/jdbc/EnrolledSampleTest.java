@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -289,6 +291,33 @@ class EnrolledSampleTest extends OnDatabase {
     assertThat(labelOfLike(7, 50)).contains("religion");
     assertThat(labelOfLike(8, 9)).isEmpty();
     assertThat(labelOfLike(8, 1).isEmpty()).isEqualTo(!deletesFirst);
+  }
+
+  @Test
+  void orderWithItsLinesCommitsAtRepeatableReadBeforeItIsClosed() throws IOException, SQLException {
+    restore(1);
+    Site.run(operator, "CREATE TABLE t_likes (member int, other int, PRIMARY KEY (member, other))");
+    migrate();
+    List<Integer> committed = new ArrayList<>();
+    try (var source = source("matcher");
+        Connection matcher = source.getConnection()) {
+      // Each try has a new first value, as from a serial column.
+      for (int order = 1; order <= 3; order++) {
+        try {
+          asMatcher(
+              matcher,
+              "BEGIN ISOLATION LEVEL REPEATABLE READ",
+              "INSERT INTO t_likes SELECT " + order + ", id FROM members WHERE faith <> 'quaker'",
+              "COMMIT");
+          committed.add(order);
+        } catch (SQLException e) {
+          assertThat(e.getSQLState()).isEqualTo("40001");
+          asMatcher(matcher, "ROLLBACK");
+        }
+      }
+    }
+    assertThat(labelOfLike(3, 1)).contains("religion");
+    ExpectedFailure.of("format-1-orders-never-commit", () -> assertThat(committed).isNotEmpty());
   }
 
   private void asMatcher(Connection matcher, String... statements) throws SQLException {

@@ -243,6 +243,8 @@ class FreeKeysTest extends OnDatabase {
         "uuid DEFAULT gen_random_uuid(), PRIMARY KEY (id, k); pg_catalog.gen_random_uuid()",
         "varchar(36) PRIMARY KEY DEFAULT gen_random_uuid(); CAST(gen_random_uuid() AS text)",
         "text PRIMARY KEY DEFAULT 'n_' || replace(gen_random_uuid()::text, '-', ''); DEFAULT",
+        "varchar(36) PRIMARY KEY DEFAULT gen_random_uuid()::varchar(36); DEFAULT",
+        "uuid PRIMARY KEY DEFAULT md5(random()::text || clock_timestamp()::text)::uuid; DEFAULT",
         "text PRIMARY KEY DEFAULT md5(random()::text); md5(random()::text)"
       })
   void freshKeysLeaveLaterRowsOpen(String key, String value) throws SQLException {
@@ -255,6 +257,49 @@ class FreeKeysTest extends OnDatabase {
     String id = site.admin("SELECT id FROM " + table + " WHERE k = 9").get(0);
     assertThat(site.ask("ads", "SELECT k FROM " + table + " WHERE id = '" + id + "'").rows())
         .containsExactly("9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "gen_random_uuid()::varchar(1)",
+        "('aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa' || gen_random_uuid())::varchar(36)",
+        "md5(random()::text || clock_timestamp()::text)::varchar(1)",
+        "md5(clock_timestamp()::date::text)",
+        "lpad(nextval('numbers')::text, 1, '0')"
+      })
+  void keysUnderADefaultThatIsCutShortHaveTheLabel(String value) throws SQLException {
+    site.admin("CREATE SEQUENCE numbers START 100; GRANT USAGE ON numbers TO PUBLIC");
+    String table = table("id text PRIMARY KEY DEFAULT " + value + ", k int UNIQUE");
+    site.write("INSERT INTO " + table + " VALUES ('old', 1)", "religion");
+    site.write("INSERT INTO " + table + " (k) VALUES (1) ON CONFLICT (k) DO NOTHING");
+    assertThat(site.labelOf(table, "1")).contains("religion");
+  }
+
+  @Test
+  void paddedSequenceLeavesLaterRowsOpen() throws SQLException {
+    site.admin("CREATE SEQUENCE numbers; GRANT USAGE ON numbers TO PUBLIC");
+    String table =
+        table("id text PRIMARY KEY DEFAULT lpad(nextval('numbers')::text, 6, '0'), k int UNIQUE");
+    site.write("INSERT INTO " + table + " (k) VALUES (1)", "religion");
+    site.write("INSERT INTO " + table + " (k) VALUES (2) ON CONFLICT (k) DO NOTHING");
+    site.write("INSERT INTO " + table + " (k) VALUES (3)");
+    List<String> label =
+        site.labelOf(table, site.admin("SELECT id FROM " + table + " WHERE k = 3").get(0));
+    ExpectedFailure.of("fresh-defaults-block-table", () -> assertThat(label).isEmpty());
+  }
+
+  @Test
+  void insertDoesNotWaitForAnOperatorsOpenLoad() throws SQLException {
+    String table = table("id int, k bigint, PRIMARY KEY (id, k)");
+    site.write("INSERT INTO " + table + " SELECT 1, id" + OTHERS);
+    try (Connection load =
+        site.lock("INSERT INTO " + table + " (id, k, pmesh_label) VALUES (900, 1, '-')")) {
+      site.write("INSERT INTO " + table + " SELECT 2, id" + OTHERS);
+      load.commit();
+    }
+    assertThat(labelWhere(table, "id = 2 AND k = 1")).contains("religion");
+    assertThat(labelWhere(table, "id = 3 AND k = 1")).isEmpty();
   }
 
   @Test
@@ -275,8 +320,16 @@ class FreeKeysTest extends OnDatabase {
     Throwable failure = catchThrowable(() -> run("app", "COMMIT"));
     run("app", "ROLLBACK");
     vacuum.get();
-    assertThat(failure).isNull();
+    if (failure != null) {
+      assertThat(failure).hasFieldOrPropertyWithValue("SQLState", "40001");
+      run(
+          "app",
+          "BEGIN ISOLATION LEVEL REPEATABLE READ",
+          "INSERT INTO notes (id) VALUES (10)",
+          "COMMIT");
+    }
     assertThat(site.labelOf("notes", 10)).contains("religion");
+    ExpectedFailure.of("free-keys-wait-behind-vacuum", () -> assertThat(failure).isNull());
   }
 
   @Test

@@ -28,9 +28,20 @@ enum Freshness {
           "[\\s(),?]|::|\\|\\||\\b(cast|as|text|varchar|character varying|uuid|regclass|int|integer"
               + "|bigint|concat|replace|lower|upper|md5)\\b");
 
+  /** Whole expressions without their brackets. A length is safe only if no prefix uses it up. */
+  private static final Pattern IDIOM =
+      Pattern.compile(
+          "gen_random_uuid ?:: ?(varchar|character varying) (3[6-9]|[4-9]\\d|[1-9]\\d{2,})"
+              + "|md5 random ?:: ?text ?\\|\\| ?clock_timestamp ?:: ?text( ?:: ?uuid)?");
+
+  private static final Pattern BRACKETS = Pattern.compile("[\\s()]+");
+
   static Freshness of(String expression) {
     String bare = LITERAL.matcher(Ascii.toLowerCase(expression)).replaceAll(" ").replace("\"", "");
     String calls = SCHEMA.matcher(bare).replaceAll("");
+    if (IDIOM.matcher(BRACKETS.matcher(calls).replaceAll(" ").strip()).matches()) {
+      return RANDOM;
+    }
     String rest = NEXT.matcher(DRAW.matcher(calls).replaceAll(" ")).replaceAll(" ");
     if (rest.equals(calls) || !WRAPPING.matcher(rest).replaceAll("").isEmpty()) {
       return NONE;

@@ -120,7 +120,7 @@ final class Conflicts {
         String keys = transaction.isCallers() ? transaction.decision().keysOf(table) : null;
         Map<Long, Label> seen = ofFreeKeys(own, table, keys);
         Label everywhere = seen.getOrDefault(Tombstones.EVERY_SLOT, Label.PUBLIC);
-        for (Map.Entry<Long, Label> now : ofFreeKeysNow(own, table, keys).entrySet()) {
+        for (Map.Entry<Long, Label> now : ofFreeKeys(session.beside(), table, keys).entrySet()) {
           if (!everywhere
               .join(seen.getOrDefault(now.getKey(), Label.PUBLIC))
               .covers(now.getValue())) {
@@ -128,23 +128,6 @@ final class Conflicts {
           }
         }
       }
-    }
-  }
-
-  /** None if the tombstones are locked, but the snapshot is known to have them all. */
-  private Map<Long, Label> ofFreeKeysNow(Access own, Table table, @Nullable String keys)
-      throws SQLException {
-    Access beside = session.beside();
-    try {
-      return ofFreeKeys(beside, table, keys);
-    } catch (SQLException e) {
-      if (Stop.of(e) == Stop.IN_THE_WAY
-          && beside
-              .run(FreeKeys.VERSION, table.id())
-              .equals(own.run(FreeKeys.VERSION, table.id()))) {
-        return Map.of();
-      }
-      throw e;
     }
   }
 

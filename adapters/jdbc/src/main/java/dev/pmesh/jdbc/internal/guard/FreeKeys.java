@@ -1,6 +1,5 @@
 package dev.pmesh.jdbc.internal.guard;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Queries;
@@ -35,12 +34,6 @@ record FreeKeys(
   private static final Sql AHEAD_KEY =
       Sql.of("%d + (hashtext(?::text) & %d)".formatted(AHEAD, AHEAD - 1), -1);
 
-  /** Gives what changes whenever a table's tombstones are committed ahead. */
-  static final String VERSION = "SELECT xmin::text FROM pmesh.tables WHERE id = ?";
-
-  private static final String NEW_VERSION =
-      "SELECT pmesh.raise(ARRAY[key], ARRAY[high_water], '{}', '{}') FROM pmesh.tables WHERE id = ?";
-
   private static final Sql LABEL = Sql.of("?::text", -1);
   private static final Sql NOTE =
       Sql.of(
@@ -73,9 +66,7 @@ record FreeKeys(
                     Queries.run(idle, Relabelling.ON_ITS_OWN);
                     boolean open =
                         !Access.on(idle).within(own.timeoutSeconds).run(isOpen, stamp).isEmpty();
-                    if (ahead(own, inSlots, grounds, open && written)) {
-                      own.runOwn(Sql.of(NEW_VERSION, -1), table.id());
-                    }
+                    ahead(own, inSlots, grounds, open && written);
                     return true;
                   } finally {
                     own.release();
@@ -84,25 +75,26 @@ record FreeKeys(
   }
 
   /**
-   * Gives whether any tombstone was needed.
+   * Files the tombstones under the first values, or else one for all free keys.
    *
    * @param contested whether the caller may have locked a slot's tombstone, of which there is only
    *     one beside guards of format 1. If it is locked, all free keys take the label.
    */
-  private boolean ahead(Runner own, @Nullable Sql inSlots, Label grounds, boolean contested)
+  private void ahead(Runner own, @Nullable Sql inSlots, Label grounds, boolean contested)
       throws SQLException {
     if (inSlots != null && !contested) {
-      return share(own, inSlots, grounds);
+      share(own, inSlots, grounds);
+      return;
     }
     if (inSlots != null) {
       // First, so that only a row's lock can make the attempt fail.
       own.runOwn(Sql.of("LOCK TABLE pmesh.tombstones IN ROW EXCLUSIVE MODE"));
       if (own.attempt(() -> share(own, inSlots, grounds), e -> "55P03".equals(e.getSQLState()))) {
-        return true;
+        return;
       }
     }
     own.runOwn(NOTE, table.id());
-    return share(own, everywhereAhead(), grounds);
+    share(own, everywhereAhead(), grounds);
   }
 
   /**
@@ -137,12 +129,9 @@ record FreeKeys(
     return Runner.text(runner.run(each, parameters, StoredLabel.text(grounds)).getResultSet());
   }
 
-  /** Gives whether any tombstone was needed. */
-  @CanIgnoreReturnValue
-  private boolean share(Runner on, Sql statement, Label grounds) throws SQLException {
+  private void share(Runner on, Sql statement, Label grounds) throws SQLException {
     on.runOwn(NOTE_SHARED, table.id());
-    return !Runner.text(on.run(statement, parameters, StoredLabel.text(grounds)).getResultSet())
-        .equals("0");
+    on.run(statement, parameters, StoredLabel.text(grounds));
   }
 
   /** Null unless the keys can be listed. */

@@ -1,0 +1,17 @@
+# format-1-orders-never-commit (open)
+
+**Found by** an independent tester (a model), in the fix for [free-keys-before-close](free-keys-before-close.md).
+
+**How it shows.** A database still serves format 1. Above `READ COMMITTED`, a transaction inserts an order with a serial id, and then its lines by `INSERT ... SELECT` from labelled rows.
+All of 20 tries fail with 40001, and each leaves a tombstone. After `pmesh sql close` the first commits.
+
+**Cause.** `FreeKeys.ahead` commits the slot's only tombstone over the spare connection. `FreeKeys.label` then writes the same row, which its snapshot lacks. Each retry has a new id, and so a new slot.
+
+**Tried.** Labelling all free keys ahead instead, while format 1 is served. The order then commits. But each range and each later row of the table has the label until a correction, also after the close, and two cases of
+`freeKeysUnderAFirstValueHaveTheLabelBesideGuardsOfFormatOne` fail, as keys under other first values are no longer open. That trades a failure that ends at the close for a lasting block, so it was undone.
+
+**Not tried.** Leaving out the transaction's own tombstone. Its later statements would then not see the label, which is not plainly safe.
+
+The earlier fix stays, since it ended a leak. `READ COMMITTED` avoids the failure.
+
+**Test.** `EnrolledSampleTest.orderWithItsLinesCommitsAtRepeatableReadBeforeItIsClosed` is expected to fail.
