@@ -296,7 +296,7 @@ class FreeKeysTest extends OnDatabase {
     try (Connection load =
         site.lock("INSERT INTO " + table + " (id, k, pmesh_label) VALUES (900, 1, '-')")) {
       site.write("INSERT INTO " + table + " SELECT 2, id" + OTHERS);
-      load.commit();
+      load.rollback();
     }
     assertThat(labelWhere(table, "id = 2 AND k = 1")).contains("religion");
     assertThat(labelWhere(table, "id = 3 AND k = 1")).isEmpty();
