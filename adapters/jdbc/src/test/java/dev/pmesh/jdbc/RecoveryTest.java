@@ -774,6 +774,27 @@ class RecoveryTest {
     assertLostRowsKeepTheirLabels();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStandbyThatMissedAnAdmittedLossDoesNotUndoIt(boolean admitted) throws Exception {
+    start(true);
+    site.write(RAISE, "religion");
+    site.source("app").renewRestoreToken();
+    site.closeGuard("app");
+    onB.kill();
+    if (admitted) {
+      try (Connection operator = site.operator()) {
+        Vouching.admitLoss(operator, site.mesh.registry(), site.mesh.policy(), "ops", record -> {});
+      }
+    }
+    onA.kill();
+    server.start(b);
+    b.promote();
+    site.vouch();
+    site.reconnect();
+    assertThat(site.labelOf("notes", 2).contains("religion")).isEqualTo(admitted);
+  }
+
   private byte[] snapshotAndLoseWrites() throws Exception {
     byte[] mark = snapshot();
     loseWrites();

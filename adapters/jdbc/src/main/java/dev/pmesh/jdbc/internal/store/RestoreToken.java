@@ -94,10 +94,14 @@ public final class RestoreToken {
    */
   boolean renew(Access access, int unlessWithinSeconds) throws SQLException {
     Optional<Token> token = newToken(access, unlessWithinSeconds);
-    for (int i = 0; token.isPresent() && i < TRIES; i++) {
+    return token.isPresent() && record(access, token.get());
+  }
+
+  private boolean record(Access access, Token token) throws SQLException {
+    for (int i = 0; i < TRIES; i++) {
       Mark mark = settle(access);
-      if (mark.token().id() >= token.get().id()
-          || replace(mark, Mark.of(token.get(), Place.read(access, mark), mark.former()))) {
+      if (mark.token().id() >= token.id()
+          || replace(mark, Mark.of(token, Place.read(access, mark), mark.former()))) {
         return true;
       }
     }
@@ -150,15 +154,11 @@ public final class RestoreToken {
       Takeovers.announce(registry, database);
     }
     settle(access);
-    // The standby may be down or have diverged. One that takes over is judged for itself.
-    inTransaction(
-        access,
-        own -> {
-          if (rolledBack) {
-            new HighWater(control, database).distrustRows(own, Commits.MAY_BE_LOST);
-          }
-          return own.run("SELECT pmesh.lift_doubt()");
-        });
+    // The standby may be down or have diverged. If it takes over, the token shows what it missed.
+    if (rolledBack && !record(access, begin(access, Commits.MAY_BE_LOST))) {
+      throw contended();
+    }
+    inTransaction(access, own -> own.run("SELECT pmesh.lift_doubt()"));
   }
 
   /** A control plane that was restored is still right about the primaries that it saw replaced. */
