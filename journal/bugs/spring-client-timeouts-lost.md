@@ -9,6 +9,6 @@
 **Fix.** The guarded client takes Boot's connect timeout, read timeout and choice of redirects. A template keeps the read timeout of the factory that it had.
 On Boot 4 the starter supplies the builder of factories, which `RestTemplateBuilder` uses.
 
-**Cost.** None. A connect timeout that is set on one template alone was not kept until [spring-redirects-ignored](spring-redirects-ignored.md). None of this was run on Boot 3.
+**Cost.** None. A connect timeout that is set on one template alone is [still not kept](spring-client-settings-ignored.md). None of this was run on Boot 3.
 
 **Tests.** `ServicesTest.clientsKeepBootsTimeoutAndATemplateItsOwn`, `clientsFollowRedirectsUnlessBootIsToldNotTo` and `andATemplateFromBootsBuilder`.

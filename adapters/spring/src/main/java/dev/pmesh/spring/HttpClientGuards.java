@@ -1,6 +1,5 @@
 package dev.pmesh.spring;
 
-import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.http.MeshHttpClient;
 import java.net.URI;
@@ -50,9 +49,20 @@ public final class HttpClientGuards {
             !bootsSetting(environment, "redirects", String.class)
                 .orElse("follow")
                 .matches("(?i)dont.?follow"),
-            bootsSetting(environment, "connect-timeout", Duration.class).orElse(null),
             bootsSetting(environment, "read-timeout", Duration.class).orElse(null));
-    return new Routes(enforcer, Settings.of(environment), defaults);
+    Settings settings = Settings.of(environment);
+    if (settings.services() == null && settings.outside() == null) {
+      return new Routes(null, null, defaults);
+    }
+    MeshHttpClient.Routes routes = MeshHttpClient.newBuilder(enforcer);
+    Objects.requireNonNullElse(settings.services(), Map.<String, List<URI>>of())
+        .forEach((name, origins) -> routes.service(name, origins.toArray(URI[]::new)));
+    Objects.requireNonNullElse(settings.outside(), Map.<String, List<URI>>of())
+        .forEach((name, origins) -> routes.outside(name, origins.toArray(URI[]::new)));
+    bootsSetting(environment, "connect-timeout", Duration.class)
+        .ifPresent(limit -> routes.settings(client -> client.connectTimeout(limit)));
+    HttpClient staying = routes.build();
+    return new Routes(staying, routes.followRedirects().build(), defaults);
   }
 
   /** Some clients take zero or less for no limit, which the JDK's rejects. */
@@ -70,65 +80,21 @@ public final class HttpClientGuards {
   }
 
   /** What a client asks for. Null leaves it open. */
-  record Options(
-      @Nullable Boolean follow, @Nullable Duration connectTimeout, @Nullable Duration readTimeout) {
-    static final Options NONE = new Options(null, null, null);
+  record Options(@Nullable Boolean follow, @Nullable Duration readTimeout) {
+    static final Options NONE = new Options(null, null);
 
     Options or(Options other) {
       return new Options(
           follow != null ? follow : other.follow,
-          connectTimeout != null ? connectTimeout : other.connectTimeout,
           readTimeout != null ? readTimeout : other.readTimeout);
     }
   }
 
-  /** The clients for the declared origins. */
-  static final class Routes {
-    private final Enforcer enforcer;
-    private final Settings settings;
-    private final Options defaults;
-    private final @Nullable Clients usual;
-    private final Map<Options, HttpClient> others = new MapMaker().weakValues().makeMap();
-
-    /** These share their connections. */
-    private record Clients(HttpClient staying, HttpClient following) {
-      HttpClient that(boolean follows) {
-        return follows ? following : staying;
-      }
-    }
-
-    Routes(Enforcer enforcer, Settings settings, Options defaults) {
-      this.enforcer = enforcer;
-      this.settings = settings;
-      this.defaults = defaults;
-      boolean none = settings.services() == null && settings.outside() == null;
-      this.usual = none ? null : build(defaults.connectTimeout());
-    }
-
+  /** The two clients for the declared origins, which share their connections. */
+  record Routes(@Nullable HttpClient staying, @Nullable HttpClient following, Options defaults) {
     /** Null if no origin is declared. */
     @Nullable HttpClient client(Options options) {
-      if (usual == null) {
-        return null;
-      }
-      Duration limit = options.connectTimeout();
-      boolean follow = Boolean.TRUE.equals(options.follow());
-      if (Objects.equals(limit, defaults.connectTimeout())) {
-        return usual.that(follow);
-      }
-      return others.computeIfAbsent(
-          new Options(follow, limit, null), key -> build(limit).that(follow));
-    }
-
-    private Clients build(@Nullable Duration connectTimeout) {
-      MeshHttpClient.Routes routes = MeshHttpClient.newBuilder(enforcer);
-      Objects.requireNonNullElse(settings.services(), Map.<String, List<URI>>of())
-          .forEach((name, origins) -> routes.service(name, origins.toArray(URI[]::new)));
-      Objects.requireNonNullElse(settings.outside(), Map.<String, List<URI>>of())
-          .forEach((name, origins) -> routes.outside(name, origins.toArray(URI[]::new)));
-      Optional.ofNullable(connectTimeout)
-          .ifPresent(limit -> routes.settings(client -> client.connectTimeout(limit)));
-      HttpClient staying = routes.build();
-      return new Clients(staying, routes.followRedirects().build());
+      return Boolean.TRUE.equals(options.follow()) ? following : staying;
     }
   }
 
@@ -146,7 +112,6 @@ public final class HttpClientGuards {
       HttpRedirects redirects = settings.redirects();
       return new Options(
           redirects == null ? null : redirects != HttpRedirects.DONT_FOLLOW,
-          positive(settings.connectTimeout()),
           settings.readTimeout());
     }
   }
@@ -197,12 +162,9 @@ public final class HttpClientGuards {
     private static Options options(Object factory) {
       Duration readTimeout = timeout(factory, "readTimeout");
       if (field(factory, "httpClient") instanceof HttpClient jdk) {
-        return new Options(
-            jdk.followRedirects() != HttpClient.Redirect.NEVER,
-            jdk.connectTimeout().orElse(null),
-            readTimeout);
+        return new Options(jdk.followRedirects() != HttpClient.Redirect.NEVER, readTimeout);
       }
-      return new Options(null, timeout(factory, "connectTimeout"), readTimeout);
+      return new Options(null, readTimeout);
     }
 
     private static @Nullable Duration timeout(Object factory, String name) {
@@ -214,7 +176,7 @@ public final class HttpClientGuards {
     }
 
     private static ClientHttpRequestFactory requests(Routes routes, Options own) {
-      Options options = own.or(routes.defaults);
+      Options options = own.or(routes.defaults());
       HttpClient client = routes.client(options);
       if (client != null) {
         var factory = new JdkClientHttpRequestFactory(client);
@@ -244,12 +206,12 @@ public final class HttpClientGuards {
     }
 
     private static ClientHttpConnector connector(Routes routes) {
-      HttpClient client = routes.client(routes.defaults);
+      HttpClient client = routes.client(routes.defaults());
       if (client == null) {
         return (method, uri, request) -> Mono.error(new IllegalStateException(NO_ROUTES));
       }
       var connector = new JdkClientHttpConnector(client);
-      Optional.ofNullable(routes.defaults.readTimeout()).ifPresent(connector::setReadTimeout);
+      Optional.ofNullable(routes.defaults().readTimeout()).ifPresent(connector::setReadTimeout);
       return connector;
     }
   }
