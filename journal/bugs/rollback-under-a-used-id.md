@@ -8,6 +8,6 @@
 
 **Fix.** It works out the text that the rollback would have given then, and compares that with the stored one.
 
-**Cost.** A repeated rollback rebuilds the version that it replaced. If its target's text has been dropped since, it fails with `NOT_FOUND`.
+**Cost.** A repeated rollback rebuilds the version that it replaced. If its target's text has been dropped since, nothing is compared: see rollback-retry-text-gone.
 
 **Test.** `AdminApiTest.aCommitsIdCannotStandForAnotherRollback`.

@@ -38,9 +38,11 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -134,6 +136,20 @@ class AdminApiTest {
           .hasMessageContaining("used for another change");
     }
     assertThat(plane.admin.policy().version()).isEqualTo(loose + 1);
+  }
+
+  @Test
+  void aRepeatedRollbackGetsItsFirstAnswerAfterItsTargetsTextIsGone() {
+    CommitRequest back = rollback(tight).toBuilder().setId(79).build();
+    long first = plane.admin.commit(back).getVersion();
+    byte[] noise = new byte[3_000_000];
+    new Random(1).nextBytes(noise);
+    String comments = Base64.getMimeEncoder(76, new byte[] {'\n', '#'}).encodeToString(noise);
+    for (int i = 0; i < 6; i++) {
+      plane.admin.commit(TIGHT + "\n#" + comments + "\n");
+    }
+    assertThatThrownBy(() -> plane.admin.commit(rollback(tight))).hasMessageContaining("is gone");
+    assertThat(plane.admin.commit(back).getVersion()).isEqualTo(first);
   }
 
   @Test

@@ -162,7 +162,9 @@ public final class AdminClient implements AutoCloseable {
 
   /** The number of the current version; 0 before the first. */
   public long version() {
-    return stored(PolicyQuery.getDefaultInstance()).getInfo().getVersion();
+    // The stored policy may be too large to fetch in time over a slow link.
+    List<VersionInfo> all = history();
+    return all.isEmpty() ? 0 : all.get(all.size() - 1).getVersion();
   }
 
   /** The current policy; {@link Policy#EMPTY} before the first. */

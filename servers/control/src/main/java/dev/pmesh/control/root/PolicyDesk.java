@@ -116,6 +116,9 @@ final class PolicyDesk {
     if (change.hasRollbackTo() && change.getRollbackTo() > first.getReplaced()) {
       return true;
     }
+    if (change.hasRollbackTo() && History.yaml(history.version(change.getRollbackTo())).isEmpty()) {
+      return false;
+    }
     String wanted =
         change.hasRollbackTo()
             ? Proposal.of(change, history.policy(first.getReplaced()), history, compiler).yaml()

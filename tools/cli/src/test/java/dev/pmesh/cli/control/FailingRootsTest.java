@@ -60,7 +60,8 @@ class FailingRootsTest {
   private final List<Root> roots = new ArrayList<>();
   private final AtomicLong version = new AtomicLong(2);
   private final List<Long> boundTo = new CopyOnWriteArrayList<>();
-  private final AtomicBoolean frozeOnce = new AtomicBoolean();
+  private final AtomicBoolean freezeNext = new AtomicBoolean();
+  private final AtomicBoolean policyFetched = new AtomicBoolean();
   private Credentials caller;
 
   @BeforeEach
@@ -85,11 +86,13 @@ class FailingRootsTest {
     Path file = Files.writeString(dir.resolve("policy.yaml"), "purposes: [ads]\n");
     pmesh(0, ObjectArrays.concat(("policy " + command).split(" "), file.toString()));
     assertThat(boundTo).hasSizeGreaterThan(1).containsOnly(2L);
+    assertThat(policyFetched).as("a download that a slow link has no time for").isFalse();
   }
 
   @Test
   void aRootThatFreezesForAllOfThePatienceIsNotTheLastToBeAsked() {
     try (AdminClient admin = connected(Duration.ofSeconds(4))) {
+      freezeNext.set(true);
       assertThat(admin.history()).hasSize(1);
     }
   }
@@ -209,14 +212,15 @@ class FailingRootsTest {
 
     @Override
     public void getPolicy(PolicyQuery query, StreamObserver<StoredPolicy> out) {
+      policyFetched.set(true);
       VersionInfo.Builder info = VersionInfo.newBuilder().setVersion(version.get());
       answer(out, StoredPolicy.newBuilder().setInfo(info).build());
     }
 
     @Override
     public void history(Empty request, StreamObserver<VersionInfo> out) {
-      if (frozeOnce.getAndSet(true)) {
-        answer(out, VersionInfo.getDefaultInstance());
+      if (!freezeNext.getAndSet(false)) {
+        answer(out, VersionInfo.newBuilder().setVersion(version.get()).build());
       }
     }
 
