@@ -151,6 +151,29 @@ class AgentStartTest {
         java(NO_ATTACH, AgentJar.option(), "-cp", dir.toString(), launcher, CLASS_PATH, SERVICE));
   }
 
+  @Test
+  void alsoIfThatRegistersACleanerForEachClassAsSpringBootsDoes(@TempDir Path dir)
+      throws Exception {
+    String cleaning =
+        """
+        getSystemClassLoader()) {
+          final java.lang.ref.Cleaner cleaner = java.lang.ref.Cleaner.create();
+
+          protected Class<?> findClass(String name) throws ClassNotFoundException {
+            cleaner.register(new Object(), () -> {});
+            return super.findClass(name);
+          }
+        };
+        """;
+    Path folder = Files.createDirectories(dir.resolve("org/springframework/boot/loader"));
+    String source =
+        "package org.springframework.boot.loader;"
+            + LAUNCHER.replace("getSystemClassLoader());", cleaning);
+    String launcher = Files.writeString(folder.resolve("Launcher.java"), source).toString();
+    assertSucceeds(
+        java(NO_ATTACH, AgentJar.option(), "-cp", dir.toString(), launcher, CLASS_PATH, SERVICE));
+  }
+
   /** Its first failure with a label makes the agent load classes of its own. */
   public static final class Failing {
     public static void main(String[] args) throws Exception {

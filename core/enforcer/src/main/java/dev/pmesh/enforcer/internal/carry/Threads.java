@@ -177,6 +177,8 @@ public final class Threads implements Weaving {
       // The JDK registers an action to link each lambda, so this path must have none.
       if (action == null
           || action.getClass().getClassLoader() == null
+          // Boot's loader registers one for each class that it loads, those below among them.
+          || action.getClass().getName().startsWith("org.springframework.boot.loader.")
           || Author.of(action.getClass()) != Author.APPLICATION) {
         return action;
       }
