@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `AgentStartTest.alsoIfThatRegistersACleanerForEachClassAsSpringBootsDoes` failed without the fix. The finder's real Boot jar starts on JDK 17 and 25.
+**Test.** `AgentStartTest.alsoIfThatRegistersACleanerForEachClassAsSpringBootsDoes` hung without the fix, until Maven gave up. The finder's real Boot jar starts on JDK 17 and 25.

@@ -18,7 +18,7 @@ of about 55. Neither showed. That is a few enforcers and no peak load, so it rul
 
 `workloads/faults.json` then failed once in a way that looks like K73, at 5b97ed11 and a load of about 130 from other checks: no lease was given from a root's restore on.
 The workload wipes one root 21 s before it gives another an old disk, and a start took about 40 s at that load. So two of three roots probably had bad disks at once,
-when the third cannot know that it has every commit and must wait for an operator. That is a guess, since the nodes' logs were gone. The same workload passed at c5545b2b, at a load of 13.
+when the third cannot know that it has every commit and must wait for an operator. That is a guess, since the nodes' logs were gone. The same workload passed twice at c5545b2b, at loads of 13 and of about 100.
 
 ## K83: tests that were eased
 
