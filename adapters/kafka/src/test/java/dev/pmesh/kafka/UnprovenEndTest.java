@@ -42,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 class UnprovenEndTest {
   private static final String LOG = "t-log";
   private static final String ADOPTED = "t-adopted";
+  private static final String SPARE = "t-spare";
   private static final List<String> TOPICS = List.of(LOG, ADOPTED);
   private static final String POLICY = KafkaScenario.POLICY + "  " + ADOPTED + ": [religion]\n";
 
@@ -59,12 +60,14 @@ class UnprovenEndTest {
             LocalKafka.start(dir, 3, store -> authority.issue(store, dir.resolve("store")));
         Brokers brokers = Brokers.connect(operator, cluster.bootstrap())) {
       brokers.awaitReady(3, Duration.ofMinutes(3));
-      brokers.createTopics(Map.of(LOG, 1, ADOPTED, 1));
+      brokers.createTopics(Map.of(LOG, 1, ADOPTED, 1, SPARE, 1));
       GuardedKafka kafka =
           new GuardedKafka(mesh.enforcer("worker").gate(), operator, cluster.bootstrap());
       TopicAdmin admin = new TopicAdmin(brokers, mesh.registry(), decision -> {}, ADOPTED);
       admin.adopt(mesh.policy(), List.of());
-      open(kafka).close(); // The transactions' own topic can be made only on three brokers.
+      // The transactions' own topic can be made only on three brokers. The log stays empty: a new
+      // leader with too few copies tells no end at all if it holds records not known to be copied.
+      open(kafka, SPARE).close();
 
       requireCopies(brokers, 3);
       cluster.broker(2).kill();
@@ -78,7 +81,7 @@ class UnprovenEndTest {
       assertThat(brokers.ends(List.of(ADOPTED))).containsValue(0L);
 
       var state =
-          CompletableFuture.supplyAsync(() -> open(kafka), task -> new Thread(task).start());
+          CompletableFuture.supplyAsync(() -> open(kafka, LOG), task -> new Thread(task).start());
       var cutOver = CompletableFuture.supplyAsync(admin::cutOver, task -> new Thread(task).start());
       // Both have got as far as a transaction, whose record the leaders do not take.
       until(() -> state.isDone() || cutOver.isDone() || transactionalIds(brokers) >= 3);
@@ -95,10 +98,10 @@ class UnprovenEndTest {
   }
 
   /** Tries again, as a consumer does for its listener. */
-  private static KeyedState<String, String> open(GuardedKafka kafka) {
+  private static KeyedState<String, String> open(GuardedKafka kafka, String log) {
     for (int tries = 1; ; tries++) {
       try {
-        return kafka.state(new TopicPartition(LOG, 0), Serdes.String(), Serdes.String());
+        return kafka.state(new TopicPartition(log, 0), Serdes.String(), Serdes.String());
       } catch (KafkaException e) {
         if (tries == 10) {
           throw e;
