@@ -1,11 +1,13 @@
-# frozen-standby-restart-needs-vouch (open)
+# frozen-standby-restart-needs-vouch
 
 **Found by** an independent tester (a model), in the fix for [stalled-standby-passes-status](stalled-standby-passes-status.md).
 
-**How it shows.** Both standbys' postmasters are stopped by a signal for 15 s, and the primary is killed meanwhile. A primary is chosen, but rows are refused until a vouch. Before, the shard waited for the thaw and then served by itself.
+**How it showed.** Both standbys' postmasters are stopped by a signal for 15 s, and the primary is killed meanwhile. A primary is chosen, but rows are refused until a vouch. Before, the shard waited for the thaw and then served by itself.
 
-**Cause.** A keeper restarts a server that is frozen for 5 s while it waits for it, and a restarted standby is no witness. That makes a crash of all three.
+**Cause.** A keeper restarted a server that was frozen for 5 s while it waited for it, and a restarted standby is no witness. That made a crash of all three.
 
-**No fix was tried,** for lack of time to test one. The keeper could send `SIGCONT` first. The earlier fix stays, since there one frozen standby stopped the failover.
+**Fix.** The keeper sends its server `SIGCONT` instead, and goes on waiting. It does so only while it waits for that server, as in a failover.
 
-**Test.** None.
+**Cost.** A stop that somebody meant to last is ended. A server that does not answer the keeper's own queries for 5 s is still restarted, as when all its processes are stopped.
+
+**Test.** `FailoverTest.standbysThatAreBothFrozenInAFailoverStayWitnesses`. `standbyWithOneFrozenProcessDoesNotHoldUpAFailover` required the frozen process to end, and now requires that it is no longer stopped.

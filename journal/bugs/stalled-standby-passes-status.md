@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** The standby went on flushing, and the check looked at nothing else. Its keeper waited without end for the server to reload, replay or be promoted.
 
-**Fix.** Both standbys must also replay the check's commit. A keeper whose postmaster is stopped tells the primary's that it cannot vote. A keeper that waits for its server restarts it once the postmaster, `startup` or `walreceiver` has been stopped for 5 s.
+**Fix.** Both standbys must also replay the check's commit. A keeper whose postmaster is stopped tells the primary's that it cannot vote. A keeper that waits for its server wakes it once the postmaster, `startup` or `walreceiver` has been stopped for 5 s. At first it restarted it, which caused [frozen-standby-restart-needs-vouch](frozen-standby-restart-needs-vouch.md).
 A plain deadline was not used: it would end a sound server that has much to replay.
 
 **Cost.** Both commands also fail while a standby's replay is more than 8 s behind.

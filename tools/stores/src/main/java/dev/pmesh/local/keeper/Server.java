@@ -20,9 +20,13 @@ import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A keeper's PostgreSQL process. It always starts as a standby, whatever it was before. */
 final class Server {
+  private static final Logger log = LoggerFactory.getLogger(Server.class);
+
   /** How often a standby looks for more log. */
   private static final int RETRY_MILLIS = 20;
 
@@ -100,7 +104,7 @@ final class Server {
     return started != null && isStopped(started.pid());
   }
 
-  private static boolean isStopped(long pid) {
+  static boolean isStopped(long pid) {
     return procFile(pid, "stat").contains(") T ");
   }
 
@@ -124,18 +128,24 @@ final class Server {
                 .anyMatch(child -> RECOVERY.matcher(procFile(child.pid(), "cmdline")).find()));
   }
 
-  /** Ends a wait for a frozen process. One that is only slow may take as long as it needs. */
+  /**
+   * Wakes a frozen process that it waits for. A restart would leave this copy no witness. One that
+   * is only slow may take as long as it needs.
+   */
   private final class Wait {
     private long lookAt = Keeper.millis() + LOOK_MILLIS;
     private int frozenLooks;
 
-    void pause(long millis) throws SQLException {
+    void pause(long millis) {
       LockSupport.parkNanos(millis * 1_000_000);
       if (Keeper.millis() >= lookAt) {
         lookAt = Keeper.millis() + LOOK_MILLIS;
         frozenLooks = isPartlyFrozen() ? frozenLooks + 1 : 0;
-        if (frozenLooks * LOOK_MILLIS >= HUNG_MILLIS) {
-          throw new SQLException("a process of the server is frozen");
+        Child started = process;
+        if (started != null && frozenLooks * LOOK_MILLIS >= HUNG_MILLIS) {
+          log.warn("A signal has stopped a process of the server, which now gets SIGCONT");
+          started.resume();
+          frozenLooks = 0;
         }
       }
     }

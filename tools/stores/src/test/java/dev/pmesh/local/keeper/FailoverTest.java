@@ -352,9 +352,26 @@ class FailoverTest {
 
     first.keeper.kill();
     first.keeper.start();
-    eventually(() -> !ProcessTrees.running(frozen));
+    eventually(() -> !Server.isStopped(frozen.pid()));
     awaitServing(nodes);
     write(nodes);
+  }
+
+  @Test
+  void standbysThatAreBothFrozenInAFailoverStayWitnesses() throws Exception {
+    String lineage = run(primary(nodes), LINEAGE);
+    awaitServing(nodes);
+    Node first = primary(nodes);
+    for (Node standby : without(first)) {
+      Path lock = standby.server.data().resolve("postmaster.pid");
+      signal("STOP", Long.parseLong(Files.readAllLines(lock).get(0)));
+    }
+
+    first.keeper.kill();
+    first.keeper.start();
+    awaitServing(nodes);
+    write(nodes);
+    assertThat(run(primary(nodes), LINEAGE)).isEqualTo(lineage);
   }
 
   /** Only a firewall could show what the setting does. */
