@@ -10,7 +10,8 @@ All of 20 tries fail with 40001, and each leaves a tombstone. After `pmesh sql c
 **Tried.** Labelling all free keys ahead instead, while format 1 is served. The order then commits. But each range and each later row of the table has the label until a correction, also after the close, and two cases of
 `freeKeysUnderAFirstValueHaveTheLabelBesideGuardsOfFormatOne` fail, as keys under other first values are no longer open. That trades a failure that ends at the close for a lasting block, so it was undone.
 
-**Not tried.** Leaving out the transaction's own tombstone. Its later statements would then not see the label, which is not plainly safe.
+**Also tried.** Leaving out the transaction's own tombstone. The insert still failed with 40001 at each try, since `pmesh.revive` locks the same row for every new key.
+That lock is how an old snapshot learns of a delete under its key, so it cannot go. A fix needs a second tombstone in the slot, which guards of format 1 fail on, or a new place for it, which changes the stored format.
 
 The earlier fix stays, since it ended a leak. `READ COMMITTED` avoids the failure.
 
