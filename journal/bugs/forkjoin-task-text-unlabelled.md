@@ -6,6 +6,8 @@
 
 **Cause.** `Futures.declare` puts `Hold` and `ShowTask` on none of the fork-join tasks that wrap another.
 
-**Open. No fix was tried.** The tester suggests advising their constructors and `toString`.
+**Fix.** Each wrapper's `toString` gains the label of the code that made or queued it, and that of its outcome. Unlike a `FutureTask`, it shows its task when it is done too. `adapt` notes the maker's label, and a pool's own wrappers already had it from their ticket. Constructors are not advised: on JDK 25 the shared one runs before the task is set, so plumbing could not be told apart.
 
-**Test.** `OpenBugsTest.theTextOfAForkJoinTask` in `adapters/exits` is expected to fail.
+**Cost.** Code that prints another request's fork-join future is raised, whatever the task's text holds.
+
+**Test.** `TaskTextTest.theTextOfAForkJoinTask` in `adapters/exits`.

@@ -54,6 +54,16 @@ public final class Futures implements Weaving {
         FORK_JOIN, namedOneOf("setDone", "trySetThrown", "trySetCancelled"), Finish.class);
     weaver.advise(FORK_JOIN, named("invoke"), Take.class);
     weaver.advise(FORK_JOIN, named("getException"), TakeIfFutureDone.class);
+    weaver.advise(FORK_JOIN, namedOneOf("adapt", "adaptInterruptible"), Adapt.class);
+    for (String wrapper :
+        List.of(
+            "AdaptedCallable",
+            "AdaptedInterruptibleCallable",
+            "AdaptedRunnable",
+            "AdaptedRunnableAction",
+            "InterruptibleTask")) {
+      weaver.adviseIfPresent(FORK_JOIN + "$" + wrapper, named("toString"), ShowWrapped.class);
+    }
 
     String guava = GUAVA + "AbstractFuture";
     for (String task : List.of(FUTURE_TASK, guava)) {
@@ -309,6 +319,27 @@ public final class Futures implements Weaving {
       Label label = Custody.peek().label();
       if (!Label.PUBLIC.covers(label)) {
         Mark.of(future).capture(label);
+      }
+    }
+  }
+
+  /** A wrapper that a pool makes for itself gets its label when it is queued. */
+  static final class Adapt {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Return Object wrapper) {
+      if (Profile.authorOfTask(wrapper) != Author.PLUMBING) {
+        Hold.exit(wrapper);
+      }
+    }
+  }
+
+  /** A fork-join wrapper shows its task even when it is done, with what the run left in it. */
+  static final class ShowWrapped {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Future<?> wrapper) {
+      Mark mark = Mark.find(wrapper);
+      if (mark != null) {
+        Custody.gainOrKeep(mark.captured().join(mark.settle()), CarriedTask.ORIGIN);
       }
     }
   }

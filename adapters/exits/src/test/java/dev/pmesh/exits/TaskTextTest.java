@@ -1,0 +1,93 @@
+package dev.pmesh.exits;
+
+import static dev.pmesh.exits.GuardedProcess.FAITH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Label;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A future's text shows the fields of its task. */
+@Timeout(60)
+class TaskTextTest {
+  private final ExecutorService pool = new ForkJoinPool(1);
+  private GuardedProcess app;
+
+  private record Job(String about) implements Callable<String> {
+    @Override
+    public String call() {
+      return about;
+    }
+  }
+
+  private record Chore(String about) implements Runnable {
+    @Override
+    public void run() {}
+  }
+
+  @BeforeEach
+  void start() throws Exception {
+    app = new GuardedProcess();
+  }
+
+  @AfterEach
+  void stop() {
+    pool.shutdownNow();
+    app.close();
+  }
+
+  private List<Future<?>> futuresAbout(String about) throws Exception {
+    List<Future<?>> all = new ArrayList<>();
+    all.add(pool.submit(new Job(about)));
+    all.add(pool.submit(new Chore(about)));
+    all.add(pool.submit(new Chore(about), "done"));
+    all.addAll(pool.invokeAll(List.of(new Job(about))));
+    for (Future<?> submitted : all) {
+      submitted.get();
+    }
+    all.add(new FutureTask<>(new Job(about)));
+    all.add(ForkJoinTask.adapt(new Job(about)));
+    all.add(ForkJoinTask.adapt(new Chore(about)));
+    all.add(ForkJoinTask.adapt(new Chore(about), "done"));
+    if (pool instanceof ScheduledExecutorService sinceJava25) {
+      all.add(sinceJava25.schedule(new Job(about), 1, TimeUnit.DAYS));
+    }
+    return all;
+  }
+
+  private void assertShown(List<Future<?>> futures, String about, boolean isPublic)
+      throws Exception {
+    for (Future<?> future : futures) {
+      app.inPublic(
+          () -> {
+            assertThat(future.toString()).contains(about);
+            assertThat(Label.PUBLIC.covers(Zone.current().label()))
+                .as(future.getClass().getName())
+                .isEqualTo(isPublic);
+          });
+    }
+  }
+
+  @Test
+  void theTextOfAForkJoinTask() throws Exception {
+    List<Future<?>> secret = new ArrayList<>();
+    List<Future<?>> open = new ArrayList<>();
+    app.withFaith(() -> secret.addAll(futuresAbout(FAITH)));
+    app.inPublic(() -> open.addAll(futuresAbout("home")));
+    assertShown(secret, FAITH, false);
+    assertShown(open, "home", true);
+  }
+}
