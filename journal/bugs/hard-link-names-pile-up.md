@@ -6,6 +6,8 @@
 
 **Cause.** The fix of [hard-link-walks-at-each-write](hard-link-walks-at-each-write.md) brought this. `HardLinks` never drops a name, and a labelled write to a linked file looks at every name that its inode number has had. ext4 reuses those numbers at once.
 
-**Open. No fix was tried.** A name is recorded before the link or move, and nothing tells when that has ended. So a dead name looks like one that is about to appear, and dropping the latter would leak. A fix must keep names as pending until the call ends, and drop only settled ones.
+**Fix.** A labelled write drops the file's dead names, and so does a sweep of all files, after 1,024 links and moves or as many as there were names left. Nothing is dropped while a link or move of the file is [pending](hard-link-rename-race.md). Nor while the file has a name that is not accounted for, as a dead name may come back with its folder.
 
-**Test.** None yet.
+**Cost.** The link or move that starts a sweep waits for one look at each kept name. Names of files that still exist stay in memory. If all of a file's known names are away during a sweep, they are forgotten, which is the documented gap of links that move with their folder.
+
+**Tests.** In `HardLinksTest`: `aWriteForgetsTheNamesThatAreGone`, `namesThatAreGoneDoNotPileUpWithoutWrites`, `aNameThatIsAboutToAppearIsKept` and `aNameThatComesBackWithItsFolder`.

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. `HardLinks.forbidden` copies the names and then looks at each. A rename in between leaves none that leads to the file.
 
-**Open. No fix was tried.** The tester suggests counting the starts and ends of links and moves, and looking again if one overlapped.
+**Fix.** A link or move is pending from before the system call until after it. None begins or ends while a check looks at that file's names. The check takes a pending target as there, and counts a name that is being moved once. So it never has to look again.
 
-**Test.** None yet, as it has shown only in a race.
+**Cost.** Checks of one linked file take turns. A write is blocked during a link or move to a forbidden place, even one that then fails.
+
+**Tests.** `HardLinksTest` in `core/enforcer` stops between the steps: `aForbiddenLinkThatIsBeingRenamed` and `aPermittedLinkThatIsBeingRenamedIsNoUnknownName`. `ReadBackTest.aLinkOrMoveThatFailedBlocksNothing` shows that a failed call ends.

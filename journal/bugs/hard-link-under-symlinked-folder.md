@@ -6,6 +6,8 @@
 
 **Cause.** `HardLinks` keeps only canonical names, which have no entry, so `LocalExit.checkAlso` skips them.
 
-**Open. No fix was tried.** The tester suggests also keeping the absolute name as given.
+**Fix.** `HardLinks` keeps each name of a link or move both as given and resolved, and checks both while they lead to the file.
 
-**Test.** `OpenBugsTest.aHardLinkInAListedFolderThatIsASymbolicLink` in `adapters/exits` is expected to fail.
+**Left as it is.** A link that is made by the folder's real path is checked under that path alone, as a direct write there is. Finding the symbolic link would mean resolving every entry of the policy at each write.
+
+**Test.** `ReadBackTest.aHardLinkInAListedFolderThatIsASymbolicLink` in `adapters/exits`.

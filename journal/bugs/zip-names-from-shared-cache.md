@@ -6,6 +6,8 @@
 
 **Cause.** The JDK caches the list of entries in `ZipFile$Source`, so the second opener reads nothing.
 
-**Open. No fix was tried.** The tester suggests gaining the file's label when `ZipFile$Source.get` returns, except for jars that are not followed.
+**Fix.** Opening a `ZipFile` counts as a read of the descriptor that the cache holds, so a file that is replaced meanwhile cannot lend its label. Files named `.jar` and `.war` are not followed, as before.
 
-**Test.** `OpenBugsTest.theNamesInAZipFileThatAnotherRequestHasOpen` in `adapters/exits` is expected to fail.
+**Cost.** One look at the file's attributes for each opening.
+
+**Test.** `ReadBackTest.theNamesInAZipFileThatAnotherRequestHasOpen` in `adapters/exits`.

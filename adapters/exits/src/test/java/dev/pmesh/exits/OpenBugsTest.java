@@ -14,7 +14,6 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import ch.qos.logback.core.read.ListAppender;
 import com.google.common.net.InetAddresses;
-import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
@@ -24,13 +23,6 @@ import java.net.ServerSocket;
 import java.nio.channels.AsynchronousSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ForkJoinTask;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipFile;
-import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -146,77 +138,5 @@ class OpenBugsTest {
               () -> app.inPublic(() -> after.connect(ads.getLocalSocketAddress()).get()));
       ExpectedFailure.of("K63", () -> assertThat(refusal).isNull());
     }
-  }
-
-  @Test
-  void aHardLinkInAListedFolderThatIsASymbolicLink() throws Exception {
-    Path volume = Files.createDirectory(dir.resolve("volume"));
-    Path partners = Files.createSymbolicLink(dir.resolve("partners"), volume);
-    assertThatThrownBy(() -> app.withFaith(() -> Files.writeString(partners.resolve("a"), FAITH)))
-        .hasRootCauseInstanceOf(BlockedException.class);
-    Path export = Files.createFile(dir.resolve("listed"));
-    Path link = Files.createLink(partners.resolve("b"), export);
-    Throwable unused = catchThrowable(() -> app.withFaith(() -> Files.writeString(export, FAITH)));
-    long size = Files.size(link);
-    ExpectedFailure.of("hard-link-under-symlinked-folder", () -> assertThat(size).isZero());
-  }
-
-  private record Job(String about) implements Callable<String> {
-    @Override
-    public String call() {
-      return about;
-    }
-  }
-
-  @Test
-  void theTextOfAForkJoinTask() throws Exception {
-    Object[] tasks = new Object[2];
-    app.withFaith(
-        () -> {
-          tasks[0] = new FutureTask<>(new Job(FAITH));
-          tasks[1] = ForkJoinTask.adapt(new Job(FAITH));
-        });
-    assertThat(labelAfter(() -> assertThat(tasks[0].toString()).contains(FAITH)))
-        .isNotEqualTo(Label.PUBLIC);
-    Label label = labelAfter(() -> assertThat(tasks[1].toString()).contains(FAITH));
-    ExpectedFailure.of(
-        "forkjoin-task-text-unlabelled", () -> assertThat(label).isNotEqualTo(Label.PUBLIC));
-  }
-
-  @Test
-  void theNamesInAZipFileThatAnotherRequestHasOpen() throws Exception {
-    Path zip = dir.resolve("listed.zip");
-    app.withFaith(
-        () -> {
-          try (var out = new ZipOutputStream(Files.newOutputStream(zip))) {
-            out.putNextEntry(new ZipEntry(FAITH));
-          }
-        });
-    GuardedProcess.Step list =
-        () -> {
-          try (var own = new ZipFile(zip.toFile())) {
-            assertThat(own.stream().map(ZipEntry::getName).toList()).containsExactly(FAITH);
-          }
-        };
-    assertThat(labelAfter(list)).isNotEqualTo(Label.PUBLIC);
-    AtomicReference<ZipFile> other = new AtomicReference<>();
-    app.withFaith(() -> other.set(new ZipFile(zip.toFile())));
-    try {
-      Label label = labelAfter(list);
-      ExpectedFailure.of(
-          "zip-names-from-shared-cache", () -> assertThat(label).isNotEqualTo(Label.PUBLIC));
-    } finally {
-      other.get().close();
-    }
-  }
-
-  private Label labelAfter(GuardedProcess.Step step) throws Exception {
-    AtomicReference<Label> label = new AtomicReference<>();
-    app.inPublic(
-        () -> {
-          step.run();
-          label.set(Zone.current().label());
-        });
-    return label.get();
   }
 }

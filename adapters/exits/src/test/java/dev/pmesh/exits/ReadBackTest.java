@@ -411,6 +411,66 @@ class ReadBackTest {
     }
   }
 
+  @Test
+  void aHardLinkInAListedFolderThatIsASymbolicLink() throws Exception {
+    Path ads =
+        Files.createSymbolicLink(dir.resolve("ads"), Files.createDirectory(dir.resolve("a")));
+    Path kept =
+        Files.createSymbolicLink(
+            dir.resolve("matches-kept"), Files.createDirectory(dir.resolve("b")));
+    Step write = () -> Files.writeString(secret, FAITH);
+    Path link = Files.createLink(ads.resolve("list"), Files.createFile(secret));
+    assertBlocked(write);
+    Path moved = Files.move(link, ads.resolve("moved"));
+    assertBlocked(write);
+    assertThat(moved).isEmptyFile();
+
+    assertThat(moved.toFile().renameTo(kept.resolve("list").toFile())).isTrue();
+    app.withFaith(write);
+    assertThat(GuardedProcess.contentOf(kept.resolve("list"))).isEqualTo(FAITH);
+  }
+
+  @Test
+  void aLinkOrMoveThatFailedBlocksNothing() throws Exception {
+    Path ads = Files.createFile(dir.resolve("ads"));
+    Path link = Files.createLink(dir.resolve("matches-link"), Files.createFile(secret));
+    assertThatThrownBy(() -> Files.createLink(ads, secret))
+        .isInstanceOf(FileAlreadyExistsException.class);
+    assertThatThrownBy(() -> Files.move(link, ads)).isInstanceOf(FileAlreadyExistsException.class);
+    assertThat(link.toFile().renameTo(dir.resolve("ads-absent/list").toFile())).isFalse();
+    app.withFaith(() -> Files.writeString(secret, FAITH));
+    assertThat(GuardedProcess.contentOf(link)).isEqualTo(FAITH);
+  }
+
+  @Test
+  void theNamesInAZipFileThatAnotherRequestHasOpen() throws Exception {
+    Path open = dir.resolve("open.zip");
+    app.withFaith(() -> zipWithEntry(secret, FAITH));
+    app.inPublic(() -> zipWithEntry(open, "home"));
+    for (Path zip : List.of(secret, open)) {
+      Step list =
+          () -> {
+            try (var own = new ZipFile(zip.toFile())) {
+              assertThat(own.stream().map(ZipEntry::getName).toList()).hasSize(1);
+            }
+          };
+      assertThat(raises(list)).isEqualTo(zip.equals(secret));
+      ZipFile[] other = new ZipFile[1];
+      app.withFaith(() -> other[0] = new ZipFile(zip.toFile()));
+      try {
+        assertThat(raises(list)).isEqualTo(zip.equals(secret));
+      } finally {
+        other[0].close();
+      }
+    }
+  }
+
+  private static void zipWithEntry(Path zip, String name) throws IOException {
+    try (var out = new ZipOutputStream(Files.newOutputStream(zip))) {
+      out.putNextEntry(new ZipEntry(name));
+    }
+  }
+
   private static void run(String command, Path from, Path to) throws Exception {
     assertThat(new ProcessBuilder(command, from.toString(), to.toString()).start().waitFor())
         .isZero();

@@ -85,10 +85,26 @@ public final class FileNameWeaving implements Weaving {
     if (Contents.any()) {
       Contents.alias(source, target);
     }
-    if (Exits.everGuarded()) {
-      HardLinks.move(source, target);
-    }
     return held;
+  }
+
+  /** Call it last before the system is asked, so that no failure keeps it from being ended. */
+  private static HardLinks.@Nullable Change beginChange(
+      String method, Object first, Object second) {
+    if (!Exits.everGuarded()) {
+      return null;
+    }
+    return switch (method) {
+      case "createLink" -> HardLinks.link(second.toString(), first.toString());
+      case "move" -> HardLinks.move(first.toString(), second.toString());
+      default -> null;
+    };
+  }
+
+  private static void endChange(@Nullable Object begun) {
+    if (begun instanceof HardLinks.Change change) {
+      change.end();
+    }
   }
 
   private static void checkFolder(File folder) throws IOException {
@@ -147,12 +163,18 @@ public final class FileNameWeaving implements Weaving {
 
   static final class Rename {
     @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.This File source, @Advice.Argument(0) File target) {
+    static @Nullable Object enter(@Advice.This File source, @Advice.Argument(0) File target) {
       try {
         move(source.getPath(), target.getPath());
       } catch (IOException denied) {
         throw new UncheckedIOException(denied);
       }
+      return beginChange("move", source.getPath(), target.getPath());
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Enter @Nullable Object begun) {
+      endChange(begun);
     }
   }
 
@@ -169,8 +191,9 @@ public final class FileNameWeaving implements Weaving {
 
   /** A link is named first, and a copy last. */
   static final class Pair {
+    /** Gives the arrival and the change of names that it has begun, if any. */
     @Advice.OnMethodEnter(inline = false)
-    static @Nullable Object enter(
+    static @Nullable Object[] enter(
         @Advice.Origin("#m") String method,
         @Advice.Argument(0) Path first,
         @Advice.Argument(1) Path second,
@@ -185,7 +208,6 @@ public final class FileNameWeaving implements Weaving {
           checkNewName(Contents.labelOf(second.toString()), first, null);
           if (Exits.everGuarded()) {
             Contents.link(second.toString(), first.toString());
-            HardLinks.link(second.toString(), first.toString());
           }
         }
         case "createSymbolicLink" -> {
@@ -202,9 +224,11 @@ public final class FileNameWeaving implements Weaving {
         // To another file system, a move is a copy.
         default -> held = move(first.toString(), second.toString());
       }
-      return Exits.isPublic(held) || isAFolder(first)
-          ? null
-          : new Contents.Arrival(second.toString(), held);
+      Contents.Arrival arrival =
+          Exits.isPublic(held) || isAFolder(first)
+              ? null
+              : new Contents.Arrival(second.toString(), held);
+      return new @Nullable Object[] {arrival, beginChange(method, first, second)};
     }
 
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
@@ -212,12 +236,13 @@ public final class FileNameWeaving implements Weaving {
         @Advice.Origin("#m") String method,
         @Advice.Argument(0) Path first,
         @Advice.Argument(1) Path second,
-        @Advice.Enter @Nullable Object begun,
+        @Advice.Enter @Nullable Object[] begun,
         @Advice.Thrown @Nullable Throwable failure)
         throws IOException {
-      if (begun instanceof Contents.Arrival arrival) {
+      if (begun[0] instanceof Contents.Arrival arrival) {
         arrival.end(failure != null);
       }
+      endChange(begun[1]);
       if (failure != null) {
         return;
       }

@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer.exits;
 
 import static java.util.Objects.requireNonNull;
+import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.isPrivate;
 import static net.bytebuddy.matcher.ElementMatchers.isPublic;
 import static net.bytebuddy.matcher.ElementMatchers.named;
@@ -45,6 +46,7 @@ public final class FileWeaving implements Weaving {
     }
     weaver.advise(
         "sun.nio.fs.UnixFileSystemProvider", named("newAsynchronousFileChannel"), AsyncRead.class);
+    weaver.advise("java.util.zip.ZipFile$CleanableResource", isConstructor(), OpenZip.class);
     String stream = "java.io.FileOutputStream";
     weaver.advise(stream, named("write").and(isPublic()), StreamWrite.class);
     weaver.advise("sun.nio.ch.FileChannelImpl", named("write").and(isPublic()), Write.class);
@@ -89,6 +91,17 @@ public final class FileWeaving implements Weaving {
     /** Advice that loaded a class here would move the position of the loader's own read. */
     private static boolean holdsClasses(String path) {
       return path.endsWith(".jar") || path.endsWith(".class") || path.endsWith(".war");
+    }
+  }
+
+  /** All who have one zip file open share its list of entries, which only the first has read. */
+  static final class OpenZip {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Argument(2) File file, @Advice.FieldValue("zsrc") Object shared)
+        throws IOException {
+      if (Contents.anyLabel() && !Read.holdsClasses(file.getPath())) {
+        Read.exit(Internals.descriptorOfZip(shared), file.getPath());
+      }
     }
   }
 

@@ -10,10 +10,13 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The other names of one file. A file system tells only how many there are, and a search for them
@@ -22,30 +25,168 @@ import java.util.concurrent.ConcurrentHashMap;
 final class HardLinks {
   private static final String SCHEME = "file:";
   private static final String KEY = "fileKey";
+  private static final int FIRST_SWEEP = 1024;
 
-  /** By the file system's key. A name may lead elsewhere by now, or not be there yet. */
-  private static final Map<Object, Set<String>> GIVEN = new ConcurrentHashMap<>();
+  /**
+   * By the file system's key. Each is used only inside a {@code compute}, so no link or move of a
+   * file begins or ends while its names are looked at.
+   */
+  private static final Map<Object, Names> GIVEN = new ConcurrentHashMap<>();
+
+  private static final AtomicInteger UNTIL_SWEEP = new AtomicInteger(FIRST_SWEEP);
 
   private HardLinks() {}
 
-  /** The file is about to get one more name. */
-  static void link(String existing, String name) {
-    remember(attributes(existing), Contents.key(existing), Contents.key(name));
+  /** The policy may list a name as it was given, or with its symbolic links resolved. */
+  private record Name(String real, String given) {
+    static Name of(String real, String path) {
+      try {
+        return new Name(real, Path.of(path).toAbsolutePath().normalize().toString());
+      } catch (InvalidPathException renameWillFail) {
+        return new Name(real, real);
+      }
+    }
   }
 
-  /** One name of a file is about to be replaced by another. */
-  static void move(String source, String target) {
+  /** A link or move that is under way, and may yet fail. */
+  static final class Change {
+    private final Object key;
+    private final Name from;
+    private final Name to;
+    private final boolean moves;
+
+    private Change(Object key, Name from, Name to, boolean moves) {
+      this.key = key;
+      this.from = from;
+      this.to = to;
+      this.moves = moves;
+    }
+
+    /** Call it once the system has answered, whatever it said. */
+    void end() {
+      GIVEN.computeIfPresent(
+          key,
+          (same, names) -> {
+            names.pending.remove(this);
+            return names;
+          });
+      if (UNTIL_SWEEP.decrementAndGet() == 0) {
+        sweep();
+      }
+    }
+  }
+
+  private static final class Names {
+    /** A name may lead elsewhere by now, or not be there yet. */
+    private final Set<Name> all = new HashSet<>(4);
+
+    private final List<Change> pending = new ArrayList<>(1);
+
+    /**
+     * The real names that lead to the file. It forgets the others only if the file has no more, as
+     * one may come back with its folder.
+     *
+     * @param atLeast how many names the caller has seen the file to have
+     * @param own a name that leads to the file, if the caller knows one
+     */
+    Set<String> look(Object key, int atLeast, @Nullable String own) {
+      Set<String> live = new HashSet<>();
+      int count = atLeast;
+      for (Name name : all) {
+        Map<String, Object> found = attributes(name.real, LinkOption.NOFOLLOW_LINKS);
+        if (key.equals(found.get(KEY))) {
+          live.add(name.real);
+          count = Math.max(count, count(found));
+        }
+      }
+      int known = live.size() + (own == null || live.contains(own) ? 0 : 1);
+      if (pending.isEmpty() && known >= count) {
+        all.removeIf(name -> !live.contains(name.real));
+      }
+      return live;
+    }
+
+    /** The live names in both forms, and those that may appear at any moment. */
+    List<String> toCheck(Object key, Set<String> live) {
+      List<String> names = new ArrayList<>(live);
+      for (Name name : all) {
+        if (live.contains(name.real) && !live.contains(name.given) && leadsTo(name.given, key)) {
+          names.add(name.given);
+        }
+      }
+      pending.forEach(change -> names.addAll(List.of(change.to.real, change.to.given)));
+      return names;
+    }
+
+    /** A name that is being moved counts once, whether the look saw both its places or neither. */
+    int known(Set<String> live) {
+      Set<String> names = new HashSet<>(live);
+      pending.stream().filter(one -> one.moves).forEach(move -> names.add(move.from.real));
+      pending.stream().filter(one -> one.moves).forEach(move -> names.remove(move.to.real));
+      return names.size();
+    }
+
+    @Nullable Names unlessEmpty() {
+      return all.isEmpty() ? null : this;
+    }
+  }
+
+  /** The file is about to get one more name. Null if it is no regular file. */
+  static @Nullable Change link(String existing, String name) {
+    return begin(attributes(existing), existing, name, false);
+  }
+
+  /** One name of a file is about to be replaced by another. Null if it never had a second. */
+  static @Nullable Change move(String source, String target) {
     Map<String, Object> found = attributes(source, LinkOption.NOFOLLOW_LINKS);
-    if (count(found) > 1 || (found.get(KEY) != null && GIVEN.containsKey(found.get(KEY)))) {
-      remember(found, Contents.keyOfNew(target));
-    }
+    return count(found) > 1 || (found.get(KEY) != null && GIVEN.containsKey(found.get(KEY)))
+        ? begin(found, source, target, true)
+        : null;
   }
 
-  private static void remember(Map<String, Object> file, String... names) {
+  private static @Nullable Change begin(
+      Map<String, Object> file, String from, String to, boolean moves) {
     Object key = file.get(KEY);
-    if (key != null && count(file) > 0) {
-      GIVEN.computeIfAbsent(key, first -> ConcurrentHashMap.newKeySet()).addAll(List.of(names));
+    if (key == null || count(file) == 0) {
+      return null;
     }
+    Change change =
+        new Change(
+            key, Name.of(Contents.key(from), from), Name.of(Contents.keyOfNew(to), to), moves);
+    GIVEN.compute(
+        key,
+        (same, before) -> {
+          Names names = before == null ? new Names() : before;
+          names.all.addAll(List.of(change.from, change.to));
+          names.pending.add(change);
+          return names;
+        });
+    return change;
+  }
+
+  /**
+   * Forgets the names that are gone. The next sweep waits for as many changes as names are left.
+   */
+  static void sweep() {
+    int[] left = {0};
+    for (Object file : GIVEN.keySet()) {
+      GIVEN.computeIfPresent(
+          file,
+          (key, names) -> {
+            Set<String> unused = names.look(key, 0, null);
+            left[0] += names.all.size();
+            return names.unlessEmpty();
+          });
+    }
+    UNTIL_SWEEP.set(Math.max(FIRST_SWEEP, left[0]));
+  }
+
+  /** For tests: how many names are kept in a folder. */
+  static long keptIn(Path folder) {
+    return GIVEN.values().stream()
+        .flatMap(names -> names.all.stream())
+        .filter(name -> name.real.startsWith(folder + "/"))
+        .count();
   }
 
   /**
@@ -62,19 +203,26 @@ final class HardLinks {
       return List.of();
     }
     boolean named = leadsTo(name, key);
-    if (named && count(found) == 1) {
+    if (named && !GIVEN.containsKey(key)) {
       return List.of();
     }
-    List<String> names = new ArrayList<>(GIVEN.getOrDefault(key, Set.of()));
-    names.removeIf(one -> !leadsTo(one, key));
-    // Counted again, as the last name may have gone meanwhile.
-    if (!named && hasLostItsName(file) && count(attributes(file)) > names.size()) {
-      for (String entry : policy.destinations(Kind.SINK)) {
-        if (entry.startsWith(SCHEME)) {
-          names.add(entry.substring(SCHEME.length()));
-        }
-      }
-    }
+    List<String> names = new ArrayList<>();
+    GIVEN.compute(
+        key,
+        (same, before) -> {
+          Names given = before == null ? new Names() : before;
+          Set<String> live = given.look(key, count(found), named ? name : null);
+          names.addAll(given.toCheck(key, live));
+          // Counted again, as the last name may have gone meanwhile.
+          if (!named && hasLostItsName(file) && count(attributes(file)) > given.known(live)) {
+            for (String entry : policy.destinations(Kind.SINK)) {
+              if (entry.startsWith(SCHEME)) {
+                names.add(entry.substring(SCHEME.length()));
+              }
+            }
+          }
+          return given.unlessEmpty();
+        });
     names.removeIf(one -> !forbids(policy, SCHEME + one, label));
     return names;
   }

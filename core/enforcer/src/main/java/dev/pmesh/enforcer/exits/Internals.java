@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.PrintStream;
+import java.io.RandomAccessFile;
 import java.io.Writer;
 import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandle;
@@ -60,6 +61,7 @@ final class Internals {
   private static final Field PRINTERS_ENCODER;
   private static final Field PEER_ADDRESS;
   private static final Field PEER_PORT;
+  private static final Field ZIP_FILE;
   private static final Method CLOSE_SOCKET;
   private static final MethodHandle WRITE;
 
@@ -75,6 +77,7 @@ final class Internals {
                     "java.io",
                     "java.net",
                     "java.nio.channels",
+                    "java.util.zip",
                     "sun.nio.ch",
                     "sun.nio.cs",
                     "sun.security.ssl"),
@@ -87,6 +90,7 @@ final class Internals {
       PRINTERS_ENCODER = PrintStream.class.getDeclaredField("charOut");
       PEER_ADDRESS = SocketImpl.class.getDeclaredField("address");
       PEER_PORT = SocketImpl.class.getDeclaredField("port");
+      ZIP_FILE = Class.forName("java.util.zip.ZipFile$Source").getDeclaredField("zfile");
       CLOSE_SOCKET = SocketImpl.class.getDeclaredMethod("close");
       WRITE =
           MethodHandles.privateLookupIn(FileOutputStream.class, MethodHandles.lookup())
@@ -97,7 +101,7 @@ final class Internals {
                   FileOutputStream.class);
       AccessibleObject.setAccessible(
           new AccessibleObject[] {
-            DESCRIPTOR, PATH, PRINTERS_ENCODER, PEER_ADDRESS, PEER_PORT, CLOSE_SOCKET
+            DESCRIPTOR, PATH, PRINTERS_ENCODER, PEER_ADDRESS, PEER_PORT, ZIP_FILE, CLOSE_SOCKET
           },
           true);
     } catch (ReflectiveOperationException e) {
@@ -118,6 +122,10 @@ final class Internals {
 
   static @Nullable String path(FileOutputStream file) {
     return (String) read(PATH, file);
+  }
+
+  static FileDescriptor descriptorOfZip(Object source) throws IOException {
+    return ((RandomAccessFile) requireNonNull(read(ZIP_FILE, source))).getFD();
   }
 
   /** Goes past a subclass's own {@code write}, which has seen these bytes already. */
