@@ -32,4 +32,11 @@ public final class Pmesh {
     Run run = expect(code, all.toArray(String[]::new));
     return run.err + run.out;
   }
+
+  /** A command's results, whatever its exit code. */
+  public static String results(String... args) {
+    StringWriter out = new StringWriter();
+    Main.commandLine().setOut(new PrintWriter(out)).execute(args);
+    return out.toString();
+  }
 }

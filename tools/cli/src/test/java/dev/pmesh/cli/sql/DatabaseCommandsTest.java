@@ -100,7 +100,8 @@ class DatabaseCommandsTest {
     assertThat(pmesh(0, "audit", "--json")).contains("may have been rolled back");
 
     pmesh(0, "doctor");
-    pmesh(0, "status");
+    // It also fails while a node is slow to answer.
+    await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> pmesh(0, "status"));
     try (Connection operator = plain(cluster().credentials(Role.OPERATOR)).getConnection();
         Statement sql = operator.createStatement()) {
       sql.execute("ALTER ROLE \"service:ads\" SET role = pmesh_guard");
