@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** Up to 8 s more on such a shard.
 
-**Test.** `ThreeCopiesTest.aFrozenStandbyAndOneWithoutItsKeeperAreReported`.
+**Test.** `ThreeCopiesTest.aFrozenStandbyIsReported` and `aStandbyWithoutItsKeeperIsReported`.

@@ -120,16 +120,19 @@ class ThreeCopiesTest {
   }
 
   @Test
-  void aFrozenStandbyAndOneWithoutItsKeeperAreReported() throws Exception {
-    PostgresNode leader = primary();
-    PostgresNode standby =
-        copies.keySet().stream().filter(node -> !node.equals(leader)).findAny().orElseThrow();
+  void aFrozenStandbyIsReported() throws Exception {
+    PostgresNode standby = standby();
     await().atMost(PATIENCE).until(() -> standbyProblem().isEmpty());
     copies.get(standby).handle().children().forEach(ProcessTrees::pause);
     assertThat(standbyProblem().orElseThrow()).contains("the next failure may stop this shard");
     copies.get(standby).resume();
     await().atMost(PATIENCE).until(() -> standbyProblem().isEmpty());
+  }
 
+  @Test
+  void aStandbyWithoutItsKeeperIsReported() throws Exception {
+    PostgresNode standby = standby();
+    await().atMost(PATIENCE).until(() -> standbyProblem().isEmpty());
     copies.get(standby).handle().destroyForcibly();
     try {
       await()
@@ -158,9 +161,7 @@ class ThreeCopiesTest {
 
   @Test
   void aStandbyThatFlushesButCannotTakeOverIsReported() throws Exception {
-    PostgresNode leader = primary();
-    PostgresNode standby =
-        copies.keySet().stream().filter(node -> !node.equals(leader)).findAny().orElseThrow();
+    PostgresNode standby = standby();
     ProcessHandle replay;
     try (Connection admin = standby.control()) {
       String find = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'";
@@ -323,6 +324,11 @@ class ThreeCopiesTest {
         .filter(node -> node.name().equals(name))
         .findAny()
         .orElseThrow();
+  }
+
+  private PostgresNode standby() throws SQLException {
+    PostgresNode leader = primary();
+    return copies.keySet().stream().filter(node -> !node.equals(leader)).findAny().orElseThrow();
   }
 
   private void startAll() throws SQLException {
