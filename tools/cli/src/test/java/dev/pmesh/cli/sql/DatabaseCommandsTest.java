@@ -100,7 +100,10 @@ class DatabaseCommandsTest {
     assertThat(pmesh(0, "audit", "--json")).contains("may have been rolled back");
 
     pmesh(0, "doctor");
-    // It also fails while a node is slow to answer.
+    // The database must pass at once. The exit code is also 1 while a node is slow to answer.
+    assertThat(Pmesh.results("status", "--cluster=" + cluster().dir()))
+        .contains("Policy version")
+        .doesNotContain("PostgreSQL at");
     await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> pmesh(0, "status"));
     try (Connection operator = plain(cluster().credentials(Role.OPERATOR)).getConnection();
         Statement sql = operator.createStatement()) {
