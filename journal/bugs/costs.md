@@ -42,3 +42,16 @@ The same again, on 32 cores of an AMD EPYC. Neither refused a request or blocked
 | Cores kept waiting by the host, s | 179; 47; 19 | 73; 7; 31 |
 
 Requests wait less, which is the speed work of 3a39c74 and not the fixes. Events reach their sinks about 20 ms later than in the two quiet runs, and a run takes 11 s longer.
+
+## The fixes after c5545b2b
+
+The same command, twice three runs each in turn. 9e11b222 differs from 739b092e only in a test. All twelve runs kept every promise, with no needless block.
+
+| | c5545b2b | 739b092e | c5545b2b, again | 9e11b222 |
+| --- | --- | --- | --- | --- |
+| p50 wait, ms | 32; 25; 58 | 38; 209; 70 | 29; 24; 31 | 26; 25; 29 |
+| p99 wait, ms | 121; 96; 252 | 257; 16% refused; 314 | 115; 95; 123 | 99; 102; 114 |
+| CPU a request, µs | 3,967; 3,925; 3,681 | 3,708; 2,914; 3,541 | 4,037; 3,984; 3,845 | 4,021; 3,987; 3,823 |
+| Cores kept waiting by the host, s | 19; 9; 159 | 36; 426; 160 | 4; 1; 21 | 4; 3; 18 |
+
+The later commit was worse in each of the first three pairs, on a busy host. On a quiet one the two cannot be told apart.
