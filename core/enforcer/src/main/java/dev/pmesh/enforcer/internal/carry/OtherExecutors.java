@@ -1,9 +1,11 @@
 package dev.pmesh.enforcer.internal.carry;
 
 import static net.bytebuddy.implementation.bytecode.assign.Assigner.Typing.DYNAMIC;
+import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.isPublic;
 import static net.bytebuddy.matcher.ElementMatchers.isStatic;
 import static net.bytebuddy.matcher.ElementMatchers.nameMatches;
+import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.not;
 
 import com.google.auto.service.AutoService;
@@ -36,6 +38,12 @@ public final class OtherExecutors implements Weaving {
   /** These pass each task on to one of the JDK's. */
   private static final List<String> WRAPPERS =
       List.of("com.google.common.", "org.springframework.");
+
+  /**
+   * A task of {@code boundedElastic} on virtual threads, which has no pool of the JDK's under it.
+   */
+  private static final String REACTORS_TASK =
+      "reactor.core.scheduler.BoundedElasticThreadPerTaskScheduler$SchedulerTask";
 
   private static final ClassValue<Class<?>[]> FACES =
       new ClassValue<>() {
@@ -73,6 +81,30 @@ public final class OtherExecutors implements Weaving {
         "io.grpc.netty.shaded.io.netty.util.concurrent.AbstractEventExecutorGroup",
         nameMatches(HANDS_IN),
         HandIn.class);
+    weaver.advise(REACTORS_TASK, isConstructor(), ScheduleInReactor.class);
+    weaver.advise(REACTORS_TASK, named("run"), Pools.Run.class);
+    weaver.advise(REACTORS_TASK, named("dispose"), DisposeInReactor.class);
+  }
+
+  /**
+   * Gives the ticket that Reactor's task gets on a pool of the JDK's. It cannot come from the start
+   * of the thread, which is often the work of the task before.
+   */
+  static final class ScheduleInReactor {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object task, @Advice.FieldValue("fixedRatePeriod") long period) {
+      boolean periodic = period >= 0;
+      Custody custody = periodic ? Custody.current().withoutZone() : Custody.current();
+      Mark.of(task).enqueue(new Ticket(custody, periodic, 1).handedOn(task));
+    }
+  }
+
+  /** A worker also disposes of a task that it rejects. */
+  static final class DisposeInReactor {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object task) {
+      Ticket.giveUp(task);
+    }
   }
 
   static final class HandIn {
