@@ -11,7 +11,7 @@ A faith reached a log for ads, an unlisted file, and through a cache the caller 
 **Fix.** `OtherExecutors` gives Reactor's task a ticket as it is scheduled, the same as on the JDK's pools: the zone for a task that runs once, and the label for a periodic one.
 A task that is cancelled or rejected is no longer waited for. Inheriting at the thread's start would be wrong, as a queued task's thread is started by the task before it.
 
-**Cost.** One ticket for each task, not measured. The fix names a class of Reactor's, which is the same in 3.7 and 3.9.
+**Cost.** One ticket for each task, not measured. The fix names a class of Reactor's, which is there from 3.6.1 to 3.9. In 3.6.0, older than the tested versions, it has another name, so the fix does not apply.
 Another library's scheduler that runs its own tasks with no pool of the JDK's would need the same. None was tried.
 
 **Tests.** `ReactorThreadPerTaskTest`, on JDK 21 and later. All six failed without the fix.
