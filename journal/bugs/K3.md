@@ -17,7 +17,7 @@ That left out transactions, keyed state and parked records, where the commit com
 - A task that wrote state waited for the very draft that would wait for it. Now the call lasts until its tasks have ended, also if the handler threw, so
   they write into its draft and send in its transaction. A consumer's first write lets the tasks of earlier calls end first.
 - A task that never ends would cost each record the whole limit. Now only the first from each place in the code does. That place is excused until one of its
-  tasks ends, and for longer each time. Giving up on all of a consumer's tasks was turned down: one worker that is started lazily would end the protection for good.
+  tasks ends (at first also for longer each time, which was [a bug](kafka-excuse-outlasts-ended-task.md)). Giving up on all of a consumer's tasks was turned down: one worker that is started lazily would end the protection for good.
 
 A task that was rejected, run by its caller, removed from its pool, or cancelled in a `Timer` or `Zones.scheduler` never counted as ended. Now it does.
 A task in a pool that is not the JDK's, such as Netty's, was never waited for, and now is.

@@ -15,8 +15,14 @@ final class Errands {
   private final Deque<Tasks.Task> running = new ArrayDeque<>(0);
   private long sinceNanos;
 
-  /** Tasks that were handed on up to then may be in front of this call's. */
+  /**
+   * Tasks that were handed on up to then may be in front of this call's. A stage, a listener or a
+   * delayed task joins its queue later than it was handed on, so this starts one limit ahead.
+   */
   private long horizonNanos;
+
+  /** When a task of this call last came or ended, and so another may have joined a queue. */
+  private volatile long stirredNanos;
 
   private int generations;
   private long lookedNanos;
@@ -30,7 +36,15 @@ final class Errands {
   }
 
   void add(Errand errand) {
+    long born = errand.bornNanos();
+    errand.atEnd(
+        () -> {
+          long now = System.nanoTime();
+          stirredNanos = now;
+          Tasks.ENDS.note(born, now);
+        });
     if (!left) {
+      stirredNanos = System.nanoTime();
       dropOver();
       Tasks.Task task = new Tasks.Task(errand);
       if (tasks.isWorthWaitingFor(task)) {
@@ -76,7 +90,8 @@ final class Errands {
 
   /**
    * As {@link #remain}, for a call that holds no transaction open and so can wait for longer. Its
-   * clock starts again whenever a task ends that any call had handed on before the wait began.
+   * clock starts again whenever a task ends that may have been in front of these, whichever call
+   * handed it on.
    */
   boolean remainInTheirQueue(long limitNanos) {
     return remain(limitNanos, true);
@@ -103,7 +118,7 @@ final class Errands {
     } else if (!waiting) {
       waiting = true;
       sinceNanos = now;
-      horizonNanos = now;
+      horizonNanos = now + limitNanos;
       lastEndNanos = now;
     } else if (now - sinceNanos > limitNanos
         && now - tasks.progressNanos > limitNanos
@@ -124,9 +139,8 @@ final class Errands {
     if (Tasks.ENDS.anyUpTo(horizonNanos, nanos)) {
       return true;
     }
-    // If all that is left was handed on by tasks that have ended, it has a place of its own.
-    if (running.getFirst().bornNanos - horizonNanos > 0 && generations++ < MOST_GENERATIONS) {
-      horizonNanos = running.getLast().bornNanos;
+    if (stirredNanos - horizonNanos > 0 && generations++ < MOST_GENERATIONS) {
+      horizonNanos = stirredNanos;
     }
     return Tasks.ENDS.anyUpTo(horizonNanos, nanos);
   }

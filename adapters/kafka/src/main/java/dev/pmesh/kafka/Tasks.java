@@ -2,6 +2,7 @@ package dev.pmesh.kafka;
 
 import dev.pmesh.enforcer.internal.carry.Errand;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,15 +56,14 @@ final class Tasks {
 
   static final class Task {
     private final Errand errand;
-    final long bornNanos = System.nanoTime();
+    final long bornNanos;
 
     /** Cheap until it is read. */
     private final Throwable origin = new Throwable();
 
     Task(Errand errand) {
       this.errand = errand;
-      long born = bornNanos;
-      errand.atEnd(() -> ENDS.note(born, System.nanoTime()));
+      this.bornNanos = errand.bornNanos();
     }
 
     boolean isOver() {
@@ -102,34 +101,28 @@ final class Tasks {
 
   /** Whether the tasks from one place are left to themselves. */
   private static final class Excuse {
-    private static final int MOST_DOUBLINGS = 6;
+    private static final int MOST_WITNESSES = 64;
 
-    /** One of them, which shows whether they end. Null while they are waited for. */
-    private @Nullable Task witness;
+    /** Some of them, which show whether they end. Empty while they are waited for. */
+    private final Queue<Task> witnesses = new ArrayDeque<>();
 
-    private int grants;
-    private long untilNanos;
-
-    /** Each time for longer, since some tasks end only because the consumer has gone on. */
     synchronized boolean grant(Task outlasting) {
-      if (witness != null) {
-        return false;
-      }
-      witness = outlasting;
-      untilNanos = System.nanoTime() + LIMIT.toNanos() * ((1L << grants) - 1);
-      grants = Math.min(grants + 1, MOST_DOUBLINGS);
-      return true;
+      return !covers(outlasting) && witnesses.add(outlasting);
     }
 
     synchronized boolean covers(Task task) {
-      if (witness != null && task.bornNanos - untilNanos > 0) {
-        if (witness.isOver()) {
-          witness = null;
-        } else if (task.bornNanos - witness.bornNanos > LIMIT.toNanos()) {
-          witness = task; // The last may have been the only one that was dropped.
-        }
+      if (witnesses.isEmpty() || witnesses.stream().anyMatch(Task::isOver)) {
+        witnesses.clear();
+        return false;
       }
-      return witness != null;
+      if (witnesses.size() == MOST_WITNESSES
+          && task.bornNanos - witnesses.element().bornNanos > LIMIT.toNanos()) {
+        witnesses.remove();
+      }
+      if (witnesses.size() < MOST_WITNESSES) {
+        witnesses.add(task);
+      }
+      return true;
     }
   }
 

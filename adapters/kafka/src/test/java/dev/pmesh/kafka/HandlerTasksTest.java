@@ -1081,6 +1081,20 @@ class HandlerTasksTest extends KafkaScenario {
     assertThat(waited).containsExactly(true, false, true);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"the slow one", "a later one"})
+  void theyAreSoAfterEachSlowTaskWhicheverHasEnded(String which) {
+    List<Runnable> late = new CopyOnWriteArrayList<>();
+    List<Boolean> waited = new CopyOnWriteArrayList<>();
+    for (int call = 0; call < 6; call++) {
+      waited.add(isWaitedFor(() -> late.add(Zone.current().wrap(() -> {}))));
+      if (call % 2 == 1) {
+        late.get(which.equals("the slow one") ? call - 1 : call).run();
+      }
+    }
+    assertThat(waited).containsExactly(true, false, true, false, true, false);
+  }
+
   private boolean isWaitedFor(Runnable handler) {
     return isWaitedFor(tasks, handler);
   }

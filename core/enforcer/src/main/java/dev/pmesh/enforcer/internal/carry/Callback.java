@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("unchecked")
 abstract class Callback {
   final Object action;
+  final long madeNanos = System.nanoTime();
   private final Custody custody;
   private final Tenure tenure;
 

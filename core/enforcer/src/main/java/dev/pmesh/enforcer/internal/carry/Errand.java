@@ -43,8 +43,14 @@ public final class Errand {
 
   private final @Nullable Thread thread;
   private final boolean needsItsRequest;
+  private final long bornNanos;
 
-  private Errand(@Nullable Future<?> result, @Nullable Thread thread, boolean needsItsRequest) {
+  private Errand(
+      @Nullable Future<?> result,
+      @Nullable Thread thread,
+      boolean needsItsRequest,
+      long bornNanos) {
+    this.bornNanos = bornNanos;
     this.result = result;
     this.thread = thread;
     this.needsItsRequest = needsItsRequest;
@@ -74,7 +80,8 @@ public final class Errand {
     if (!(owner instanceof Sender sender)) {
       return null;
     }
-    Errand errand = new Errand(resultOf(task), null, false);
+    long born = task instanceof Callback callback ? callback.madeNanos : System.nanoTime();
+    Errand errand = new Errand(resultOf(task), null, false, born);
     sender.sentOn(errand);
     return errand;
   }
@@ -93,7 +100,7 @@ public final class Errand {
     if (zone == null || !(zone.owner() instanceof Sender sender)) {
       return null;
     }
-    Errand errand = new Errand(null, thread, needsItsRequest);
+    Errand errand = new Errand(null, thread, needsItsRequest, System.nanoTime());
     sender.sentOn(errand);
     return errand;
   }
@@ -138,6 +145,11 @@ public final class Errand {
   /** Whether this thread is running it. */
   public boolean runsHere() {
     return !ended && Thread.currentThread().equals(thread == null ? runner : thread);
+  }
+
+  /** When it was handed on. For a callback, that can be long before its run is told of. */
+  public long bornNanos() {
+    return bornNanos;
   }
 
   /** When it ended. Nobody tells that of a thread, a stage or a task that was cancelled. */
