@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param choosesKeys whether rows decide which keys it inserts and which it leaves free. Not if a
  *     sequence or a random default gives the first key column.
  * @param candidates the keys among which it chooses so, or null if they could be any
- * @param padding while this fits, it chooses no keys after all
  */
 public record Write(
     Relation table,
@@ -35,15 +34,7 @@ public record Write(
     boolean returning,
     boolean flat,
     boolean choosesKeys,
-    @Nullable KeyRange candidates,
-    @Nullable Padding padding) {
-
-  /**
-   * A sequence whose values get leading zeros. They stay apart only while they fit the digits.
-   *
-   * @param sequence its name, as the server prints it in a default
-   */
-  public record Padding(String sequence, int digits) {}
+    @Nullable KeyRange candidates) {
 
   public enum OnConflict {
     FAIL,

@@ -48,13 +48,7 @@ record ComputedKeys(Template template, Target target, List<String> columns) {
         .toList();
   }
 
-  /** Whether a row leaves the first key column to its default. */
-  boolean beginsWithDefault(List<Span> cells) {
-    List<String> key = target.table().primaryKey();
-    return !key.isEmpty() && cell(cells, key.get(0)) == null;
-  }
-
-  /** The leading key columns of guessable rows, as far as they can be computed. */
+  /** The leading key columns of such rows, as far as they can be computed. */
   @Nullable KeyRange of(List<List<Span>> rows) {
     List<KeyRange.Bound> bounds = new ArrayList<>();
     for (String key : target.table().primaryKey()) {

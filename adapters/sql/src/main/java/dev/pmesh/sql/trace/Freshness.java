@@ -2,11 +2,7 @@ package dev.pmesh.sql.trace;
 
 import com.google.common.base.Ascii;
 import dev.pmesh.sql.Relation;
-import dev.pmesh.sql.Write.Padding;
-import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Whether an expression gives a value that it never gave before. Being volatile is not enough, as
@@ -40,15 +36,6 @@ enum Freshness {
 
   private static final Pattern BRACKETS = Pattern.compile("[\\s()]+");
 
-  private static final String PRINTED_NEXT = "nextval\\('([^']+)'::regclass\\)";
-
-  /** As the server prints them. The groups are the sequence and a width, or it and the zeros. */
-  private static final Pattern PADDED =
-      Pattern.compile(
-          ("(?<![\\w.$])(?:lpad\\(\\(%1$s\\)::text, (\\d{1,3}), '0'::text\\)"
-                  + "|to_char\\(%1$s, '(?:FM|fm)?(0+)'::text\\))")
-              .formatted(PRINTED_NEXT));
-
   static Freshness of(String expression) {
     String bare = LITERAL.matcher(Ascii.toLowerCase(expression)).replaceAll(" ").replace("\"", "");
     String calls = SCHEMA.matcher(bare).replaceAll("");
@@ -64,18 +51,5 @@ enum Freshness {
 
   static Freshness ofDefault(Relation.Default value) {
     return value.isVolatile() ? of(value.text()) : NONE;
-  }
-
-  /** Null unless padding alone keeps the first key column's default from being a sequence's. */
-  static @Nullable Padding padding(Relation table) {
-    List<String> key = table.primaryKey();
-    Relation.Default first = key.isEmpty() ? null : table.keyDefaults().get(key.get(0));
-    Matcher padded = PADDED.matcher(first == null ? "" : first.text());
-    if (of(padded.replaceFirst("nextval()")) != SEQUENCE || !padded.find(0)) {
-      return null;
-    }
-    return padded.group(1) != null
-        ? new Padding(padded.group(1), Integer.parseInt(padded.group(2)))
-        : new Padding(padded.group(3), padded.group(4).length());
   }
 }

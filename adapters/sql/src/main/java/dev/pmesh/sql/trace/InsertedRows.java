@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * @param computed what can be worked out of such keys, if {@code keys} is null
  * @param single whether it is one row of VALUES that a SELECT could give as well
  * @param chosen whether a query has a say in which keys there are
- * @param byDefault whether a sequence as the first key column's default would leave no key to label
  * @param select the query that gives the rows, if it is one SELECT
  */
 record InsertedRows(
@@ -41,7 +40,6 @@ record InsertedRows(
     @Nullable KeyRange computed,
     boolean single,
     boolean chosen,
-    boolean byDefault,
     @Nullable Select select) {
   static InsertedRows bind(Queries queries, Scope scope, Target target, int end) {
     Template template = queries.outline.template();
@@ -52,7 +50,7 @@ record InsertedRows(
       ComputedKeys computed = new ComputedKeys(template, target, List.of());
       List<List<Span>> row = computed.guessable(List.of(List.of()));
       return new InsertedRows(
-          List.of(), null, !row.isEmpty(), computed.of(row), false, false, true, null);
+          List.of(), null, !row.isEmpty(), computed.of(row), false, false, null);
     }
     int open = at;
     boolean listed =
@@ -110,17 +108,16 @@ record InsertedRows(
       }
       boolean chosen = givesKey && hasQueryInKey(tokens, new Span(at + 1, end), target, columns);
       if (keys != null) {
-        return new InsertedRows(columns, keys, true, null, single, chosen, false, null);
+        return new InsertedRows(columns, keys, true, null, single, chosen, null);
       }
       ComputedKeys computed = new ComputedKeys(template, target, columns);
-      List<List<Span>> all =
-          tokens.split(new Span(at + 1, end)).stream()
-              .map(each -> tokens.split(tokens.inside(each.from())))
-              .toList();
-      List<List<Span>> rows = computed.guessable(all);
-      boolean byDefault = !chosen && all.stream().allMatch(computed::beginsWithDefault);
+      List<List<Span>> rows =
+          computed.guessable(
+              tokens.split(new Span(at + 1, end)).stream()
+                  .map(each -> tokens.split(tokens.inside(each.from())))
+                  .toList());
       return new InsertedRows(
-          columns, null, !rows.isEmpty(), computed.of(rows), single, chosen, byDefault, null);
+          columns, null, !rows.isEmpty(), computed.of(rows), single, chosen, null);
     }
     if (isPlainSelect(parsed.query()) && parsed.selectListEnd() > 0) {
       // Not through a subquery, where literals would become text before they meet their columns.
@@ -135,8 +132,7 @@ record InsertedRows(
       template.append(end - 1, (rewrite, out) -> out.add(") AS source"));
     }
     Select select = isPlainSelect(parsed.query()) ? queries.lastSelect : null;
-    boolean byDefault = target.table().primaryKey().stream().noneMatch(columns::contains);
-    return new InsertedRows(columns, null, false, null, false, givesKey, byDefault, select);
+    return new InsertedRows(columns, null, false, null, false, givesKey, select);
   }
 
   /** Limits the key columns of a stand-in for the table to what the SELECT can give them. */

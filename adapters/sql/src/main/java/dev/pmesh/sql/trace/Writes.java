@@ -105,7 +105,6 @@ final class Writes {
             returning,
             flat,
             false,
-            null,
             null);
   }
 
@@ -157,8 +156,7 @@ final class Writes {
             rows.chosen() || mayMiss,
             rows.keys() != null
                 ? rows.keys()
-                : rows.guessable() ? rows.computed() : queries.trace.ranges.of(inserted),
-            rows.byDefault() ? Freshness.padding(target.table()) : null);
+                : rows.guessable() ? rows.computed() : queries.trace.ranges.of(inserted));
   }
 
   /** Whether all clauses before RETURNING have only so many queries, and one row gives one row. */

@@ -13,7 +13,6 @@ import dev.pmesh.sql.Scan;
 import dev.pmesh.sql.Scan.Clause;
 import dev.pmesh.sql.Sql;
 import dev.pmesh.sql.Write.OnConflict;
-import dev.pmesh.sql.Write.Padding;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,15 +27,6 @@ import org.jspecify.annotations.Nullable;
 record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
   /** A column that is read only here has no say in which rows are written. */
   private static final Set<Clause> CHOOSES_NOTHING = Set.of(Clause.SET, Clause.RETURNING);
-
-  /** Finds a rising sequence whose last and next values fit so many digits. */
-  private static final String FITS =
-      """
-      SELECT 1 FROM pg_sequence WHERE seqincrement > 0 AND seqmin >= 0 AND CASE
-        WHEN seqrelid::regclass::text = ? AND has_sequence_privilege(seqrelid, 'USAGE, SELECT')
-        THEN coalesce(pg_sequence_last_value(seqrelid), seqstart)::numeric + seqincrement
-          < power(10::numeric, ?::int) END
-      """;
 
   /**
    * Call before a write under a label. An update hides its rows from a reader of permitted rows who
@@ -62,9 +52,6 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
     Policy policy = session.readers().gate().policy();
     Label grounds = ofFreeKeys(policy, rows);
     if (!done.covers(grounds) && !everyReadHas(policy, grounds)) {
-      if (paddingFits()) {
-        return done;
-      }
       boolean written = session.transaction().hasWritten(plan.whole());
       freeKeys(parameters).expect(session.beside(), plans.schema().stamp(), grounds, written);
     }
@@ -116,20 +103,9 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
   private void labelFreeKeys(Policy policy, RowLabels rows, Parameters parameters, Label held)
       throws SQLException {
     Label grounds = ofFreeKeys(policy, rows);
-    if (!everyReadHas(policy, grounds) && !paddingFits()) {
+    if (!everyReadHas(policy, grounds)) {
       leaveToCaller(held, grounds, freeKeys(parameters).label(grounds, listing("k")));
     }
-  }
-
-  /** Ask after the insert too, which may itself outgrow the digits. */
-  private boolean paddingFits() throws SQLException {
-    Padding padding = plan.write().padding();
-    return padding != null
-        && !session
-            .own()
-            .within(runner.timeoutSeconds)
-            .run(FITS, padding.sequence(), padding.digits())
-            .isEmpty();
   }
 
   private Label ofFreeKeys(Policy policy, RowLabels rows) throws SQLException {
