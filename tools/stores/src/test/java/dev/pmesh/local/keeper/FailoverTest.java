@@ -353,6 +353,7 @@ class FailoverTest {
     first.keeper.kill();
     first.keeper.start();
     eventually(() -> !Server.isStopped(frozen.pid()));
+    assertThat(standby.keeper.launch().log()).content().contains("now gets SIGCONT");
     awaitServing(nodes);
     write(nodes);
   }
@@ -372,6 +373,22 @@ class FailoverTest {
     awaitServing(nodes);
     write(nodes);
     assertThat(run(primary(nodes), LINEAGE)).isEqualTo(lineage);
+  }
+
+  @Test
+  void soDoStandbysWhoseProcessesAreAllFrozen() throws Exception {
+    String lineage = run(primary(nodes), LINEAGE);
+    awaitServing(nodes);
+    Node first = primary(nodes);
+    without(first).forEach(node -> node.keeper.handle().children().forEach(ProcessTrees::pause));
+
+    first.keeper.kill();
+    first.keeper.start();
+    awaitServing(nodes);
+    write(nodes);
+    String after = run(primary(nodes), LINEAGE);
+    ExpectedFailure.of(
+        "wholly-frozen-standbys-need-vouch", () -> assertThat(after).isEqualTo(lineage));
   }
 
   /** Only a firewall could show what the setting does. */
