@@ -8,6 +8,6 @@
 
 **Fix.** It takes the last entry of the history.
 
-**Cost.** The call grows with the number of versions, and still has 5 s.
+**Cost.** The call grows with the number of versions, and had 5 s: see slow-link-leftovers.
 
 **Test.** `FailingRootsTest.aCommandWhoseAnswerIsLostKeepsToTheVersionThatItBeganWith` checks that `apply`, `approve`, `waive` and `shadow` fetch no policy; it failed without the fix. The tester's script, which applies over a slow link, passes. Not tested: the other commands over a slow link, a very long history, and older roots.

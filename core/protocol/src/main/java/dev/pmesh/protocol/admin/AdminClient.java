@@ -43,6 +43,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -187,12 +188,13 @@ public final class AdminClient implements AutoCloseable {
 
   /** A version with its text, by number or by the time at which it was current. */
   public StoredPolicy stored(PolicyQuery query) {
-    return call(query.hasVersion() || query.hasAtMillis() ? SLOW : QUICK, a -> a.getPolicy(query));
+    return download(
+        query.hasVersion() || query.hasAtMillis() ? SLOW : QUICK, a -> a.getPolicy(query));
   }
 
   /** All versions, oldest first. */
   public List<VersionInfo> history() {
-    return call(QUICK, admin -> ImmutableList.copyOf(admin.history(NOTHING)));
+    return download(QUICK, admin -> ImmutableList.copyOf(admin.history(NOTHING)));
   }
 
   /** What one root sees. It answers without a majority too, and its view may then be old. */
@@ -303,6 +305,28 @@ public final class AdminClient implements AutoCloseable {
       fenced = step.getFenced();
     }
     return fenced;
+  }
+
+  /**
+   * For an answer that may be large. A slow link looks like a frozen root, so each attempt that
+   * runs out of time gives the next twice as long, as far as the patience goes.
+   */
+  private <T> T download(Duration first, Function<AdminGrpc.AdminBlockingStub, T> call) {
+    long end = System.nanoTime() + patience.toNanos();
+    AtomicLong wanted = new AtomicLong(first.toNanos());
+    return call(
+        first,
+        admin -> {
+          long nanos = Math.max(first.toNanos(), Math.min(wanted.get(), end - System.nanoTime()));
+          try {
+            return call.apply(admin.withDeadlineAfter(Duration.ofNanos(nanos)));
+          } catch (StatusRuntimeException e) {
+            if (e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
+              wanted.set(2 * nanos);
+            }
+            throw e;
+          }
+        });
   }
 
   private <T> T call(Duration each, Function<AdminGrpc.AdminBlockingStub, T> call) {

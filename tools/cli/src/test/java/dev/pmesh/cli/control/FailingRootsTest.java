@@ -33,6 +33,7 @@ import dev.pmesh.protocol.wire.StoredPolicy;
 import dev.pmesh.protocol.wire.VersionInfo;
 import dev.pmesh.protocol.wire.WaiveRequest;
 import dev.pmesh.protocol.wire.Waiver;
+import io.grpc.Context;
 import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -45,6 +46,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -62,6 +64,7 @@ class FailingRootsTest {
   private final List<Long> boundTo = new CopyOnWriteArrayList<>();
   private final AtomicBoolean freezeNext = new AtomicBoolean();
   private final AtomicBoolean policyFetched = new AtomicBoolean();
+  private volatile boolean slowLink;
   private Credentials caller;
 
   @BeforeEach
@@ -94,6 +97,16 @@ class FailingRootsTest {
     try (AdminClient admin = connected(Duration.ofSeconds(4))) {
       freezeNext.set(true);
       assertThat(admin.history()).hasSize(1);
+    }
+  }
+
+  @Test
+  void theVersionAndThePolicyAreReadOverASlowLink() {
+    try (AdminClient admin = connected(Duration.ofMinutes(2))) {
+      slowLink = true;
+      assertThat(admin.version()).isEqualTo(2);
+      assertThat(admin.stored(PolicyQuery.getDefaultInstance()).getInfo().getVersion())
+          .isEqualTo(2);
     }
   }
 
@@ -170,6 +183,15 @@ class FailingRootsTest {
     out.onCompleted();
   }
 
+  /** It takes 15 s over a slow link. A call with less time ends at once as it would later. */
+  private <T> void download(StreamObserver<T> out, T reply) {
+    if (slowLink && Context.current().getDeadline().timeRemaining(TimeUnit.SECONDS) < 15) {
+      out.onError(Status.DEADLINE_EXCEEDED.asRuntimeException());
+    } else {
+      answer(out, reply);
+    }
+  }
+
   private final class Root extends AdminGrpc.AdminImplBase {
     final Server server;
     volatile Directory directory = Directory.getDefaultInstance();
@@ -214,13 +236,13 @@ class FailingRootsTest {
     public void getPolicy(PolicyQuery query, StreamObserver<StoredPolicy> out) {
       policyFetched.set(true);
       VersionInfo.Builder info = VersionInfo.newBuilder().setVersion(version.get());
-      answer(out, StoredPolicy.newBuilder().setInfo(info).build());
+      download(out, StoredPolicy.newBuilder().setInfo(info).build());
     }
 
     @Override
     public void history(Empty request, StreamObserver<VersionInfo> out) {
       if (!freezeNext.getAndSet(false)) {
-        answer(out, VersionInfo.newBuilder().setVersion(version.get()).build());
+        download(out, VersionInfo.newBuilder().setVersion(version.get()).build());
       }
     }
 
