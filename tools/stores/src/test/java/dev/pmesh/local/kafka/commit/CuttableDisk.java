@@ -3,6 +3,7 @@ package dev.pmesh.local.kafka.commit;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
@@ -30,7 +31,11 @@ final class CuttableDisk implements Disk {
         throw new IOException("No space left on device");
       }
     }
-    remember(file);
+    try {
+      remember(file);
+    } catch (NoSuchFileException moved) {
+      // A real sync of an open file succeeds all the same. This one keeps nothing more.
+    }
   }
 
   synchronized void remember(Path file) throws IOException {
