@@ -1,6 +1,6 @@
 # Tests that raced the system
 
-In each the system did what it should, and the test assumed an order of events that only usually holds.
+In each the system did what it should, and the test or its stand-in assumed an order of events that only usually holds.
 
 ## UnprovenEndTest
 
@@ -28,6 +28,17 @@ The test looked after 100 ms. If the keeper was late, the shard seemed well and 
 Waking the keeper's session last forced that, with the same timeout. The first guess, an election under load, was not needed to explain it.
 
 **Fix.** Two tests, each on a shard of its own, with the same assertions.
+
+## GroupCommitTest
+
+**Found by** a full run at a load of about 30.
+
+**How it showed.** The test of power cuts heard of a failed disk: `NoSuchFileException` for a segment.
+
+**Cause.** The test's disk remembers a synced file by reading it under its name. The journal's background thread had opened a segment, and the test moved it before the sync. A real sync goes through the open file and succeeds.
+A pause of 15 ms at that point failed 5 of 6 cases.
+
+**Fix.** The test's disk lets such a sync succeed, and keeps nothing from it, so the product must still have synced the file before the move. With the same pause, 12 of 12 passed.
 
 ## PrivacyStoryTest and DatabaseCommandsTest
 
