@@ -8,12 +8,14 @@ import dev.pmesh.policy.Label;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +80,37 @@ class TaskTextTest {
                 .as(future.getClass().getName())
                 .isEqualTo(isPublic);
           });
+    }
+  }
+
+  private List<Future<?>> waitingFuturesAbout(String about) {
+    var service = new ExecutorCompletionService<String>(pool);
+    return List.of(
+        pool.submit(new Job(about)),
+        pool.submit(new Chore(about)),
+        service.submit(new Job(about)),
+        service.submit(new Chore(about), "done"));
+  }
+
+  @Test
+  void theTextOfAForkJoinTaskThatWaits() throws Exception {
+    Semaphore busy = new Semaphore(0);
+    Semaphore release = new Semaphore(0);
+    pool.execute(
+        () -> {
+          busy.release();
+          release.acquireUninterruptibly();
+        });
+    try {
+      busy.acquire();
+      List<Future<?>> secret = new ArrayList<>();
+      List<Future<?>> open = new ArrayList<>();
+      app.withFaith(() -> secret.addAll(waitingFuturesAbout(FAITH)));
+      app.inPublic(() -> open.addAll(waitingFuturesAbout("home")));
+      assertShown(secret, FAITH, false);
+      assertShown(open, "home", true);
+    } finally {
+      release.release();
     }
   }
 

@@ -55,6 +55,7 @@ public final class Futures implements Weaving {
     weaver.advise(FORK_JOIN, named("invoke"), Take.class);
     weaver.advise(FORK_JOIN, named("getException"), TakeIfFutureDone.class);
     weaver.advise(FORK_JOIN, namedOneOf("adapt", "adaptInterruptible"), Adapt.class);
+    weaver.advise("java.util.concurrent.ForkJoinPool", named("newTaskFor"), Adapt.class);
     for (String wrapper :
         List.of(
             "AdaptedCallable",
@@ -323,7 +324,7 @@ public final class Futures implements Weaving {
     }
   }
 
-  /** A wrapper that a pool makes for itself gets its label when it is queued. */
+  /** For a wrapper that may never be queued itself. The others get their label when they are. */
   static final class Adapt {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.Return Object wrapper) {
