@@ -48,5 +48,10 @@
       <version>${log4j.version}</version>
       <optional>true</optional>
     </dependency>
+    <dependency>
+      <groupId>dev.pmesh</groupId>
+      <artifactId>pmesh-expected</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -37,6 +37,8 @@ import java.io.ObjectOutputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.JarURLConnection;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.Channels;
@@ -461,6 +463,28 @@ class ReadBackTest {
         assertThat(raises(list)).isEqualTo(zip.equals(secret));
       } finally {
         other[0].close();
+      }
+    }
+  }
+
+  @Test
+  void theNamesInAZipFileThatTheUrlCacheHasOpen() throws Exception {
+    Path open = dir.resolve("open.zip");
+    app.withFaith(() -> zipWithEntry(secret, FAITH));
+    app.inPublic(() -> zipWithEntry(open, "home"));
+    for (Path zip : List.of(secret, open)) {
+      List<ZipFile> given = new ArrayList<>();
+      Step list =
+          () -> {
+            var connection = URI.create("jar:" + zip.toUri() + "!/").toURL().openConnection();
+            ZipFile cached = ((JarURLConnection) connection).getJarFile();
+            given.add(cached);
+            assertThat(cached.stream().map(ZipEntry::getName).toList()).hasSize(1);
+          };
+      assertThat(raises(list)).isEqualTo(zip.equals(secret));
+      try (ZipFile first = given.get(0)) {
+        assertThat(raises(list)).isEqualTo(zip.equals(secret));
+        assertThat(given.get(1)).isSameAs(first);
       }
     }
   }

@@ -260,6 +260,11 @@ final class Contents {
     return found;
   }
 
+  /** The label, without those of the copies and moves that may yet fail. */
+  Label settled() {
+    return label;
+  }
+
   boolean has(Label more, @Nullable String named) {
     return label.covers(more) && (named == null || sink != null);
   }

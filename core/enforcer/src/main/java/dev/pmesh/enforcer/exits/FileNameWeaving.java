@@ -78,27 +78,61 @@ public final class FileNameWeaving implements Weaving {
   }
 
   /** A sink's file that is rolled within its folder is still that sink. */
-  private static Label move(String source, String target) throws IOException {
-    Label held = Contents.labelUnder(source);
+  private static void checkMove(Label held, String source, String target) throws IOException {
     checkNewName(
         held, target, Exits.isPublic(held) ? null : Contents.sinkAfterMove(source, target));
     if (Contents.any()) {
       Contents.alias(source, target);
     }
-    return held;
   }
 
-  /** Call it last before the system is asked, so that no failure keeps it from being ended. */
-  private static HardLinks.@Nullable Change beginChange(
-      String method, Object first, Object second) {
-    if (!Exits.everGuarded()) {
-      return null;
+  private static void checkLink(Label held, String existing, String link) throws IOException {
+    checkNewName(held, link, null);
+    if (Exits.everGuarded()) {
+      Contents.link(existing, link);
     }
-    return switch (method) {
-      case "createLink" -> HardLinks.link(second.toString(), first.toString());
-      case "move" -> HardLinks.move(first.toString(), second.toString());
-      default -> null;
-    };
+  }
+
+  /** A link or move that has passed its check, and what its file holds. */
+  private record Begun(Label held, HardLinks.@Nullable Change change) {}
+
+  /**
+   * Checks a move or link, and makes the new name known to writers. A write that was checked before
+   * that has stored its label, or will check again, so the label is read once more. The first check
+   * keeps a name that is refused from blocking any write.
+   */
+  private static Begun begin(boolean moves, String source, Object target) throws IOException {
+    Label held = Contents.labelUnder(source);
+    checkChange(moves, held, source, target.toString());
+    if (!Exits.everGuarded()) {
+      return new Begun(held, null);
+    }
+    HardLinks.Change change =
+        moves
+            ? HardLinks.move(source, target.toString())
+            : HardLinks.link(source, target.toString());
+    boolean passed = false;
+    try {
+      Label now = held.join(Contents.labelUnder(source));
+      if (!held.covers(now)) {
+        checkChange(moves, now, source, target.toString());
+      }
+      passed = true;
+      return new Begun(now, change);
+    } finally {
+      if (!passed) {
+        endChange(change);
+      }
+    }
+  }
+
+  private static void checkChange(boolean moves, Label held, String source, String target)
+      throws IOException {
+    if (moves) {
+      checkMove(held, source, target);
+    } else {
+      checkLink(held, source, target);
+    }
   }
 
   private static void endChange(@Nullable Object begun) {
@@ -165,11 +199,10 @@ public final class FileNameWeaving implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static @Nullable Object enter(@Advice.This File source, @Advice.Argument(0) File target) {
       try {
-        move(source.getPath(), target.getPath());
+        return begin(true, source.getPath(), target).change();
       } catch (IOException denied) {
         throw new UncheckedIOException(denied);
       }
-      return beginChange("move", source.getPath(), target.getPath());
     }
 
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
@@ -203,13 +236,9 @@ public final class FileNameWeaving implements Weaving {
         failIfInTheWay(first, second, (CopyOption[]) arguments[2]);
       }
       Label held = Label.PUBLIC;
+      HardLinks.Change change = null;
       switch (method) {
-        case "createLink" -> {
-          checkNewName(Contents.labelOf(second.toString()), first, null);
-          if (Exits.everGuarded()) {
-            Contents.link(second.toString(), first.toString());
-          }
-        }
+        case "createLink" -> change = begin(false, second.toString(), first).change();
         case "createSymbolicLink" -> {
           Path existing = first.resolveSibling(second);
           checkNewName(Contents.labelUnder(existing.toString()), first, null);
@@ -222,13 +251,17 @@ public final class FileNameWeaving implements Weaving {
           checkNewName(held, second, null);
         }
         // To another file system, a move is a copy.
-        default -> held = move(first.toString(), second.toString());
+        default -> {
+          Begun move = begin(true, first.toString(), second);
+          held = move.held();
+          change = move.change();
+        }
       }
       Contents.Arrival arrival =
           Exits.isPublic(held) || isAFolder(first)
               ? null
               : new Contents.Arrival(second.toString(), held);
-      return new @Nullable Object[] {arrival, beginChange(method, first, second)};
+      return new @Nullable Object[] {arrival, change};
     }
 
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)

@@ -26,6 +26,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.jar.JarFile;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,8 @@ public final class FileWeaving implements Weaving {
     weaver.advise(
         "sun.nio.fs.UnixFileSystemProvider", named("newAsynchronousFileChannel"), AsyncRead.class);
     weaver.advise("java.util.zip.ZipFile$CleanableResource", isConstructor(), OpenZip.class);
+    weaver.advise(
+        "sun.net.www.protocol.jar.JarFileFactory", named("getCachedJarFile"), CachedZip.class);
     String stream = "java.io.FileOutputStream";
     weaver.advise(stream, named("write").and(isPublic()), StreamWrite.class);
     weaver.advise("sun.nio.ch.FileChannelImpl", named("write").and(isPublic()), Write.class);
@@ -101,6 +104,19 @@ public final class FileWeaving implements Weaving {
         throws IOException {
       if (Contents.anyLabel() && !Read.holdsClasses(file.getPath())) {
         Read.exit(Internals.descriptorOfZip(shared), file.getPath());
+      }
+    }
+  }
+
+  /** All connections to one {@code jar:} URL get the file that the first has opened. */
+  static final class CachedZip {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Return @Nullable JarFile zip) throws IOException {
+      if (zip != null && Contents.anyLabel() && !Read.holdsClasses(zip.getName())) {
+        Object shared = Internals.sourceOf(zip);
+        if (shared != null) {
+          Read.exit(Internals.descriptorOfZip(shared), zip.getName());
+        }
       }
     }
   }
@@ -162,16 +178,7 @@ public final class FileWeaving implements Weaving {
         LocalExit exit)
         throws IOException {
       try (HandOver handOver =
-          exit.start(
-              zone,
-              out,
-              sink -> {
-                exit.checkNamesNow(zone, descriptor);
-                return Exits.rest(zone, sink);
-              })) {
-        if (handOver != null) {
-          exit.willHold(descriptor, handOver.label(), null);
-        }
+          exit.startWrite(zone, out, descriptor, sink -> Exits.rest(zone, sink))) {
         if (handOver != null && !StreamWrites.write(out, bytes, handOver)) {
           throw exit.failure(out, Exits.outcome(handOver.obstacle()));
         }
@@ -217,23 +224,11 @@ public final class FileWeaving implements Weaving {
         LocalExit.countPublic(descriptor, path);
         return null;
       }
-      LocalExit exit = LocalExit.behind(descriptor, path);
       HandOver handOver =
-          exit.start(
-              zone,
-              file,
-              sink -> {
-                exit.checkNamesNow(zone, descriptor);
-                return Exits.begin(zone, sink, file);
-              });
+          LocalExit.behind(descriptor, path)
+              .startWrite(zone, file, descriptor, sink -> Exits.begin(zone, sink, file));
       if (handOver == null) {
         return null;
-      }
-      try {
-        exit.willHold(descriptor, handOver.label(), null);
-      } catch (IOException unlabelled) {
-        handOver.close();
-        throw unlabelled;
       }
       return (Runnable) handOver::close;
     }

@@ -33,6 +33,9 @@ final class HardLinks {
    */
   private static final Map<Object, Names> GIVEN = new ConcurrentHashMap<>();
 
+  /** The moves of folders that are under way. */
+  private static final Set<Change> FOLDERS = ConcurrentHashMap.newKeySet();
+
   private static final AtomicInteger UNTIL_SWEEP = new AtomicInteger(FIRST_SWEEP);
 
   private HardLinks() {}
@@ -55,6 +58,9 @@ final class HardLinks {
     private final Name to;
     private final boolean moves;
 
+    /** Whether it moves a file's only name to a real one, which a descriptor will tell. */
+    private boolean needsNoRecord;
+
     private Change(Object key, Name from, Name to, boolean moves) {
       this.key = key;
       this.from = from;
@@ -64,11 +70,15 @@ final class HardLinks {
 
     /** Call it once the system has answered, whatever it said. */
     void end() {
+      if (FOLDERS.remove(this)) {
+        return;
+      }
       GIVEN.computeIfPresent(
           key,
           (same, names) -> {
             names.pending.remove(this);
-            return names;
+            boolean alone = names.pending.isEmpty() && List.of(from, to).containsAll(names.all);
+            return needsNoRecord && alone ? null : names;
           });
       if (UNTIL_SWEEP.decrementAndGet() == 0) {
         sweep();
@@ -136,27 +146,34 @@ final class HardLinks {
     return begin(attributes(existing), existing, name, false);
   }
 
-  /** One name of a file is about to be replaced by another. Null if it never had a second. */
+  /**
+   * One name of a file is about to be replaced by another. Null if it is no regular file or folder.
+   */
   static @Nullable Change move(String source, String target) {
     Map<String, Object> found = attributes(source, LinkOption.NOFOLLOW_LINKS);
-    return count(found) > 1 || (found.get(KEY) != null && GIVEN.containsKey(found.get(KEY)))
-        ? begin(found, source, target, true)
-        : null;
+    return begin(found, source, target, true);
   }
 
   private static @Nullable Change begin(
       Map<String, Object> file, String from, String to, boolean moves) {
     Object key = file.get(KEY);
-    if (key == null || count(file) == 0) {
+    boolean folder = moves && Boolean.TRUE.equals(file.get("isDirectory"));
+    if (key == null || (count(file) == 0 && !folder)) {
       return null;
     }
     Change change =
         new Change(
             key, Name.of(Contents.key(from), from), Name.of(Contents.keyOfNew(to), to), moves);
+    if (folder) {
+      FOLDERS.add(change);
+      return change;
+    }
     GIVEN.compute(
         key,
         (same, before) -> {
           Names names = before == null ? new Names() : before;
+          change.needsNoRecord =
+              moves && before == null && count(file) == 1 && change.to.real.equals(change.to.given);
           names.all.addAll(List.of(change.from, change.to));
           names.pending.add(change);
           return names;
@@ -202,11 +219,17 @@ final class HardLinks {
     if (key == null || count(found) == 0) {
       return List.of();
     }
+    List<String> names = new ArrayList<>();
+    for (Change move : FOLDERS) {
+      if (name.startsWith(move.from.real + "/")) {
+        String inside = name.substring(move.from.real.length());
+        names.addAll(List.of(move.to.real + inside, move.to.given + inside));
+      }
+    }
     boolean named = leadsTo(name, key);
-    if (named && !GIVEN.containsKey(key)) {
+    if (named && names.isEmpty() && !GIVEN.containsKey(key)) {
       return List.of();
     }
-    List<String> names = new ArrayList<>();
     GIVEN.compute(
         key,
         (same, before) -> {
@@ -254,7 +277,8 @@ final class HardLinks {
   /** Empty if there is no such file, or the system does not count links. */
   private static Map<String, Object> attributes(String file, LinkOption... options) {
     try {
-      return Files.readAttributes(Path.of(file), "unix:fileKey,nlink,isRegularFile", options);
+      return Files.readAttributes(
+          Path.of(file), "unix:fileKey,nlink,isRegularFile,isDirectory", options);
     } catch (IOException | UnsupportedOperationException | InvalidPathException unknown) {
       return Map.of();
     }

@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.zip.ZipFile;
 import net.bytebuddy.agent.ByteBuddyAgent;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,8 @@ final class Internals {
   private static final Field PEER_ADDRESS;
   private static final Field PEER_PORT;
   private static final Field ZIP_FILE;
+  private static final Field ZIP_RESOURCE;
+  private static final Field ZIP_SOURCE;
   private static final Method CLOSE_SOCKET;
   private static final MethodHandle WRITE;
 
@@ -91,6 +94,8 @@ final class Internals {
       PEER_ADDRESS = SocketImpl.class.getDeclaredField("address");
       PEER_PORT = SocketImpl.class.getDeclaredField("port");
       ZIP_FILE = Class.forName("java.util.zip.ZipFile$Source").getDeclaredField("zfile");
+      ZIP_RESOURCE = ZipFile.class.getDeclaredField("res");
+      ZIP_SOURCE = ZIP_RESOURCE.getType().getDeclaredField("zsrc");
       CLOSE_SOCKET = SocketImpl.class.getDeclaredMethod("close");
       WRITE =
           MethodHandles.privateLookupIn(FileOutputStream.class, MethodHandles.lookup())
@@ -101,7 +106,15 @@ final class Internals {
                   FileOutputStream.class);
       AccessibleObject.setAccessible(
           new AccessibleObject[] {
-            DESCRIPTOR, PATH, PRINTERS_ENCODER, PEER_ADDRESS, PEER_PORT, ZIP_FILE, CLOSE_SOCKET
+            DESCRIPTOR,
+            PATH,
+            PRINTERS_ENCODER,
+            PEER_ADDRESS,
+            PEER_PORT,
+            ZIP_FILE,
+            ZIP_RESOURCE,
+            ZIP_SOURCE,
+            CLOSE_SOCKET
           },
           true);
     } catch (ReflectiveOperationException e) {
@@ -126,6 +139,11 @@ final class Internals {
 
   static FileDescriptor descriptorOfZip(Object source) throws IOException {
     return ((RandomAccessFile) requireNonNull(read(ZIP_FILE, source))).getFD();
+  }
+
+  /** What {@link #descriptorOfZip} takes. Null once the file is closed. */
+  static @Nullable Object sourceOf(ZipFile zip) {
+    return read(ZIP_SOURCE, requireNonNull(read(ZIP_RESOURCE, zip)));
   }
 
   /** Goes past a subclass's own {@code write}, which has seen these bytes already. */

@@ -146,6 +146,8 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
       file.checkNames(zone, now, Contents.key(now));
       if (!stored.covers(label)) {
         output.give(label);
+        file.checkNames(zone, now, Contents.key(now));
+        file.checkNameNow(zone, Contents.key(output.now().orElse(output.path()).getPath()));
       }
     }
     stored = stored.join(label);
@@ -156,8 +158,48 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
     new LocalExit(Logs.sink(zone), Logs.sink(zone)).check(zone);
   }
 
+  /**
+   * As {@link #start}, and gives the open file the label. A link or move makes its name known and
+   * then reads the label, and this does the reverse, so one of the two sees the other.
+   */
+  @Nullable HandOver startWrite(
+      Zone zone, Closeable stream, FileDescriptor descriptor, Function<String, HandOver> toSink)
+      throws IOException {
+    Contents noted = contents;
+    Label before = noted == null ? stored : stored.join(noted.settled());
+    HandOver handOver =
+        start(
+            zone,
+            stream,
+            sink -> {
+              checkNamesNow(zone, descriptor);
+              return toSink.apply(sink);
+            });
+    if (handOver == null) {
+      return null;
+    }
+    try {
+      willHold(descriptor, handOver.label(), null);
+      if (name.startsWith("file:") && !before.covers(handOver.label())) {
+        checkNamesNow(zone, descriptor);
+        // A move may have ended, and been forgotten, since that check asked for the name.
+        checkNameNow(zone, keyNow(descriptor));
+      }
+      return handOver;
+    } catch (IOException unlabelled) {
+      handOver.close();
+      throw unlabelled;
+    } catch (FlowException denied) {
+      handOver.close();
+      if (isInitializingAClass()) {
+        return null;
+      }
+      throw failure(stream, denied);
+    }
+  }
+
   /** An open file may have been moved or linked into a place that is listed for less. */
-  void checkNamesNow(Zone zone, FileDescriptor descriptor) {
+  private void checkNamesNow(Zone zone, FileDescriptor descriptor) {
     if (name.startsWith("file:")) {
       String now = Contents.keyNow(descriptor);
       checkNames(
@@ -165,10 +207,14 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
     }
   }
 
-  private void checkNames(Zone zone, String file, String now) {
+  private void checkNameNow(Zone zone, String now) {
     if (!now.equals(key())) {
       checkAlso(zone, new LocalExit("file:" + now));
     }
+  }
+
+  private void checkNames(Zone zone, String file, String now) {
+    checkNameNow(zone, now);
     for (String link : HardLinks.forbidden(file, now, zone.gate().policy(), zone.label())) {
       checkAlso(zone, new LocalExit("file:" + link));
     }

@@ -3,6 +3,7 @@ package dev.pmesh.enforcer.exits;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Policy;
 import java.io.File;
 import java.io.FileOutputStream;
@@ -92,6 +93,37 @@ class HardLinksTest {
       move.end();
       assertThat(forbidden(file)).containsExactly(dir + "/ads*");
     }
+  }
+
+  /** The look at the names misses the link, and the count that follows it does not. */
+  @Test
+  void aPermittedLinkThatIsBeingMadeIsNoUnknownName() throws Exception {
+    try (var open = new FileOutputStream(export.toFile())) {
+      String file = descriptorOfExport();
+      Path kept = link(export, "matches-kept");
+      Files.delete(export);
+      Path more = dir.resolve("matches-more");
+      HardLinks.Change link = requireNonNull(HardLinks.link(kept.toString(), more.toString()));
+      assertThat(forbidden(file)).isEmpty();
+      hideAsInARename(Files.createLink(more, kept));
+      List<String> meanwhile = forbidden(file);
+      link.end();
+      ExpectedFailure.of("link-blocks-permitted-write", () -> assertThat(meanwhile).isEmpty());
+    }
+  }
+
+  @Test
+  void aMoveOfAnOnlyNameToARealOneIsNotKept() throws Exception {
+    Path draft = Files.createFile(dir.resolve("matches-draft"));
+    // An earlier file may have had the same key.
+    HardLinks.sweep();
+    HardLinks.Change move = beginMove(draft, "ads");
+    assertThat(forbidden(draft.toString())).contains(dir + "/ads");
+    long during = HardLinks.keptIn(dir);
+    Files.move(draft, dir.resolve("ads"));
+    move.end();
+    assertThat(during).isEqualTo(2);
+    assertThat(HardLinks.keptIn(dir)).isZero();
   }
 
   @Test
