@@ -70,11 +70,6 @@ public final class MeshAutoConfiguration {
     };
   }
 
-  @Bean
-  static BeanFactoryPostProcessor pmeshCacheChoice(Environment environment) {
-    return new CacheChoice(environment);
-  }
-
   private static Class<?> application(ListableBeanFactory beans) {
     for (String name : beans.getBeanNamesForAnnotation(SpringBootConfiguration.class)) {
       return ClassUtils.getUserClass(requireNonNull(beans.getType(name)));
