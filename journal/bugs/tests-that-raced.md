@@ -46,4 +46,4 @@ A pause of 15 ms at that point failed 5 of 6 cases.
 
 **Cause.** Each wanted exit code 0 from one `pmesh status`, which is also 1 while any node takes over 2 s to answer.
 
-**Fix.** The first answer must still be free of the problem that the test is about, and exit code 0 may follow later. The first version of this change let `DatabaseCommandsTest` wait for both, which was weaker.
+**Fix.** The first answer must still be free of the problem that the test is about, and exit code 0 may follow later. The first version of this change let `DatabaseCommandsTest` wait for both, which was weaker. Another tester found that the first answer could still say that the version was not fenced, or that no warden could grant, so both are required too.

@@ -159,8 +159,8 @@ class PrivacyStoryTest {
         .contains("was fenced", "keeps its label until they restart: gateway");
     // The words must be right at once. The exit code is also 1 while a node is slow to answer.
     assertThat(Pmesh.results("status", "--cluster=" + dir.resolve("cluster")))
-        .contains("Policy version")
-        .doesNotContain("acknowledged");
+        .contains("Policy version", "is fenced")
+        .doesNotContain("acknowledged", "No warden");
     eventually(() -> pmesh(0, "status"));
 
     assertThat(pmesh(0, "policy", "history")).contains("privacy waived religion", "emptied");

@@ -102,8 +102,8 @@ class DatabaseCommandsTest {
     pmesh(0, "doctor");
     // The database must pass at once. The exit code is also 1 while a node is slow to answer.
     assertThat(Pmesh.results("status", "--cluster=" + cluster().dir()))
-        .contains("Policy version")
-        .doesNotContain("PostgreSQL at");
+        .contains("Policy version", "is fenced")
+        .doesNotContain("PostgreSQL at", "No warden");
     await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> pmesh(0, "status"));
     try (Connection operator = plain(cluster().credentials(Role.OPERATOR)).getConnection();
         Statement sql = operator.createStatement()) {
