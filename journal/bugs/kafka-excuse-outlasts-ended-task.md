@@ -6,7 +6,7 @@
 
 **Cause.** Each excuse of a place lasted longer than the one before, up to half an hour, whatever ended meanwhile. That was meant for tasks which end only because the consumer has gone on. Also, only one task was watched for an end.
 
-**Fix.** The growing time is deleted. An excuse ends as soon as one of up to 64 watched tasks from its place has ended.
+**Fix.** The growing time is deleted. An excuse ends as soon as one of up to 64 watched tasks from its place has ended, unless [it was cancelled](kafka-cancelled-timers-stall.md).
 
 **Cost.** With transactions or keyed state, a task that can end only after a later call stalls its consumer for 30 s each time. So does each dropped task from a place whose other tasks end.
 

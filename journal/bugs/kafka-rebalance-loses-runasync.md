@@ -6,7 +6,7 @@
 
 **Cause.** A stage's run does note its own end, but it counted as handed on when it began to run. So the old tasks looked younger than those that waited behind them.
 
-**Fix.** A run has the age of its callback. It notes its end also if its call no longer waits. The end of a thread is still seen only by looking at its call.
+**Fix.** A run has the age of its callback. It notes its end also if its call no longer waits. Threads had [the same fault](kafka-rebalance-loses-thread-per-task.md).
 
 **Cost.** One reading of the clock for each callback.
 

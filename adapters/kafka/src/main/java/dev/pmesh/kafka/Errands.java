@@ -41,8 +41,11 @@ final class Errands {
         () -> {
           long now = System.nanoTime();
           stirredNanos = now;
-          Tasks.ENDS.note(born, now);
+          tasks.ends.turns.note(born, now);
         });
+    if (errand.isThread()) {
+      tasks.ends.watch(errand);
+    }
     if (!left) {
       stirredNanos = System.nanoTime();
       dropOver();
@@ -61,7 +64,7 @@ final class Errands {
       Tasks.Task task = running.remove();
       long ended = task.endedNanos().orElse(guess);
       if (waiting) {
-        Tasks.ENDS.note(task.bornNanos, ended);
+        tasks.ends.turns.note(task.bornNanos, ended);
       }
       if (waiting && !left && ended - lastEndNanos > 0) {
         lastEndNanos = ended;
@@ -94,6 +97,7 @@ final class Errands {
    * handed it on.
    */
   boolean remainInTheirQueue(long limitNanos) {
+    tasks.ends.lookIfDue();
     return remain(limitNanos, true);
   }
 
@@ -136,13 +140,17 @@ final class Errands {
   }
 
   private boolean queueHasMovedSince(long nanos) {
-    if (Tasks.ENDS.anyUpTo(horizonNanos, nanos)) {
+    if (tasks.ends.turns.anyUpTo(horizonNanos, nanos)) {
+      return true;
+    }
+    tasks.ends.look();
+    if (tasks.ends.turns.anyUpTo(horizonNanos, nanos)) {
       return true;
     }
     if (stirredNanos - horizonNanos > 0 && generations++ < MOST_GENERATIONS) {
       horizonNanos = stirredNanos;
     }
-    return Tasks.ENDS.anyUpTo(horizonNanos, nanos);
+    return tasks.ends.turns.anyUpTo(horizonNanos, nanos);
   }
 
   /** Whether the wait ran out while the consumer was closing, as their pool may have too. */

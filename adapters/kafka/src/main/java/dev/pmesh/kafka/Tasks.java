@@ -3,6 +3,7 @@ package dev.pmesh.kafka;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * How one consumer waits for the tasks that its handler hands on. A late task cannot be told from
  * an endless or a dropped one, so the wait has a limit. Tasks from a place in the code whose task
- * has outlasted that are not waited for, until one from there ends.
+ * has outlasted that are not waited for, until one from there has run.
  */
 final class Tasks {
   static final Duration LIMIT = Duration.ofSeconds(30);
@@ -34,7 +35,9 @@ final class Tasks {
           "com.google.common.util.concurrent.");
 
   /** Consumers may share a pool, so one's tasks can be waiting behind another's. */
-  static final Turns ENDS = new Turns(LIMIT);
+  private static final Ends ENDS = new Ends();
+
+  final Ends ends;
 
   /** The limit for a call that the consumer does not go past. */
   final long inCallNanos;
@@ -70,6 +73,11 @@ final class Tasks {
       return errand.isOver();
     }
 
+    /** One that was called off does not show that tasks from its place end by themselves. */
+    private boolean hasRun() {
+      return isOver() && !errand.wasCalledOff();
+    }
+
     boolean runsHere() {
       return errand.runsHere();
     }
@@ -99,6 +107,41 @@ final class Tasks {
     }
   }
 
+  /** When tasks of what age have ended. */
+  static final class Ends {
+    static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+
+    final Turns turns = new Turns(LIMIT);
+    private final List<Errand> threads = new ArrayList<>();
+    private long lookedNanos = System.nanoTime();
+
+    /** Nobody tells of a thread's end, and after a rebalance nobody looks at its call. */
+    synchronized void watch(Errand thread) {
+      lookIfDue();
+      threads.add(thread);
+    }
+
+    synchronized void lookIfDue() {
+      if (System.nanoTime() - lookedNanos > BETWEEN_LOOKS.toNanos()) {
+        look();
+      }
+    }
+
+    /** A thread that has ended had its turn at the last look, as it may have ended just after. */
+    synchronized void look() {
+      long now = System.nanoTime();
+      threads.removeIf(
+          thread -> {
+            boolean over = thread.isOver();
+            if (over) {
+              turns.note(thread.bornNanos(), lookedNanos);
+            }
+            return over;
+          });
+      lookedNanos = now;
+    }
+  }
+
   /** Whether the tasks from one place are left to themselves. */
   private static final class Excuse {
     private static final int MOST_WITNESSES = 64;
@@ -106,15 +149,24 @@ final class Tasks {
     /** Some of them, which show whether they end. Empty while they are waited for. */
     private final Queue<Task> witnesses = new ArrayDeque<>();
 
+    private boolean granted;
+
     synchronized boolean grant(Task outlasting) {
-      return !covers(outlasting) && witnesses.add(outlasting);
+      if (covers(outlasting)) {
+        return false;
+      }
+      granted = true;
+      witnesses.add(outlasting);
+      return true;
     }
 
     synchronized boolean covers(Task task) {
-      if (witnesses.isEmpty() || witnesses.stream().anyMatch(Task::isOver)) {
+      if (!granted || witnesses.stream().anyMatch(Task::hasRun)) {
+        granted = false;
         witnesses.clear();
         return false;
       }
+      witnesses.removeIf(witness -> witness.errand.wasCalledOff());
       if (witnesses.size() == MOST_WITNESSES
           && task.bornNanos - witnesses.element().bornNanos > LIMIT.toNanos()) {
         witnesses.remove();
@@ -127,6 +179,11 @@ final class Tasks {
   }
 
   Tasks(Duration inCall, BooleanSupplier closing) {
+    this(inCall, closing, ENDS);
+  }
+
+  Tasks(Duration inCall, BooleanSupplier closing, Ends ends) {
+    this.ends = ends;
     this.inCallNanos = inCall.toNanos();
     this.closing = closing;
   }

@@ -47,6 +47,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -1093,6 +1094,25 @@ class HandlerTasksTest extends KafkaScenario {
       }
     }
     assertThat(waited).containsExactly(true, false, true, false, true, false);
+  }
+
+  /** More are cancelled than are watched at once. */
+  @Test
+  void theyAreSoOnlyOnceOneHasRunHoweverManyWereCancelled() {
+    List<Integer> waited = new CopyOnWriteArrayList<>();
+    List<@Nullable Errand> errands = new ArrayList<>();
+    for (int call = 0; call < 100; call++) {
+      FutureTask<?> timer = new FutureTask<>(() -> 1);
+      if (isWaitedFor(() -> errands.add(Errand.begin(Zone.current(), timer)))) {
+        waited.add(call);
+      }
+      if (call == 98) {
+        Errand.start(errands.get(call));
+        Errand.end(errands.get(call));
+      }
+      timer.cancel(false);
+    }
+    assertThat(waited).containsExactly(0, 99);
   }
 
   private boolean isWaitedFor(Runnable handler) {

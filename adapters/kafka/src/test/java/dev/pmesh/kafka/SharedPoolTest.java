@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -19,9 +21,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SharedPoolTest extends KafkaScenario {
   private static final Duration LIMIT = Duration.ofSeconds(5);
   private static final Duration BRIEF = Duration.ofSeconds(1);
+  private static final long DAY = Duration.ofDays(1).toNanos();
 
   private static Errands callOfANewConsumer() {
     return new Errands(new Tasks(Duration.ZERO, () -> false));
+  }
+
+  private static Errands callAmong(Tasks.Ends ends) {
+    return new Errands(new Tasks(Duration.ZERO, () -> false, ends));
   }
 
   private @Nullable Errand handOn(Errands call, Future<?> task) {
@@ -73,17 +80,13 @@ class SharedPoolTest extends KafkaScenario {
     until(() -> !waits(call));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void soDoesOneThatATaskHasHandedOn(boolean ended) throws InterruptedException {
+  @Test
+  void soDoesOneThatATaskHasHandedOn() throws InterruptedException {
     Errands call = callOfANewConsumer();
-    Errand parent = handOn(call, new CompletableFuture<>());
+    handOn(call, new CompletableFuture<>());
     assertThat(waits(call)).isTrue();
     Errand child = handOn(call, new CompletableFuture<>());
     handOn(call, new CompletableFuture<>());
-    if (ended) {
-      Errand.end(parent);
-    }
     Thread.sleep(LIMIT.toMillis() + 1_100);
     Errand.end(child);
     assertThat(waits(call)).isTrue();
@@ -123,10 +126,79 @@ class SharedPoolTest extends KafkaScenario {
   void soDoesOneThatWasHandedOnWithinTheLimit() throws InterruptedException {
     Errands call = callOfANewConsumer();
     handOn(call, new CompletableFuture<>());
-    assertThat(call.remainInTheirQueue(Duration.ofDays(1).toNanos())).isTrue();
+    assertThat(call.remainInTheirQueue(DAY)).isTrue();
     Errand later = handOn(callOfANewConsumer(), new CompletableFuture<>());
     outlastTheBriefLimit();
     assertGivesMoreTime(call, () -> Errand.end(later));
+  }
+
+  @Test
+  void soDoesAThreadOfACallThatNobodyLooksAt() throws InterruptedException {
+    Tasks.Ends ends = new Tasks.Ends();
+    Thread thread = new Thread(() -> {});
+    try (Scope scope = zone("worker")) {
+      Errand.Sender sender = callAmong(ends)::add;
+      scope.zone().belongTo(sender);
+      assertThat(Errand.beginThread(scope.zone(), thread, false)).isNotNull();
+    }
+    Errands call = callAmong(ends);
+    handOn(call, new CompletableFuture<>());
+    assertThat(waitsBriefly(call)).isTrue();
+    outlastTheBriefLimit();
+    long before = System.nanoTime();
+    Thread.sleep(2 * Tasks.Ends.BETWEEN_LOOKS.toMillis());
+    assertThat(call.remainInTheirQueue(DAY)).isTrue();
+    thread.start();
+    thread.join();
+    until(() -> !waitsBriefly(call));
+    assertThat(Duration.ofNanos(System.nanoTime() - before)).isGreaterThanOrEqualTo(BRIEF);
+  }
+
+  /** The turn is noted ahead of the clock, so that it is recent however slowly this runs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void tasksCountThatWereHandedOnUpToOneLimitAfterTheCall(boolean within)
+      throws InterruptedException {
+    Tasks.Ends ends = new Tasks.Ends();
+    Errands call = callAmong(ends);
+    handOn(call, new CompletableFuture<>());
+    long before = System.nanoTime();
+    assertThat(call.remainInTheirQueue(DAY)).isTrue();
+    long after = tick();
+    ends.turns.note((within ? before : after) + DAY, after + DAY);
+    assertThat(call.remainInTheirQueue(0)).isEqualTo(within);
+  }
+
+  /** Each turn is noted a day after the last, which is then forgotten. */
+  @ParameterizedTest
+  @ValueSource(strings = {"came", "ended"})
+  void laterOnesCountFourTimesIfOneOfTheCallsOwnHasSince(String what) throws InterruptedException {
+    Tasks.Ends ends = new Tasks.Ends();
+    Errands call = callAmong(ends);
+    handOn(call, new CompletableFuture<>());
+    List<@Nullable Errand> own = new ArrayList<>();
+    while (own.size() < 5) {
+      own.add(handOn(call, new CompletableFuture<>()));
+    }
+    assertThat(call.remainInTheirQueue(0)).isTrue();
+    List<Boolean> waited = new ArrayList<>();
+    for (int round = 0; round < own.size(); round++) {
+      long born = tick();
+      ends.turns.note(born, born + (round + 1) * DAY);
+      if (what.equals("came")) {
+        handOn(call, new CompletableFuture<>());
+      } else {
+        Errand.end(own.get(round));
+      }
+      waited.add(call.remainInTheirQueue(0));
+    }
+    assertThat(waited).containsExactly(true, true, true, true, false);
+  }
+
+  /** A time that is later than any that was read before. */
+  private static long tick() throws InterruptedException {
+    Thread.sleep(2);
+    return System.nanoTime();
   }
 
   private void handle(Errands call, Supplier<Future<?>> handler) {

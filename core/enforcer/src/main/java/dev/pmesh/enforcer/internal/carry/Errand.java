@@ -171,6 +171,16 @@ public final class Errand {
     }
   }
 
+  public boolean isThread() {
+    return thread != null;
+  }
+
+  /** Whether it was cancelled before it began. */
+  public boolean wasCalledOff() {
+    Future<?> known = result;
+    return known != null && known.isCancelled() && runner == null;
+  }
+
   /** Whether the task has run, or was cancelled. One that is merely dropped is never over. */
   public boolean isOver() {
     Future<?> known = result;
