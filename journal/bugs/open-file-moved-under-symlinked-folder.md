@@ -6,10 +6,9 @@
 
 **Cause.** `HardLinks.move` ignored a file with one name, so only the real path of the descriptor was checked, which has no entry.
 
-**Fix.** Each move of a file is recorded, with its target as given and as resolved. The record is dropped at the end of the move if the file has one name and the two forms are the same.
+**Fix.** Each move is recorded while it lasts, with its target as given and as resolved. Where the two differ, `FolderLinks` keeps the link and its real folder, and a labelled write is checked under both. That covers a folder's move too.
+The first fix kept each file's name instead, and [filled the heap](renames-under-symlink-fill-heap.md).
 
-**Cost.** Two resolved paths for each move. A name that was given through a symbolic link stays in memory while it leads to the file.
+**Cost.** Two resolved paths for each move: an independent tester (a model) measured 66 µs of CPU for 49, on the first fix. Each symbolic link that a move has used stays in memory.
 
-**Not covered.** A whole folder that is moved there is known by its real path alone, once the move has ended. `docs/exits.md` says to list the real folder too.
-
-**Test.** `NewNamesTest.aMoveIntoAListedFolderThatIsASymbolicLink` in `adapters/exits`, and `HardLinksTest.aMoveOfAnOnlyNameToARealOneIsNotKept` in `core/enforcer`.
+**Test.** `NewNamesTest.aMoveIntoAListedFolderThatIsASymbolicLink` and `aMoveOfAWholeFolderThere` in `adapters/exits`, and `HardLinksTest.aMoveOfAnOnlyNameToARealOneIsNotKept` in `core/enforcer`.

@@ -79,6 +79,38 @@ class NewNamesTest {
     }
   }
 
+  @Test
+  void aMoveOfAWholeFolderThere() throws Exception {
+    for (String place : new String[] {"ads", "matches"}) {
+      Path volume = Files.createDirectory(dir.resolve("volume-" + place));
+      Path listed = Files.createSymbolicLink(dir.resolve(place), volume);
+      Path drafts = Files.createDirectory(dir.resolve("matches-drafts"));
+      try (var open = new FileOutputStream(drafts.resolve("list").toFile())) {
+        Files.move(drafts, listed.resolve("lists"));
+        assertThat(writes(open)).isEqualTo(place.equals("matches"));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ads,matches", "matches,ads"})
+  void aRenameIsJudgedByItsTargetsPathAndNotItsText(String place, String text) throws Exception {
+    File draft = dir.resolve("matches-draft").toFile();
+    try (var open = new FileOutputStream(draft)) {
+      assertThat(writes(open)).isTrue();
+    }
+    @SuppressWarnings("serial")
+    File target =
+        new File(dir.toFile(), place) {
+          @Override
+          public String toString() {
+            return dir.resolve(text).toString();
+          }
+        };
+    assertThat(passes(() -> app.inPublic(() -> assertThat(draft.renameTo(target)).isTrue())))
+        .isEqualTo(place.equals("matches"));
+  }
+
   /** The guard asks the target for its path between its steps, and the write comes at each. */
   @ParameterizedTest
   @CsvSource({"ads,false", "ads,true", "matches,false", "matches,true"})

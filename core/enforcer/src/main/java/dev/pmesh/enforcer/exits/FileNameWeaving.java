@@ -22,6 +22,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.function.Supplier;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
@@ -101,21 +102,20 @@ public final class FileNameWeaving implements Weaving {
    * that has stored its label, or will check again, so the label is read once more. The first check
    * keeps a name that is refused from blocking any write.
    */
-  private static Begun begin(boolean moves, String source, Object target) throws IOException {
+  private static Begun begin(boolean moves, String source, Supplier<String> target)
+      throws IOException {
     Label held = Contents.labelUnder(source);
-    checkChange(moves, held, source, target.toString());
+    checkChange(moves, held, source, target.get());
     if (!Exits.everGuarded()) {
       return new Begun(held, null);
     }
     HardLinks.Change change =
-        moves
-            ? HardLinks.move(source, target.toString())
-            : HardLinks.link(source, target.toString());
+        moves ? HardLinks.move(source, target.get()) : HardLinks.link(source, target.get());
     boolean passed = false;
     try {
       Label now = held.join(Contents.labelUnder(source));
       if (!held.covers(now)) {
-        checkChange(moves, now, source, target.toString());
+        checkChange(moves, now, source, target.get());
       }
       passed = true;
       return new Begun(now, change);
@@ -199,7 +199,7 @@ public final class FileNameWeaving implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static @Nullable Object enter(@Advice.This File source, @Advice.Argument(0) File target) {
       try {
-        return begin(true, source.getPath(), target).change();
+        return begin(true, source.getPath(), target::getPath).change();
       } catch (IOException denied) {
         throw new UncheckedIOException(denied);
       }
@@ -238,7 +238,7 @@ public final class FileNameWeaving implements Weaving {
       Label held = Label.PUBLIC;
       HardLinks.Change change = null;
       switch (method) {
-        case "createLink" -> change = begin(false, second.toString(), first).change();
+        case "createLink" -> change = begin(false, second.toString(), first::toString).change();
         case "createSymbolicLink" -> {
           Path existing = first.resolveSibling(second);
           checkNewName(Contents.labelUnder(existing.toString()), first, null);
@@ -252,7 +252,7 @@ public final class FileNameWeaving implements Weaving {
         }
         // To another file system, a move is a copy.
         default -> {
-          Begun move = begin(true, first.toString(), second);
+          Begun move = begin(true, first.toString(), second::toString);
           held = move.held();
           change = move.change();
         }

@@ -58,7 +58,7 @@ final class HardLinks {
     private final Name to;
     private final boolean moves;
 
-    /** Whether it moves a file's only name to a real one, which a descriptor will tell. */
+    /** Whether it moves a file's only name, which a descriptor will tell. */
     private boolean needsNoRecord;
 
     private Change(Object key, Name from, Name to, boolean moves) {
@@ -164,6 +164,9 @@ final class HardLinks {
     Change change =
         new Change(
             key, Name.of(Contents.key(from), from), Name.of(Contents.keyOfNew(to), to), moves);
+    if (moves) {
+      FolderLinks.note(change.to.real, change.to.given);
+    }
     if (folder) {
       FOLDERS.add(change);
       return change;
@@ -172,8 +175,7 @@ final class HardLinks {
         key,
         (same, before) -> {
           Names names = before == null ? new Names() : before;
-          change.needsNoRecord =
-              moves && before == null && count(file) == 1 && change.to.real.equals(change.to.given);
+          change.needsNoRecord = moves && before == null && count(file) == 1;
           names.all.addAll(List.of(change.from, change.to));
           names.pending.add(change);
           return names;
@@ -219,7 +221,8 @@ final class HardLinks {
     if (key == null || count(found) == 0) {
       return List.of();
     }
-    List<String> names = new ArrayList<>();
+    List<String> names = new ArrayList<>(FolderLinks.otherNames(name));
+    names.removeIf(other -> !leadsTo(other, key));
     for (Change move : FOLDERS) {
       if (name.startsWith(move.from.real + "/")) {
         String inside = name.substring(move.from.real.length());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import java.io.File;
 import java.io.FileOutputStream;
@@ -124,6 +125,23 @@ class HardLinksTest {
     move.end();
     assertThat(during).isEqualTo(2);
     assertThat(HardLinks.keptIn(dir)).isZero();
+  }
+
+  @Test
+  void norIsOneThroughASymbolicLinkThoughItsNameCounts() throws Exception {
+    Path volume = Files.createDirectory(dir.resolve("volume"));
+    Files.createSymbolicLink(dir.resolve("ads"), volume);
+    Path draft = Files.createFile(dir.resolve("matches-draft"));
+    HardLinks.sweep();
+    HardLinks.Change move = beginMove(draft, "ads/list");
+    Files.move(draft, dir.resolve("ads/list"));
+    move.end();
+    assertThat(HardLinks.keptIn(dir)).isZero();
+    String real = volume + "/list";
+    Label religion = policy.label(List.of("religion"));
+    assertThat(HardLinks.forbidden(real, real, policy, religion)).contains(dir + "/ads/list");
+    Files.delete(dir.resolve("ads"));
+    assertThat(HardLinks.forbidden(real, real, policy, religion)).isEmpty();
   }
 
   @Test
