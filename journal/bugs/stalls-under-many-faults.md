@@ -1,0 +1,26 @@
+# stalls-under-many-faults (open)
+
+**Found by** the promise check, with `--seconds 300 --rate 2000`, on 32 cores beside test suites and testers' clusters.
+
+| Seed | Commit | Load | Transfers | Faults | Tightenings | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7101 | 9fbca879 | 20 to 70 | 2,601,958 | 145 | 140 | None |
+| 7102 | 9fbca879 | About 70 | 1,812,618 | 140 | 104 | 5 stalls, the worst 24.8 s unexcused |
+| 7103 | 9fbca879 | 70 to 105 | 1,821,869 | 144 | 61 | 14 stalls, the worst 36.8 s, and 137,273 allowed flows that had not arrived in time |
+| 7103, again | e72eb76f | 30 to 70 | 2,367,003 | 147 | 154 | 4 stalls, the worst 20.9 s |
+
+No run had a forbidden delivery, a broken fence, a weaker label, a lost record or a missing audit record.
+
+**The flows that had not arrived** were a backlog. The records show that the relay was reading about 9,000 a second when the run ended. It got 130,100 of them after the deadline.
+Those that it never got are the last 5,869 of one partition, with no hole before them, and the brokers still had them. In the repeat all arrived in time.
+
+**The stalls** add up the gaps between faults. In the repeat, all three roots were killed, the service was paused and twice restarted, and the database failed over twice, within those 44 s.
+Each restart is slower on full cores, and the stalls grew with the load. That they would pass on an idle machine is a guess here.
+
+**No fix was tried, and there is no test,** since a test that times this would fail by chance. K40 may be the same.
+
+## The other checks of that code
+
+An independent tester (a model) ran the outside record at 739b092e with the seeds 6101 to 6104: 927,765 deliveries, 159 faults and 536 tightenings, with no violation. Its rig was adapted to three copies of a database,
+and lost a thread local that now carries labels. A first run with that thread local had 6,891 needless blocks and is not counted.
+Another upgraded loaded clusters from 175101c and d6bc6f4 to that commit, and read back every acknowledged value, label and audit id. The archive's demo passed as an ordinary user.
