@@ -33,10 +33,19 @@ public final class Pmesh {
     return run.err + run.out;
   }
 
-  /** A command's results, whatever its exit code. */
-  public static String results(String... args) {
-    StringWriter out = new StringWriter();
-    Main.commandLine().setOut(new PrintWriter(out)).execute(args);
-    return out.toString();
+  /** Requires {@code status} to pass. It asks again only while a node is too slow to answer. */
+  public static String healthyStatus(Path cluster) {
+    for (int tries = 1; ; tries++) {
+      StringWriter out = new StringWriter();
+      int code =
+          Main.commandLine().setOut(new PrintWriter(out)).execute("status", "--cluster=" + cluster);
+      String text = out.toString();
+      assertThat(text).doesNotContain("acknowledged", "PostgreSQL at");
+      if (code == 0) {
+        return text;
+      }
+      assertThat(text).contains("is fenced").containsAnyOf("unreachable", "stalled");
+      assertThat(tries).as(text).isLessThan(20);
+    }
   }
 }

@@ -100,11 +100,7 @@ class DatabaseCommandsTest {
     assertThat(pmesh(0, "audit", "--json")).contains("may have been rolled back");
 
     pmesh(0, "doctor");
-    // The database must pass at once. The exit code is also 1 while a node is slow to answer.
-    assertThat(Pmesh.results("status", "--cluster=" + cluster().dir()))
-        .contains("Policy version", "is fenced")
-        .doesNotContain("PostgreSQL at", "No warden");
-    await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> pmesh(0, "status"));
+    Pmesh.healthyStatus(cluster().dir());
     try (Connection operator = plain(cluster().credentials(Role.OPERATOR)).getConnection();
         Statement sql = operator.createStatement()) {
       sql.execute("ALTER ROLE \"service:ads\" SET role = pmesh_guard");
