@@ -8,13 +8,14 @@
 | 7102 | 9fbca879 | About 70 | 1,812,618 | 140 | 104 | 5 stalls, the worst 24.8 s unexcused |
 | 7103 | 9fbca879 | 70 to 105 | 1,821,869 | 144 | 61 | 14 stalls, the worst 36.8 s, and 137,273 allowed flows that had not arrived in time |
 | 7103, again | e72eb76f | 30 to 70 | 2,367,003 | 147 | 154 | 4 stalls, the worst 20.9 s |
+| 7102, again | e72eb76f | 15 to 30 | 2,444,264 | 142 | 211 | None |
 
 No run had a forbidden delivery, a broken fence, a weaker label, a lost record or a missing audit record.
 
 **The flows that had not arrived** were a backlog. The records show that the relay was reading about 9,000 a second when the run ended. It got 130,100 of them after the deadline.
-Those that it never got are the last 5,869 of one partition, with no hole before them, and the brokers still had them. In the repeat all arrived in time.
+Those that it never got are the last 5,869 of one partition, with no hole before them, and the brokers still had them. In that seed's repeat all arrived in time.
 
-**The stalls** add up the gaps between faults. In the repeat, all three roots were killed, the service was paused and twice restarted, and the database failed over twice, within those 44 s.
+**The stalls** add up the gaps between faults. In the repeat of 7103, all three roots were killed, the service was paused and twice restarted, and the database failed over twice, within those 44 s.
 Each restart is slower on full cores, and the stalls grew with the load. That they would pass on an idle machine is a guess here.
 
 **No fix was tried, and there is no test,** since a test that times this would fail by chance. K40 may be the same.

@@ -46,4 +46,5 @@ A pause of 15 ms at that point failed 5 of 6 cases.
 
 **Cause.** Each wanted exit code 0 from one `pmesh status`, which is also 1 while any node takes over 2 s to answer.
 
-**Fix.** The first answer must still be free of the problem that the test is about, and exit code 0 may follow later. The first version of this change let `DatabaseCommandsTest` wait for both, which was weaker. Another tester found that the first answer could still say that the version was not fenced, or that no warden could grant, so both are required too.
+**Fix.** `Pmesh.healthyStatus` asks again only if the answer names a node as unreachable or stalled, and has no problem of the policy or the database.
+The first versions simply waited for exit code 0, or checked only some words of the first answer, and two independent testers (models) judged them weaker. The second of them proposed this one.

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** An open file gets a new name before, or during, its first labelled write. */
 @EnabledOnOs(OS.LINUX)
@@ -153,12 +152,17 @@ class NewNamesTest {
 
   /** Either side may win, so the order of the threads cannot change the verdict. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aWriteBesideALinkOrMove(boolean links) throws Exception {
-    for (int i = 0; i < 100; i++) {
+  @CsvSource({"false,false", "true,false", "false,true"})
+  void aWriteBesideALinkOrMove(boolean links, boolean throughSymbolicLink) throws Exception {
+    for (String place : new String[] {"ads", "matches"}) {
+      Files.createSymbolicLink(
+          dir.resolve(place), Files.createDirectory(dir.resolve("volume-" + place)));
+    }
+    for (int i = 0; i < 300; i++) {
       boolean permitted = i % 10 == 0;
       Path file = dir.resolve("matches-draft" + i);
-      Path target = dir.resolve((permitted ? "matches" : "ads") + i);
+      Path target =
+          dir.resolve((permitted ? "matches" : "ads") + (throughSymbolicLink ? "/" : "") + i);
       CyclicBarrier start = new CyclicBarrier(2);
       try (var open = new FileOutputStream(file.toFile())) {
         Future<Boolean> written =

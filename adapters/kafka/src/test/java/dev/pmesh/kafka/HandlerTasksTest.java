@@ -1115,6 +1115,19 @@ class HandlerTasksTest extends KafkaScenario {
     assertThat(waited).containsExactly(0, 99);
   }
 
+  /** Nobody tells when a stage begins, so one that is cancelled may well have run. */
+  @Test
+  void aCancelledStageCountsAsOneThatHasRun() {
+    List<Boolean> waited = new ArrayList<>();
+    for (int call = 0; call < 2; call++) {
+      CompletableFuture<?> stage = new CompletableFuture<>();
+      List<@Nullable Errand> errands = new ArrayList<>();
+      waited.add(isWaitedFor(() -> errands.add(Errand.begin(Zone.current(), stage))));
+      stage.cancel(false);
+    }
+    assertThat(waited).containsExactly(true, true);
+  }
+
   private boolean isWaitedFor(Runnable handler) {
     return isWaitedFor(tasks, handler);
   }

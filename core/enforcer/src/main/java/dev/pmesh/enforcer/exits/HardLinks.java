@@ -187,7 +187,7 @@ final class HardLinks {
    * Forgets the names that are gone. The next sweep waits for as many changes as names are left.
    */
   static void sweep() {
-    int[] left = {0};
+    int[] left = {FolderLinks.sweep()};
     for (Object file : GIVEN.keySet()) {
       GIVEN.computeIfPresent(
           file,

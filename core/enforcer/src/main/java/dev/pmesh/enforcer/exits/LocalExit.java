@@ -147,7 +147,8 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
       if (!stored.covers(label)) {
         output.give(label);
         file.checkNames(zone, now, Contents.key(now));
-        file.checkNameNow(zone, Contents.key(output.now().orElse(output.path()).getPath()));
+        String last = Contents.key(output.now().orElse(output.path()).getPath());
+        file.checkNames(zone, last, last);
       }
     }
     stored = stored.join(label);
@@ -183,7 +184,7 @@ final class LocalExit extends PerVersion<Optional<String>, RuntimeException> {
       if (name.startsWith("file:") && !before.covers(handOver.label())) {
         checkNamesNow(zone, descriptor);
         // A move may have ended, and been forgotten, since that check asked for the name.
-        checkNameNow(zone, keyNow(descriptor));
+        checkNamesNow(zone, descriptor);
       }
       return handOver;
     } catch (IOException unlabelled) {

@@ -145,6 +145,20 @@ class HardLinksTest {
   }
 
   @Test
+  void aSymbolicLinkIsKeptForItsOwnFolderAndOnlyWhileItLasts() throws Exception {
+    Path volume = Files.createDirectories(dir.resolve("disk/out"));
+    Path link =
+        Files.createSymbolicLink(Files.createDirectory(dir.resolve("job")).resolve("out"), volume);
+    beginMove(export, "job/out/list").end();
+    assertThat(FolderLinks.otherNames(volume + "/list")).containsExactly(link + "/list");
+    assertThat(FolderLinks.otherNames(dir + "/disk/other")).isEmpty();
+    Files.delete(link);
+    assertThat(FolderLinks.otherNames(volume + "/list")).isEmpty();
+    Files.createSymbolicLink(link, volume);
+    assertThat(FolderLinks.otherNames(volume + "/list")).isEmpty();
+  }
+
+  @Test
   void aNameThatIsAboutToAppearIsKept() throws Exception {
     Path ads = dir.resolve("ads");
     HardLinks.Change link = requireNonNull(HardLinks.link(export.toString(), ads.toString()));

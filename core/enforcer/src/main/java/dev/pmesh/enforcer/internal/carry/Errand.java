@@ -175,10 +175,13 @@ public final class Errand {
     return thread != null;
   }
 
-  /** Whether it was cancelled before it began. */
+  /** Whether it was cancelled before it began. Nobody tells when a stage begins. */
   public boolean wasCalledOff() {
     Future<?> known = result;
-    return known != null && known.isCancelled() && runner == null;
+    return known != null
+        && !(known instanceof CompletableFuture<?>)
+        && known.isCancelled()
+        && runner == null;
   }
 
   /** Whether the task has run, or was cancelled. One that is merely dropped is never over. */
