@@ -53,7 +53,7 @@ CREATE OR REPLACE FUNCTION pmesh.place(token_id bigint, token_value uuid)
 RETURNS TABLE (objects text, server text, standby text, standby_clock bigint, name text,
   started bigint, copied bigint, has_token boolean, unbroken boolean, raised boolean)
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-  SELECT d.oid || '/' || 'pmesh.state'::regclass::oid,
+  SELECT d.oid || '/' || split_part(pmesh.at(NULL), '/', 2),
     CASE WHEN kept THEN concat_ws('/', 'three copies', current_setting('pmesh.origin'),
       current_setting('pmesh.witnessed'))
     ELSE concat_ws('/', own_name, CASE WHEN current_setting('fsync') = 'off' THEN up END, made,
