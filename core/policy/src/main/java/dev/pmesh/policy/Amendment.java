@@ -43,17 +43,7 @@ final class Amendment {
     var allCategories = new Section.Builder<Rule.Category>();
     allCategories.putAll(earlier.categories());
     categories.forEach((name, rule) -> allCategories.put(name, (Rule.Category) rule, 0));
-    wanted =
-        new Rules(
-            allPurposes.build(),
-            allCategories.build(),
-            earlier.combinations(),
-            earlier.destinations(),
-            kept.sources(),
-            earlier.declassifiers(),
-            earlier.never(),
-            earlier.pureFunctions(),
-            earlier.optOuts());
+    wanted = earlier.with(allPurposes.build(), allCategories.build(), kept.sources());
   }
 
   /** One that the earlier text lacks is retired by now, and is written so. */
@@ -161,7 +151,10 @@ final class Amendment {
   }
 
   private static String entry(String name, Rule rule) {
-    if (rule instanceof Rule.Purpose || rule instanceof Rule.Pure || rule instanceof Rule.OptOut) {
+    if (rule instanceof Rule.Purpose
+        || rule instanceof Rule.Pure
+        || rule instanceof Rule.OptOut
+        || rule instanceof Rule.Exempt) {
       return "- " + word(name);
     }
     if (rule instanceof Rule.Source source && source.purposes() == null) {

@@ -161,6 +161,16 @@ public final class Destination {
     return place.compacted();
   }
 
+  /** Whether its owners vouch that, with no enforcer, it gives nothing back to a later request. */
+  public boolean stateless() {
+    return place.stateless();
+  }
+
+  /** Whether it is a service whose processes each have one label, for all that they have held. */
+  public boolean oneLabel() {
+    return place.oneLabel();
+  }
+
   @Override
   public String toString() {
     return name;

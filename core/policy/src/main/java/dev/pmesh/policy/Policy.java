@@ -18,7 +18,8 @@ public final class Policy {
   /** How many of the low bits of a {@link #meaning} are used. */
   public static final int MEANING_BITS = 23;
 
-  private static final Rule.Place NOWHERE = new Rule.Place(Kind.UNKNOWN, List.of(), false);
+  private static final Rule.Place NOWHERE =
+      new Rule.Place(Kind.UNKNOWN, List.of(), false, false, false);
 
   private final long version;
   private final Rules rules;
@@ -191,17 +192,7 @@ public final class Policy {
 
   /** Just its purposes and categories, which is all that it takes to name labels. */
   public Policy namesOnly() {
-    Rules names =
-        new Rules(
-            rules.purposes(),
-            rules.categories(),
-            Section.empty(),
-            Section.empty(),
-            Section.empty(),
-            Section.empty(),
-            Section.empty(),
-            Section.empty(),
-            Section.empty());
+    Rules names = Rules.NONE.with(rules.purposes(), rules.categories(), Section.empty());
     return new Policy(version, names, PolicyCodec.fingerprint(version, names));
   }
 
@@ -230,6 +221,23 @@ public final class Policy {
   /** The categories of which a reader of permitted rows may notice that a row has gained them. */
   public Label optOuts() {
     return label(rules.optOuts().names());
+  }
+
+  /**
+   * Whether {@code heap_exempt} lists a class, a class that it is nested in, or a package above it.
+   *
+   * @param className as {@link Class#getName} gives it
+   */
+  public boolean isHeapExempt(String className) {
+    Section<Rule.Exempt> exempt = rules.heapExempt();
+    for (int end = 0; exempt.size() > 0 && end < className.length(); end++) {
+      char next = className.charAt(end);
+      if ((next == '.' && exempt.position(className.substring(0, end + 1) + Names.STAR) >= 0)
+          || (next == '$' && exempt.position(className.substring(0, end)) >= 0)) {
+        return true;
+      }
+    }
+    return exempt.position(className) >= 0;
   }
 
   private Label labelOf(Rule.Source source) {

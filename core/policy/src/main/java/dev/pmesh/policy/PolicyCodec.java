@@ -76,7 +76,8 @@ final class PolicyCodec {
         SectionCodec.read(old.declassifiers(), RuleFields::release, in),
         SectionCodec.read(old.never(), RuleFields::never, in),
         later(old.pureFunctions(), fields -> new Rule.Pure(), in),
-        later(old.optOuts(), fields -> new Rule.OptOut(), in));
+        later(old.optOuts(), fields -> new Rule.OptOut(), in),
+        later(old.heapExempt(), fields -> new Rule.Exempt(), in));
   }
 
   /** Reads a section that may be left out, in which case only the checksum remains. */

@@ -9,10 +9,15 @@ import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** Reads a policy's text into rules, and rejects all that is wrong with the text by itself. */
 final class PolicyParser {
   private static final List<Kind> KINDS = List.of(Kind.SERVICE, Kind.TOPIC, Kind.TABLE, Kind.SINK);
+  private static final String IDENTIFIER =
+      "\\p{javaJavaIdentifierStart}\\p{javaJavaIdentifierPart}*";
+  private static final Pattern CLASSES =
+      Pattern.compile(IDENTIFIER + "(\\." + IDENTIFIER + ")*(\\.\\*)?");
 
   private final List<Entry<Rule.Place>> destinationEntries;
   private final List<Entry<Rule.Source>> sourceEntries;
@@ -56,7 +61,8 @@ final class PolicyParser {
             declassifiers,
             listed(top.optional("never"), this::never),
             marked(top.optional("pure_functions"), PolicyParser::anyName, new Rule.Pure()),
-            marked(top.optional("opt_outs"), this::categoryName, new Rule.OptOut()));
+            marked(top.optional("opt_outs"), this::categoryName, new Rule.OptOut()),
+            marked(top.optional("heap_exempt"), PolicyParser::className, new Rule.Exempt()));
   }
 
   Rules rules() {
@@ -123,12 +129,15 @@ final class PolicyParser {
     // The final star stands for the rest of a name, so "ads.*" has no empty part.
     valid(
         name, name.endsWith(Names.STAR) ? name.substring(0, name.length() - 1) + "_" : name, value);
-    Yaml.Fields fields = value.fields("kind", "carrier", "purposes", "compacted");
+    Yaml.Fields fields =
+        value.fields("kind", "carrier", "purposes", "compacted", "stateless", "one_label");
     var place =
         new Rule.Place(
             kind(fields.required("kind")),
             names(fields, "purposes", this::purposeName),
-            fields.flag("compacted"));
+            fields.flag("compacted"),
+            fields.flag("stateless"),
+            fields.flag("one_label"));
     if (fields.flag("carrier") != place.carrier()) {
       throw value.error(
           Names.quote(name) + " needs either 'carrier: true' or some purposes, and not both");
@@ -139,6 +148,13 @@ final class PolicyParser {
     if (place.compacted() && (place.kind() != Kind.TOPIC || sources.position(name) < 0)) {
       throw value.error(
           Names.quote(name) + " is compacted, so it must be a topic with a label in 'sources'");
+    }
+    if (place.stateless() && (place.carrier() || place.kind().isStore())) {
+      throw value.error(
+          Names.quote(name) + " is stateless, so it must be a sink or a service with purposes");
+    }
+    if (place.oneLabel() && place.kind() != Kind.SERVICE) {
+      throw value.error(Names.quote(name) + " has 'one_label', so it must be a service");
     }
     return place;
   }
@@ -257,6 +273,15 @@ final class PolicyParser {
     if (Rules.entryFor(destinations, name).filter(isService).isEmpty()) {
       List<String> services = destinations.names().stream().filter(isService).toList();
       throw item.error(Names.unknown("service", name, services));
+    }
+    return name;
+  }
+
+  private static String className(Yaml item) {
+    String name = item.word();
+    if (name.length() > Names.MAX_LENGTH || !CLASSES.matcher(name).matches()) {
+      throw item.error(
+          Names.quote(name) + " is neither a class's full name nor a package followed by .*");
     }
     return name;
   }

@@ -30,8 +30,15 @@ public sealed interface Rule {
     }
   }
 
-  /** A destination. It is a carrier if it has no purposes. */
-  record Place(Kind kind, List<String> purposes, boolean compacted) implements Rule {
+  /**
+   * A destination. It is a carrier if it has no purposes.
+   *
+   * @param stateless the word that a peer with no enforcer gives nothing back to a later request
+   * @param oneLabel whether all that leaves a process of this service carries all that it has held
+   */
+  record Place(
+      Kind kind, List<String> purposes, boolean compacted, boolean stateless, boolean oneLabel)
+      implements Rule {
     /** Whether it may hold any valid label. */
     public boolean carrier() {
       return purposes.isEmpty();
@@ -53,4 +60,7 @@ public sealed interface Rule {
 
   /** The word that a reader of permitted rows may notice which rows gain a category. */
   record OptOut() implements Rule {}
+
+  /** The word that a class, or a package's classes, carry no data from one request to another. */
+  record Exempt() implements Rule {}
 }

@@ -34,6 +34,8 @@ final class RuleFields {
       out.flag("carrier", place.carrier());
       out.putIfAny("purposes", place.purposes());
       out.flag("compacted", place.compacted());
+      out.flag("stateless", place.stateless());
+      out.flag("one_label", place.oneLabel());
     } else if (rule instanceof Rule.Source source) {
       out.put("categories", source.categories());
       out.put("purposes", source.purposes());
@@ -57,7 +59,16 @@ final class RuleFields {
 
   /** The same, with each word spelt in some way. */
   static String show(Rule rule, UnaryOperator<String> spelling) {
-    Set<String> single = Set.of("owner", "kind", "category", "retired", "carrier", "compacted");
+    Set<String> single =
+        Set.of(
+            "owner",
+            "kind",
+            "category",
+            "retired",
+            "carrier",
+            "compacted",
+            "stateless",
+            "one_label");
     return of(rule).entrySet().stream()
         .map(
             e -> {
@@ -82,7 +93,12 @@ final class RuleFields {
 
   Rule.Place place() {
     Kind kind = Kind.valueOf(word("kind").toUpperCase(Locale.ROOT));
-    return new Rule.Place(kind, list("purposes"), fields.containsKey("compacted"));
+    return new Rule.Place(
+        kind,
+        list("purposes"),
+        fields.containsKey("compacted"),
+        fields.containsKey("stateless"),
+        fields.containsKey("one_label"));
   }
 
   Rule.Source source() {

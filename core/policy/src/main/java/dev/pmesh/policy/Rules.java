@@ -18,7 +18,8 @@ public record Rules(
     Section<Rule.Release> declassifiers,
     Section<Rule.Never> never,
     Section<Rule.Pure> pureFunctions,
-    Section<Rule.OptOut> optOuts) {
+    Section<Rule.OptOut> optOuts,
+    Section<Rule.Exempt> heapExempt) {
 
   static final Rules NONE =
       new Rules(
@@ -30,7 +31,26 @@ public record Rules(
           Section.empty(),
           Section.empty(),
           Section.empty(),
+          Section.empty(),
           Section.empty());
+
+  /** The same rules, but for the sections that a version inherits from the one before. */
+  Rules with(
+      Section<Rule.Purpose> otherPurposes,
+      Section<Rule.Category> otherCategories,
+      Section<Rule.Source> otherSources) {
+    return new Rules(
+        otherPurposes,
+        otherCategories,
+        combinations,
+        destinations,
+        otherSources,
+        declassifiers,
+        never,
+        pureFunctions,
+        optOuts,
+        heapExempt);
+  }
 
   /** The sections by their keys in a policy's text, in the usual order. */
   public Map<String, Section<?>> byKey() {
@@ -44,6 +64,7 @@ public record Rules(
     sections.put("never", never);
     sections.put("pure_functions", pureFunctions);
     sections.put("opt_outs", optOuts);
+    sections.put("heap_exempt", heapExempt);
     return sections;
   }
 

@@ -68,16 +68,10 @@ final class Succession {
   /** The same rules, with more ids taken by retired entries that nobody owns. */
   static Rules burn(Rules rules, int categories, int purposes) {
     var more =
-        new Rules(
+        rules.with(
             unnamed(rules.purposes(), purposes, new Rule.Purpose(true)),
             unnamed(rules.categories(), categories, new Rule.Category("", null, List.of(), true)),
-            rules.combinations(),
-            rules.destinations(),
-            rules.sources(),
-            rules.declassifiers(),
-            rules.never(),
-            rules.pureFunctions(),
-            rules.optOuts());
+            rules.sources());
     return new Succession(rules, more).forward();
   }
 
@@ -90,16 +84,7 @@ final class Succession {
   }
 
   private Rules with(Section<Rule.Source> sources) {
-    return new Rules(
-        purposes,
-        categories,
-        file.combinations(),
-        file.destinations(),
-        sources,
-        file.declassifiers(),
-        file.never(),
-        file.pureFunctions(),
-        file.optOuts());
+    return file.with(purposes, categories, sources);
   }
 
   private Label label(Rule.Source source) {

@@ -69,6 +69,7 @@ public final class Approvals {
     approvals.firstSources();
     approvals.is.pureFunctions().names().forEach(approvals::pureFunction);
     approvals.is.optOuts().names().forEach(approvals::optOut);
+    approvals.is.heapExempt().names().forEach(approvals::heapExemption);
     Map<String, List<String>> required = new TreeMap<>();
     approvals.reasons.forEach((owner, why) -> required.put(owner, listed(why)));
     return required;
@@ -140,9 +141,13 @@ public final class Approvals {
   /** A function that is not pure after all can read any table. */
   private void pureFunction(String name) {
     if (!before.isPure(name)) {
-      askOwnersOf(
-          was.categories().names().stream().filter(this::isRestricted).toList(),
-          "function " + name + " is taken to be pure");
+      askOwnersOf(restricted(), "function " + name + " is taken to be pure");
+    }
+  }
+
+  private void heapExemption(String name) {
+    if (was.heapExempt().find(name).isEmpty()) {
+      askOwnersOf(restricted(), "what " + name + " keeps in memory carries no label");
     }
   }
 
@@ -172,7 +177,7 @@ public final class Approvals {
     if (opened.isEmpty()) {
       return;
     }
-    List<String> restricted = was.categories().names().stream().filter(this::isRestricted).toList();
+    List<String> restricted = restricted();
     opened.forEach(
         (source, names) -> {
           int more = names.size() - MAX_NAMES;
@@ -220,6 +225,7 @@ public final class Approvals {
               .forEach(raw -> askAboutDeclassified(raw, category, where));
         }
       }
+      memory(region, now);
       declared.forEach(source -> declaredPurposes(source, region, gained, where));
       List<String> oldPurposes = region.before().map(Rule.Place::purposes).orElse(List.of());
       was.combinations().rules().stream()
@@ -227,6 +233,22 @@ public final class Approvals {
           .forEach(rule -> askAbout(rule, " may now go to " + where));
     }
     was.destinations().forEach(this::compaction);
+  }
+
+  /**
+   * A peer may hold what an earlier version let in, so every owner has a say in what it forgets.
+   */
+  private void memory(Regions.Region region, Rule.Place now) {
+    Destination old = region.under(before);
+    if (now.stateless() && !old.stateless()) {
+      askOwnersOf(restricted(), region.describe() + " is taken to keep nothing that it is sent");
+    }
+    if (old.oneLabel() && !now.oneLabel()) {
+      Set<String> admitted = region.admitted(after, UnaryOperator.identity());
+      askOwnersOf(
+          restricted().stream().filter(admitted::contains).toList(),
+          region.describe() + " no longer has one label for each process");
+    }
   }
 
   /** Data that was collected for other purposes was kept out, whatever its categories permit. */
@@ -280,6 +302,10 @@ public final class Approvals {
       askOwnersOf(
           was.sources().find(topic).orElseThrow().categories(), topic + " is no longer compacted");
     }
+  }
+
+  private List<String> restricted() {
+    return was.categories().names().stream().filter(this::isRestricted).toList();
   }
 
   /** The owner of a category that may go anywhere has no say in which destinations exist. */

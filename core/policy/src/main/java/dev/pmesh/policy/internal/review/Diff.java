@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 public record Diff(
     List<Flows> gained, List<Flows> lost, List<Edit> edits, Map<String, List<String>> approvals) {
   private static final String DECLASSIFIED = "%s (declassified)";
+  private static final List<String> UNLABELLED =
+      List.of("every later request, without the labels that went in");
 
   /** Each of these categories, to each of these destination entries. */
   public record Flows(List<String> categories, List<String> destinations) {}
@@ -69,6 +71,11 @@ public record Diff(
       closed.addAll(closedToPlain);
       room -= add(gained, labels.gained(region, opened), "%s", where);
       room -= add(lost, labels.lost(region, closed), "%s", where);
+      boolean forgot = region.under(before).stateless();
+      Destination now = region.under(after);
+      if (now.known() && now.stateless() != forgot) {
+        room -= add(forgot ? lost : gained, where, "what comes back from %s", UNLABELLED);
+      }
       if (room < 0) {
         return Optional.empty();
       }
@@ -87,7 +94,7 @@ public record Diff(
         new Diff(flows(gained), flows(lost), edits, Approvals.required(before, after)));
   }
 
-  /** Adds the functions and opt-outs that only {@code with} lists. No recorded flow names them. */
+  /** Adds the functions, opt-outs and classes that only {@code with} lists. No flow names them. */
   private static void addListed(Map<List<String>, Set<String>> into, Rules without, Rules with) {
     add(
         into,
@@ -99,6 +106,11 @@ public record Diff(
         less(with.optOuts().names(), Set.copyOf(without.optOuts().names())),
         "opt-out %s",
         List.of("every read of permitted rows that meets it"));
+    add(
+        into,
+        less(with.heapExempt().names(), Set.copyOf(without.heapExempt().names())),
+        "what %s keeps in memory",
+        UNLABELLED);
   }
 
   private static List<String> less(Collection<String> these, Set<String> those) {
