@@ -32,6 +32,7 @@
     <module>evidence/checker</module>
     <module>evidence/expected</module>
     <module>evidence/promisecheck</module>
+    <module>evidence/runner</module>
     <module>evidence/simulation</module>
     <module>evidence/benchmarks</module>
     <module>examples/samples</module>
@@ -393,6 +394,11 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -1,0 +1,76 @@
+package dev.pmesh.runner;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs jobs so that they cannot disturb those with faults. These come first for the CPU and, under
+ * root, have a network of their own, in which nobody else can take or call a dead node's port.
+ */
+final class Machine {
+  private static final int LIMIT_MINUTES = 30;
+
+  /** The shell's count includes the children that a job has waited for. */
+  private static final String TIMED = "TIMEFORMAT='%0U %0S'; { time \"$@\" 2>&1; } 2>\"$0\"";
+
+  private static final List<String> OWN_NETWORK =
+      List.of("unshare", "--net", "sh", "-c", "ip link set lo up && exec \"$@\"", "-");
+
+  private final Path root;
+  private final boolean hasNamespaces;
+
+  Machine(Path root) throws IOException, InterruptedException {
+    this.root = root;
+    Process probe = new ProcessBuilder(OWN_NETWORK).redirectError(Redirect.DISCARD).start();
+    hasNamespaces = probe.waitFor() == 0;
+  }
+
+  Outcome run(Job job, boolean faults) throws IOException, InterruptedException {
+    Path results = Files.createDirectories(Job.results(root, job.name()));
+    Path log = results.resolve("log");
+    Path cpu = results.resolve("cpu");
+    Path report = results.resolve("TEST-junit-jupiter.xml");
+    Files.deleteIfExists(report);
+    List<String> command = new ArrayList<>(List.of("bash", "-c", TIMED, cpu.toString()));
+    if (!faults) {
+      command.add("nice");
+    } else if (hasNamespaces) {
+      command.addAll(OWN_NETWORK);
+    }
+    command.addAll(job.command());
+
+    long start = System.nanoTime();
+    Process process =
+        new ProcessBuilder(command)
+            .directory(job.folder().toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    process.getOutputStream().close();
+    if (!process.waitFor(LIMIT_MINUTES, TimeUnit.MINUTES)) {
+      endDescendants(process.toHandle());
+      Files.writeString(
+          log, "Ended after " + LIMIT_MINUTES + " minutes\n", StandardOpenOption.APPEND);
+    }
+    boolean passed = process.waitFor() == 0;
+    double seconds = (System.nanoTime() - start) / 1e9;
+    Costs.Cost cost = new Costs.Cost(seconds, cpuSeconds(cpu) / seconds);
+    return new Outcome(job.name(), passed, cost, log, Outcome.cases(report));
+  }
+
+  private static int cpuSeconds(Path file) throws IOException {
+    List<String> lines = Files.readAllLines(file);
+    String[] times = lines.get(lines.size() - 1).split(" ", -1);
+    return Integer.parseInt(times[0]) + Integer.parseInt(times[1]);
+  }
+
+  static void endDescendants(ProcessHandle process) {
+    process.descendants().toList().forEach(ProcessHandle::destroyForcibly);
+  }
+}
