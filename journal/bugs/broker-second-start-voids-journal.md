@@ -13,4 +13,4 @@ and is too early: the shutdown hook still writes the journal. Control nodes alre
 
 **Cost.** None.
 
-**Test.** `BrokerRecoveryTest.aSecondStartOfARunningBrokerLeavesItsJournalWhole`, which loses records without the lock.
+**Test.** `RestartTest.aSecondStartOfARunningBrokerLeavesItsJournalWhole`, which loses records without the lock.

@@ -8,5 +8,5 @@
 
 **Fix.** Already in 3a39c74: `LogEnd.MISSING` ranks a folder that is not there below an empty one. It costs nothing.
 
-**Test.** `BrokerRecoveryTest.anEmptyDiskDoesNotLeadAfterAllHaveCrashed` writes to unused topics after each wipe. It was not run again without the fix.
+**Test.** `EmptyDiskTest.anEmptyDiskDoesNotLeadAfterAllHaveCrashed` writes to unused topics after each wipe. It was not run again without the fix.
 The finder's script passed once here; it showed the bug in only one run of two before, so that alone proves little.

@@ -15,5 +15,5 @@ such a copy the newest epoch among those that it reaches past. That case was rea
 
 **Cost.** One small file is read for each empty partition at a start.
 
-**Tests.** `BrokerRecoveryTest.anOldDiskDoesNotLeadAPartitionWhoseRecordsHaveExpired`, which ended at offset 40 for 60 without the fix, and `LogEndTest`.
+**Tests.** `FullestCopyTest.anOldDiskDoesNotLeadAPartitionWhoseRecordsHaveExpired`, which ended at offset 40 for 60 without the fix, and `LogEndTest`.
 The first draft of the test waited for Kafka to delete the segments, which it does only every five minutes. The finder's script now gets 100 of 100.
