@@ -158,7 +158,9 @@ public final class AuditNode implements AutoCloseable {
 
   private void keepUp() throws IOException {
     bytes = store.bytes();
-    store.upkeep(System.currentTimeMillis(), environment.keepFromMillis());
+    // Deleting comes first, since sealing can fail on a full disk.
+    store.expireNext(System.currentTimeMillis(), environment.retention());
+    store.upkeep(System.nanoTime());
     FlowScan.summarizeNext(store);
   }
 

@@ -65,7 +65,10 @@ final class AuditService extends AuditGrpc.AuditImplBase {
 
   @Override
   public void fetch(FetchRequest request, StreamObserver<FetchReply> out) {
-    answer(repairs, out, () -> List.of(store.fetch(request)));
+    // A record is left out only if it is past retention by both wardens' clocks.
+    long keepFrom = Math.min(request.getKeepFromMillis(), keptFromMillis.getAsLong());
+    FetchRequest agreed = request.toBuilder().setKeepFromMillis(keepFrom).build();
+    answer(repairs, out, () -> List.of(store.fetch(agreed)));
   }
 
   @Override

@@ -60,7 +60,7 @@ class BatchStoreTest {
         try {
           store.commit(List.of(next));
           confirmed.add(next.batch());
-          store.upkeep(0, 0);
+          store.upkeep(0);
         } catch (IOException e) {
           assertThat(current.full || current.failSync).isTrue();
         }
@@ -87,7 +87,7 @@ class BatchStoreTest {
       store.commit(List.of(next));
       all.add(next.batch());
       if (i == 1200) {
-        store.upkeep(0, 0);
+        store.upkeep(0);
       }
     }
     assertThat(disk.list()).contains(INDEX);
@@ -127,7 +127,7 @@ class BatchStoreTest {
 
     assertThatThrownBy(store::scrubNext).isInstanceOf(DamageException.class);
     assertThat(store.damaged()).isTrue();
-    store.upkeep(0, 0);
+    store.upkeep(0);
 
     assertThat(store.holdings().epoch()).isNotEqualTo(epoch);
     assertThat(store.holdings().contains(IdSet.run(7, 0, 1))).isFalse();
@@ -140,7 +140,7 @@ class BatchStoreTest {
     disk.makeUnreadable(LOG, 60);
 
     assertThatThrownBy(store::scrubNext).isInstanceOf(DamageException.class);
-    store.upkeep(0, 0);
+    store.upkeep(0);
     assertThat(store.damaged()).isFalse();
     assertThat(contents(store)).extracting(Batch::getFirstSequence).containsExactly(1L);
 
@@ -150,15 +150,15 @@ class BatchStoreTest {
 
   @Test
   void aSegmentLastsADayByTheWardensClockWhateverItsWritersSay() throws IOException {
-    long now = Duration.ofDays(10).toMillis();
+    long now = Duration.ofDays(10).toNanos();
     BatchStore store = store(disk);
     for (int i = 0; i < 5; i++) {
       store.commit(List.of(batch(7, i, 1, i, "ads")));
-      store.upkeep(now + i, 0);
+      store.upkeep(now + i);
     }
     assertThat(disk.list()).containsExactly(LOG);
 
-    store.upkeep(now + Duration.ofHours(25).toMillis(), 0);
+    store.upkeep(now + Duration.ofHours(25).toNanos());
     assertThat(disk.list()).contains(INDEX);
   }
 
@@ -194,27 +194,6 @@ class BatchStoreTest {
     sealedPair();
     disk.flip(INDEX, 2048 + 20);
     assertThat(contents(store(disk))).hasSize(2);
-  }
-
-  @Test
-  void retentionDeletesOnlySegmentsThatAreWhollyOld() throws IOException {
-    BatchStore store = sealedPair();
-    store.upkeep(0, 200);
-    assertThat(contents(store)).hasSize(2);
-
-    store.upkeep(0, 201);
-    assertThat(contents(store)).isEmpty();
-    assertThat(disk.list()).isEmpty();
-    assertThat(store.holdings().contains(IdSet.run(7, 0, 1))).isFalse();
-  }
-
-  @Test
-  void aWritersSlowClockDoesNotShortenRetention() throws IOException {
-    Batch late = batch(7, 0, 1, 5, "ads").batch().toBuilder().setReceivedMillis(9000).build();
-    store(disk).commit(List.of(new CheckedBatch(late)));
-    BatchStore store = store(disk);
-    store.upkeep(9000, 8000);
-    assertThat(contents(store)).containsExactly(late);
   }
 
   @Test
@@ -296,7 +275,7 @@ class BatchStoreTest {
   private BatchStore sealedPair() throws IOException {
     store(disk).commit(List.of(batch(7, 0, 1, 100, "ads"), batch(7, 1, 1, 200, "ads")));
     BatchStore store = store(disk);
-    store.upkeep(0, 0);
+    store.upkeep(0);
     return store;
   }
 }

@@ -45,7 +45,7 @@ class FlowScanTest {
       Batch.Builder batch = Batch.newBuilder().setFirstSequence(n).setCount(1).setTimeMillis(n);
       batch.setTally(TallyCodec.encode(tally, 1000).toByteString());
       store.commit(List.of(new CheckedBatch(batch.build())));
-      store.upkeep(0, 0);
+      store.upkeep(0);
       FlowScan.summarizeNext(store);
     }
     assertThat(disk.list()).filteredOn(name -> name.endsWith(".sum")).hasSizeGreaterThan(5);
@@ -85,7 +85,7 @@ class FlowScanTest {
     disk.open(log).write(4_096, ByteBuffer.allocate(512));
     assertThatThrownBy(() -> store.segments().forEach(any -> store.scrubNext()))
         .isInstanceOf(DamageException.class);
-    store.upkeep(0, 0);
+    store.upkeep(0);
     long end = 1L + Iterators.size(store.segments().get(0).scan(Term.TALLIES, 0, TALLIES, false));
 
     for (BatchStore opened : List.of(store, store(disk))) {

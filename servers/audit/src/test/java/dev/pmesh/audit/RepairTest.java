@@ -18,6 +18,7 @@ import dev.pmesh.protocol.audit.wire.FetchRequest;
 import dev.pmesh.protocol.audit.wire.ListHeldReply;
 import dev.pmesh.protocol.audit.wire.ListHeldRequest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,7 +111,7 @@ class RepairTest implements RepairEnvironment {
     disk.flip("000000000001.log", 60);
     assertThatThrownBy(own::scrubNext).isInstanceOf(DamageException.class);
     assertThat(repair.canAnswer()).isFalse();
-    own.upkeep(0, 0);
+    own.upkeep(0);
     assertThat(repair.canAnswer()).isFalse();
 
     tick();
@@ -124,6 +125,16 @@ class RepairTest implements RepairEnvironment {
     keepFromMillis = 15;
     tick();
     assertThat(repair.canAnswer()).isTrue();
+    assertThat(contents(own)).singleElement().matches(batch -> batch.getTimeMillis() == 20);
+  }
+
+  @Test
+  void whatWasPassedOverWhileTheClockWasAheadIsFetchedAfterAll() throws IOException {
+    up.get(A).commit(List.of(batch(1, 0, 1, 10, "ads"), batch(1, 1, 1, 20, "ads")));
+    keepFromMillis = Duration.ofDays(1).toMillis();
+    tick();
+    keepFromMillis = 15;
+    tick();
     assertThat(contents(own)).singleElement().matches(batch -> batch.getTimeMillis() == 20);
   }
 

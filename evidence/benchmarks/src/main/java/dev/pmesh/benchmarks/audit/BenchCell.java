@@ -69,11 +69,11 @@ final class BenchCell implements AutoCloseable {
                 .parallel()
                 .mapToObj(batches)
                 .toList());
-        store.upkeep(0, 0);
+        store.upkeep(0);
       }
     }
     try (BatchStore store = open()) {
-      store.upkeep(0, 0);
+      store.upkeep(0);
       while (store.segments().stream().anyMatch(Segment::needsSummary)) {
         FlowScan.summarizeNext(store);
       }

@@ -196,7 +196,7 @@ final class StoreProcess extends Node implements RepairEnvironment {
 
   private void upkeep() {
     try {
-      store.upkeep(millis(), keepFromMillis());
+      store.upkeep(nanos());
       store.scrubNext();
     } catch (DamageException e) {
       mark(Mark.DECAY_FOUND);

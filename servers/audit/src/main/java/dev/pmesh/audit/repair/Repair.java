@@ -7,11 +7,13 @@ import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.audit.BatchLimits;
 import dev.pmesh.protocol.audit.wire.FetchReply;
 import dev.pmesh.protocol.audit.wire.FetchRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,9 @@ public final class Repair {
 
   /** With a margin for clocks that drift. */
   private static final long SETTLING_NANOS = BatchLimits.CONFIRM_NANOS * 11 / 10;
+
+  /** A record that was passed over within this much of its expiry is not worth a new sweep. */
+  private static final long SETBACK_MILLIS = Duration.ofHours(1).toMillis();
 
   private final BatchStore store;
   private final RepairEnvironment environment;
@@ -55,6 +60,9 @@ public final class Repair {
     synchronized (this) {
       this.fellows = fellows;
       Holdings holdings = store.holdings();
+      // A clock that was ahead has had records passed over as expired.
+      long keepFrom = environment.keepFromMillis();
+      peers.values().removeIf(peer -> peer.skippedUpToMillis.get() > keepFrom + SETBACK_MILLIS);
       peers.values().removeIf(p -> !others.contains(p.member) || !p.follower.follows(holdings));
       others.forEach(other -> peers.computeIfAbsent(other, m -> new Peer(m, holdings, nowNanos)));
       int turn = ticks++;
@@ -106,6 +114,7 @@ public final class Repair {
     volatile boolean busy;
     volatile boolean swept;
     volatile long sweptNanos;
+    final LongAccumulator skippedUpToMillis = new LongAccumulator(Math::max, Long.MIN_VALUE);
 
     Peer(Member member, Holdings holdings, long nowNanos) {
       this.member = member;
@@ -125,6 +134,9 @@ public final class Repair {
         sweptNanos = startNanos;
         busy = false;
         return;
+      }
+      if (fetch != null) {
+        skippedUpToMillis.accumulate(fetch.getKeepFromMillis());
       }
       CompletableFuture<?> step =
           fetch != null

@@ -9,6 +9,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -39,6 +40,7 @@ public final class BatchStore implements Closeable {
   private final Disk disk;
   private final Limits limits;
   private final RandomGenerator random;
+  private final Ages ages;
   private final List<Segment> segments = new CopyOnWriteArrayList<>();
   private final RefusalTotals refusals = new RefusalTotals();
 
@@ -54,6 +56,7 @@ public final class BatchStore implements Closeable {
     this.disk = disk;
     this.limits = limits;
     this.random = random;
+    ages = new Ages(disk);
     holdings = new Holdings(random.nextLong());
   }
 
@@ -84,6 +87,8 @@ public final class BatchStore implements Closeable {
         }
       }
     }
+    ages.recover(files);
+    nextNumber = Math.max(nextNumber, ages.lastNumber() + 1);
     recount();
   }
 
@@ -182,8 +187,9 @@ public final class BatchStore implements Closeable {
     return List.copyOf(segments);
   }
 
-  /** Sets damage aside, deletes segments wholly older than {@code keepFrom}, and seals the rest. */
-  public void upkeep(long nowMillis, long keepFromMillis) throws IOException {
+  /** Sets damage aside, and seals the closed segments. The time is a monotonic clock's. */
+  public void upkeep(long nowNanos) throws IOException {
+    ages.advance(nowNanos);
     if (damaged()) {
       recount();
     }
@@ -191,20 +197,39 @@ public final class BatchStore implements Closeable {
     // By this warden's clock. By a writer's, a slow one would have a segment closed at every turn.
     if (current != null && current.number() != timedSegment) {
       timedSegment = current.number();
-      timedFromMillis = nowMillis;
-    } else if (current != null && Math.abs(nowMillis - timedFromMillis) > SEGMENT_MILLIS) {
+      timedFromMillis = ages.ranMillis();
+    } else if (current != null && ages.ranMillis() - timedFromMillis > SEGMENT_MILLIS) {
       retire(current);
     }
-    // Deleting comes first, since sealing can fail on a full disk.
+    List<Segment> closed = closedSegments();
+    closed.forEach(segment -> ages.closed(segment.number()));
+    for (Segment segment : closed) {
+      segment.seal();
+    }
+    ages.saveIfDue();
+  }
+
+  /**
+   * Deletes one segment at most, as a part of upkeep. All its records must be past retention by the
+   * wall clock, and this warden must also have run for that long with them.
+   */
+  public void expireNext(long wallMillis, Duration retention) throws IOException {
     for (Segment segment : closedSegments()) {
-      if (segment.index().times().agesFromMillis() < keepFromMillis) {
+      long newestMillis = segment.index().times().agesFromMillis();
+      if (newestMillis < wallMillis - retention.toMillis()
+          && ages.hasHeld(segment.number(), retention)) {
+        LOG.info(
+            "Deleting audit segment {}, with {} bytes of records up to {}, after {} days",
+            segment.number(),
+            segment.bytes(),
+            Instant.ofEpochMilli(newestMillis),
+            retention.toDays());
+        ages.forgetBefore(segments.get(0).number());
         segment.index().runs().forEach(holdings::remove);
         segments.remove(segment);
         segment.delete();
+        return;
       }
-    }
-    for (Segment segment : closedSegments()) {
-      segment.seal();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.pmesh.audit.store;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,14 @@ final class Frames {
   static final int HEADER_BYTES = 8;
 
   private Frames() {}
+
+  /** Makes one frame all that a file holds. It is not synced. */
+  static void replace(Disk.File file, byte[] payload) throws IOException {
+    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + payload.length);
+    put(frame, payload);
+    file.truncate(0);
+    file.write(0, frame.flip());
+  }
 
   static void put(ByteBuffer target, byte[] payload) {
     target.putInt(payload.length).putInt(checksum(ByteBuffer.wrap(payload))).put(payload);

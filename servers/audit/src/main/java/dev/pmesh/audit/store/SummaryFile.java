@@ -17,10 +17,7 @@ final class SummaryFile {
   static void write(Disk.File file, long logBytes, FlowsReply sum) throws IOException {
     ByteBuffer payload = ByteBuffer.allocate(HEADER_BYTES + sum.getSerializedSize());
     payload.putInt(MAGIC).putInt(VERSION).putLong(logBytes).put(sum.toByteArray());
-    ByteBuffer frame = ByteBuffer.allocate(Frames.HEADER_BYTES + payload.capacity());
-    Frames.put(frame, payload.array());
-    file.truncate(0);
-    file.write(0, frame.flip());
+    Frames.replace(file, payload.array());
   }
 
   /** Empty unless the file is a whole summary of this version, for a log of this size. */
