@@ -13,6 +13,7 @@
     <module>core/protocol</module>
     <module>core/enforcer</module>
     <module>core/agent</module>
+    <module>core/weaver</module>
     <module>adapters/grpc</module>
     <module>adapters/http</module>
     <module>adapters/kafka</module>
@@ -128,6 +129,11 @@
       <dependency>
         <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-enforcer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-weaver</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

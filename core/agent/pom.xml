@@ -9,7 +9,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>pmesh-agent</artifactId>
-  <description>The jar for -javaagent, which lets the enforcer instrument the JDK and libraries.</description>
+  <description>The jar for -javaagent, which lets the weaver instrument the JDK and libraries.</description>
 
   <properties>
     <unpublished>false</unpublished>

@@ -20,38 +20,5 @@
       <groupId>dev.pmesh</groupId>
       <artifactId>pmesh-protocol</artifactId>
     </dependency>
-    <dependency>
-      <groupId>dev.pmesh</groupId>
-      <artifactId>pmesh-agent</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>net.bytebuddy</groupId>
-      <artifactId>byte-buddy</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>net.bytebuddy</groupId>
-      <artifactId>byte-buddy-agent</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>net.java.dev.jna</groupId>
-      <artifactId>jna</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>ch.qos.logback</groupId>
-      <artifactId>logback-classic</artifactId>
-      <scope>compile</scope>
-      <optional>true</optional>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.logging.log4j</groupId>
-      <artifactId>log4j-core</artifactId>
-      <version>${log4j.version}</version>
-      <optional>true</optional>
-    </dependency>
-    <dependency>
-      <groupId>dev.pmesh</groupId>
-      <artifactId>pmesh-expected</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

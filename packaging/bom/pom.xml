@@ -38,6 +38,11 @@
       </dependency>
       <dependency>
         <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-weaver</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-audit</artifactId>
         <version>${project.version}</version>
       </dependency>

@@ -1,6 +1,6 @@
 package dev.pmesh.exits;
 
-import static dev.pmesh.exits.GuardedProcess.FAITH;
+import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import ch.qos.logback.classic.AsyncAppender;
@@ -10,6 +10,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.Appender;
 import ch.qos.logback.core.ConsoleAppender;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.testkit.contract.GuardedProcess;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.nio.file.Files;

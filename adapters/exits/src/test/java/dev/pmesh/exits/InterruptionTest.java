@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.testkit.TestMesh;
+import dev.pmesh.testkit.contract.GuardedProcess;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;

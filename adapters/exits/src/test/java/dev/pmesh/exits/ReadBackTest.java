@@ -1,6 +1,6 @@
 package dev.pmesh.exits;
 
-import static dev.pmesh.exits.GuardedProcess.FAITH;
+import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
@@ -19,9 +19,10 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.exits.GuardedProcess.Step;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
+import dev.pmesh.testkit.contract.GuardedProcess;
+import dev.pmesh.testkit.contract.GuardedProcess.Step;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.DataInputStream;

@@ -1,9 +1,10 @@
 package dev.pmesh.exits;
 
-import static dev.pmesh.exits.GuardedProcess.FAITH;
+import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.testkit.contract.GuardedProcess;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

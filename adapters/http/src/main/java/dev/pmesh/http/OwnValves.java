@@ -5,8 +5,8 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.enforcer.internal.weave.Weaver;
-import dev.pmesh.enforcer.internal.weave.Weaving;
+import dev.pmesh.weaver.runtime.Weaver;
+import dev.pmesh.weaver.runtime.Weaving;
 import jakarta.servlet.ServletException;
 import java.io.IOException;
 import net.bytebuddy.asm.Advice;

@@ -4,8 +4,8 @@ import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.enforcer.internal.weave.Weaver;
-import dev.pmesh.enforcer.internal.weave.Weaving;
+import dev.pmesh.weaver.runtime.Weaver;
+import dev.pmesh.weaver.runtime.Weaving;
 import jakarta.servlet.ServletRequestListener;
 import jakarta.servlet.http.HttpServletRequest;
 import java.util.Arrays;

@@ -3,8 +3,8 @@ package dev.pmesh.http;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import com.google.auto.service.AutoService;
-import dev.pmesh.enforcer.internal.weave.Weaver;
-import dev.pmesh.enforcer.internal.weave.Weaving;
+import dev.pmesh.weaver.runtime.Weaver;
+import dev.pmesh.weaver.runtime.Weaving;
 import jakarta.servlet.RequestDispatcher;
 import jakarta.servlet.ServletRequest;
 import java.io.IOException;

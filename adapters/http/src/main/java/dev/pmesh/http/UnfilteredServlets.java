@@ -5,8 +5,8 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.exits.Accepted;
-import dev.pmesh.enforcer.internal.weave.Weaver;
-import dev.pmesh.enforcer.internal.weave.Weaving;
+import dev.pmesh.weaver.runtime.Weaver;
+import dev.pmesh.weaver.runtime.Weaving;
 import jakarta.servlet.ServletRequest;
 import net.bytebuddy.asm.Advice;
 

@@ -8,7 +8,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.carry.Errand;
-import dev.pmesh.enforcer.internal.carry.FutureRun;
+import dev.pmesh.weaver.futures.FutureRun;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

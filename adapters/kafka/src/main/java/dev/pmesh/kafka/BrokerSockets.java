@@ -4,8 +4,8 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.exits.Sockets;
-import dev.pmesh.enforcer.internal.weave.Weaver;
-import dev.pmesh.enforcer.internal.weave.Weaving;
+import dev.pmesh.weaver.runtime.Weaver;
+import dev.pmesh.weaver.runtime.Weaving;
 import java.lang.reflect.Field;
 import net.bytebuddy.asm.Advice;
 import org.apache.kafka.common.network.SslChannelBuilder;

@@ -30,6 +30,7 @@ final class Tasks {
           "java.",
           "jdk.",
           "dev.pmesh.enforcer.",
+          "dev.pmesh.weaver.",
           "dev.pmesh.grpc.",
           "io.grpc.",
           "com.google.common.util.concurrent.");

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
-import dev.pmesh.enforcer.internal.carry.Callers;
 import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.authors.Callers;
 import java.nio.file.Path;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.config.BeanDefinition;

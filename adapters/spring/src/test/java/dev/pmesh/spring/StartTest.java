@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.enforcer.internal.carry.Callers;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.TestMesh;
+import dev.pmesh.weaver.authors.Callers;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;

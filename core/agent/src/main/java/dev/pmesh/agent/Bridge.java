@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * Links an instrumented class to its advice, which its own class loader may not see. The enforcer
+ * Links an instrumented class to its advice, which its own class loader may not see. The weaver
  * defines a copy in {@code java.lang}, which every loader sees, so this class names no other of
  * ours.
  */

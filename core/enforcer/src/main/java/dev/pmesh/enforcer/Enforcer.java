@@ -1,11 +1,9 @@
 package dev.pmesh.enforcer;
 
 import com.google.common.base.Splitter;
-import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
 import dev.pmesh.enforcer.internal.carry.Errand;
-import dev.pmesh.enforcer.internal.carry.Threads;
-import dev.pmesh.enforcer.internal.weave.Installer;
+import dev.pmesh.enforcer.internal.carry.JavaAgent;
 import dev.pmesh.enforcer.link.WardenLink;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.policy.Label;
@@ -42,7 +40,7 @@ public final class Enforcer implements AutoCloseable {
   private final AuditSink audit;
   private final Gate gate;
   private final Future<?> reporting;
-  private volatile @Nullable Exits exits;
+  private volatile @Nullable Runnable unguard;
 
   private Enforcer(Credentials credentials, ControlLink link, AuditSink audit) {
     this.credentials = credentials;
@@ -59,14 +57,14 @@ public final class Enforcer implements AutoCloseable {
 
   /**
    * Joins the mesh, and waits up to a minute for a first lease. From here on the process's sockets,
-   * files and logs are {@linkplain Exits guarded} too.
+   * files and logs are guarded too.
    *
    * @param credentials a folder with ca.pem, cert.pem and key.pem
    * @param controlAddresses the {@code host:port} of some control nodes
    * @throws RefusedException if no lease came, saying why
    */
   public static Enforcer connect(Path credentials, List<String> controlAddresses) {
-    return join(credentials, controlAddresses, Threads::recogniseApplication);
+    return join(credentials, controlAddresses, null);
   }
 
   /**
@@ -75,17 +73,17 @@ public final class Enforcer implements AutoCloseable {
    */
   public static Enforcer connect(
       Path credentials, List<String> controlAddresses, Class<?> application) {
-    return join(credentials, controlAddresses, () -> Threads.recogniseApplication(application));
+    return join(credentials, controlAddresses, application);
   }
 
   private static Enforcer join(
-      Path credentials, List<String> controlAddresses, Runnable recognise) {
+      Path credentials, List<String> controlAddresses, @Nullable Class<?> application) {
     Credentials own = Credentials.load(credentials);
     requireService(own);
     WardenLink link = new WardenLink(own, controlAddresses);
     AuditClient audit = new AuditClient(own, link);
-    Enforcer enforcer = start(own, link, audit, recognise);
-    enforcer.exits = Exits.guard(enforcer.gate);
+    Enforcer enforcer = start(own, link, audit, application);
+    enforcer.unguard = JavaAgent.get().guard(enforcer.gate);
     try {
       if (enforcer.awaitLease(FIRST_LEASE)) {
         audit.signIn(link.registry(), FIRST_LEASE);
@@ -118,15 +116,13 @@ public final class Enforcer implements AutoCloseable {
 
   /** An enforcer over the given link and audit. It refuses everything until it has a lease. */
   public static Enforcer start(Credentials credentials, ControlLink link, AuditSink audit) {
-    return start(credentials, link, audit, Threads::recogniseApplication);
+    return start(credentials, link, audit, null);
   }
 
   private static Enforcer start(
-      Credentials credentials, ControlLink link, AuditSink audit, Runnable recognise) {
+      Credentials credentials, ControlLink link, AuditSink audit, @Nullable Class<?> application) {
     requireService(credentials);
-    Installer.require();
-    recognise.run();
-    Exits.forgetClosed();
+    JavaAgent.get().start(application);
     Enforcer enforcer = new Enforcer(credentials, link, audit);
     List<Object> key =
         List.of(credentials.caFile().toAbsolutePath().normalize(), credentials.identity().name());
@@ -241,9 +237,9 @@ public final class Enforcer implements AutoCloseable {
       }
       audit.close();
       link.close();
-      Exits guard = exits;
-      if (guard != null) {
-        guard.close();
+      Runnable end = unguard;
+      if (end != null) {
+        end.run();
         // Its labels mean nothing to the next enforcer, which may be of another mesh.
         Scope.forgetPast();
       }

@@ -2,9 +2,8 @@ package dev.pmesh.enforcer;
 
 import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Custody.Tenure;
-import dev.pmesh.enforcer.exits.Exits;
-import dev.pmesh.enforcer.internal.carry.CacheLibrary;
 import dev.pmesh.enforcer.internal.carry.Errand;
+import dev.pmesh.enforcer.internal.carry.JavaAgent;
 import dev.pmesh.policy.Label;
 import io.grpc.Context;
 import java.util.List;
@@ -269,7 +268,7 @@ public final class Scope implements AutoCloseable {
 
   /** For an enforcer that has closed. While another guards the process, the past still counts. */
   static void forgetPast() {
-    if (!Exits.anyOpen()) {
+    if (!JavaAgent.get().isGuarding()) {
       PAST.remove();
     }
   }
@@ -325,7 +324,7 @@ public final class Scope implements AutoCloseable {
         fresh.belongTo(waiter); // What a task sends is its call's, also in a zone of its own.
       }
       Scope entry = new Scope(fresh, Opener.ENTRY);
-      CacheLibrary.entered(fresh);
+      JavaAgent.get().entered(fresh);
       return entry;
     }
     if (scope != null && outer == scope.zone && outer.isOver()) {

@@ -1,7 +1,7 @@
 package dev.pmesh.enforcer;
 
 import com.google.common.collect.ImmutableList;
-import dev.pmesh.enforcer.internal.carry.Stages;
+import dev.pmesh.enforcer.internal.carry.JavaAgent;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.util.HexFormat;
@@ -188,7 +188,7 @@ public final class Zone {
    * thread completes in no zone, which would leave it without a label.
    */
   public <T> CompletableFuture<T> adopt(CompletionStage<T> stage) {
-    return Stages.adopt(stage, Custody.of(this));
+    return JavaAgent.get().adopt(stage, Custody.of(this));
   }
 
   /**

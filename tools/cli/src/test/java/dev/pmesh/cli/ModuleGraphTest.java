@@ -18,7 +18,8 @@ import org.w3c.dom.NodeList;
 /** Holds each library to the modules and heavy dependencies that it may bring into a service. */
 class ModuleGraphTest {
   private static final String OURS = "pmesh-";
-  private static final String HEAVY = "(ratis|kafka|calcite|postgresql|jetty|bcpkix|netty)[-_]?.*";
+  private static final String HEAVY =
+      "(ratis|kafka|calcite|postgresql|jetty|bcpkix|netty|byte-buddy)[-_]?.*";
   private static final String SHIPPED =
       "/project/dependencies/dependency[not(scope='test' or scope='provided')]/artifactId";
 
@@ -32,14 +33,15 @@ class ModuleGraphTest {
           checker  | ''
           agent    | ''
           protocol | policy
-          enforcer | agent policy protocol
-          exits    | agent enforcer policy protocol
-          grpc     | agent enforcer exits policy protocol
-          http     | agent enforcer exits policy protocol
-          kafka    | agent enforcer kafka-clients policy protocol
+          enforcer | policy protocol
+          weaver   | agent byte-buddy byte-buddy-agent enforcer policy protocol
+          exits    | agent byte-buddy byte-buddy-agent enforcer policy protocol weaver
+          grpc     | agent byte-buddy byte-buddy-agent enforcer exits policy protocol weaver
+          http     | agent byte-buddy byte-buddy-agent enforcer exits policy protocol weaver
+          kafka    | agent byte-buddy byte-buddy-agent enforcer kafka-clients policy protocol weaver
           sql      | calcite-core
-          jdbc     | agent calcite-core enforcer policy postgresql protocol sql
-          spring   | agent calcite-core enforcer exits http jdbc kafka kafka-clients policy postgresql protocol sql
+          jdbc     | agent byte-buddy byte-buddy-agent calcite-core enforcer policy postgresql protocol sql weaver
+          spring   | agent byte-buddy byte-buddy-agent calcite-core enforcer exits http jdbc kafka kafka-clients policy postgresql protocol sql weaver
           audit    | policy protocol
           """)
   void aModuleBringsInOnlyWhatItsLayerAllows(String module, String allowed) throws Exception {

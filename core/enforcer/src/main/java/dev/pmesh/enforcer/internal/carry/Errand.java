@@ -34,6 +34,8 @@ public final class Errand {
     }
   }
 
+  private static final String MINIMAL_STAGE = "java.util.concurrent.CompletableFuture$MinimalStage";
+
   private volatile @Nullable Future<?> result;
   private volatile @Nullable Thread runner;
   private volatile @Nullable Runnable atEnd;
@@ -58,7 +60,7 @@ public final class Errand {
 
   /** Gives null if nobody waits for the zone's tasks. */
   public static @Nullable Errand begin(@Nullable Zone zone, Object task) {
-    return beginFor(zone == null ? null : zone.owner(), task);
+    return beginFor(zone == null ? null : zone.owner(), task, System.nanoTime());
   }
 
   /** Whoever still waits for the task that this thread is running, in a zone or not. */
@@ -67,20 +69,19 @@ public final class Errand {
   }
 
   /** For a stage that this thread has made, in a zone or not. It is over when it is done. */
-  static void beginStage(Object stage) {
-    Errand unused = beginFor(Custody.owner(), stage);
+  public static void beginStage(Object stage) {
+    Errand unused = beginFor(Custody.owner(), stage, System.nanoTime());
   }
 
   /** For a callback that this thread adds to a future or runs, and which has to end it. */
-  static @Nullable Errand beginCallback(Callback callback) {
-    return beginFor(Custody.owner(), callback);
+  public static @Nullable Errand beginCallback(Object callback, long madeNanos) {
+    return beginFor(Custody.owner(), callback, madeNanos);
   }
 
-  private static @Nullable Errand beginFor(@Nullable Object owner, Object task) {
+  private static @Nullable Errand beginFor(@Nullable Object owner, Object task, long born) {
     if (!(owner instanceof Sender sender)) {
       return null;
     }
-    long born = task instanceof Callback callback ? callback.madeNanos : System.nanoTime();
     Errand errand = new Errand(resultOf(task), null, false, born);
     sender.sentOn(errand);
     return errand;
@@ -88,7 +89,7 @@ public final class Errand {
 
   /** A minimal stage throws when it is asked whether it is done. */
   private static @Nullable Future<?> resultOf(Object task) {
-    if (task.getClass().getName().equals(Stages.MINIMAL)) {
+    if (task.getClass().getName().equals(MINIMAL_STAGE)) {
       return ((CompletableFuture<?>) task).toCompletableFuture();
     }
     return task instanceof Future<?> future ? future : null;

@@ -12,7 +12,7 @@ public final class Parcels {
   private Parcels() {}
 
   /** An item counts once until it is opened, since a queue's methods call each other. */
-  static void queued(Sealed<?> item) {
+  public static void queued(Sealed<?> item) {
     if (Custody.owner() instanceof Errand.Sender sender && !WATCHED.containsKey(item)) {
       WATCHED.put(item, sender.queued());
     }

@@ -1,5 +1,2 @@
-/**
- * The agent's advice that carries zones to other threads, and labels with the values that requests
- * share through futures and caches.
- */
+/** What the enforcer, its Java agent and the adapters tell each other of work that is handed on. */
 package dev.pmesh.enforcer.internal.carry;

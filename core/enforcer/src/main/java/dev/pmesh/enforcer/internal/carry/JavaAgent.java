@@ -1,0 +1,55 @@
+package dev.pmesh.enforcer.internal.carry;
+
+import com.google.common.base.Suppliers;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Zone;
+import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** All that the enforcer asks of its Java agent, which {@link ServiceLoader} finds beside it. */
+public abstract class JavaAgent {
+  private static final Supplier<JavaAgent> FOUND = Suppliers.memoize(JavaAgent::find);
+
+  /**
+   * The agent on the class path.
+   *
+   * @throws IllegalStateException if there is none, saying what to add
+   */
+  public static JavaAgent get() {
+    return FOUND.get();
+  }
+
+  private static JavaAgent find() {
+    return ServiceLoader.load(JavaAgent.class, JavaAgent.class.getClassLoader())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "an enforcer needs its Java agent: add dev.pmesh:pmesh-weaver to the service's"
+                        + " dependencies, and merge META-INF/services if you build a single jar"));
+  }
+
+  /**
+   * Returns once the agent is active.
+   *
+   * @param application a class of the application's, or null if that is the code which calls
+   * @throws IllegalStateException if it cannot be, saying what to change
+   */
+  public abstract void start(@Nullable Class<?> application);
+
+  /** Guards the process's sockets, files and logs. Gives what ends that. */
+  public abstract Runnable guard(Gate gate);
+
+  /** Whether any enforcer guards the process now. */
+  public abstract boolean isGuarding();
+
+  /** Code in no zone has entered this one. */
+  public abstract void entered(Zone zone);
+
+  /** See {@link Zone#adopt}. */
+  public abstract <T> CompletableFuture<T> adopt(CompletionStage<T> stage, Custody owner);
+}

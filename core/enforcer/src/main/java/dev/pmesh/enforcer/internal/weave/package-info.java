@@ -1,2 +1,0 @@
-/** Instruments a short list of named classes of the JDK and of libraries, with Byte Buddy. */
-package dev.pmesh.enforcer.internal.weave;

@@ -1,0 +1,139 @@
+package dev.pmesh.enforcer.exits;
+
+import static java.util.Objects.requireNonNullElse;
+
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.IThrowableProxy;
+import ch.qos.logback.classic.spi.LoggingEvent;
+import ch.qos.logback.classic.spi.ThrowableProxy;
+import ch.qos.logback.core.Appender;
+import ch.qos.logback.core.OutputStreamAppender;
+import com.google.common.collect.Iterables;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.weaver.logs.Marks;
+import dev.pmesh.weaver.logs.Withheld;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The events of Logback. Its public methods are for an appender that is a sink of its own. */
+public final class LogbackEvents {
+  private static final String OWN_SINK = "dev.pmesh.exits.GuardedAppender";
+
+  private LogbackEvents() {}
+
+  /** Says whether it has dealt with the event, so that the appender must not. */
+  public static boolean divert(Object anyAppender, Object anyEvent) {
+    if (!(anyEvent instanceof ILoggingEvent event)
+        || anyAppender.getClass().getName().equals(OWN_SINK)) {
+      return false;
+    }
+    @SuppressWarnings("unchecked") // It has been given such an event.
+    Appender<ILoggingEvent> appender = (Appender<ILoggingEvent>) anyAppender;
+    if (Logs.isCovered(() -> isDirect(appender))) {
+      return false;
+    }
+    Zone zone = Exits.zone();
+    render(event);
+    Zone holder = holder(event);
+    Throwable failure = failure(event);
+    Throwable shown = zone != null ? failure : Withheld.outsideZones(failure);
+    if (holder == null && shown == failure) {
+      return false;
+    }
+    if (holder == null) {
+      try (Pass safe = Pass.withoutData()) {
+        appender.doAppend(
+            copy(event, event.getFormattedMessage(), shown, event.getMDCPropertyMap()));
+      }
+      return true;
+    }
+    Map<String, String> context = event.getMDCPropertyMap();
+    Logs.deliver(
+        holder,
+        isDirect(appender),
+        () ->
+            appender.doAppend(
+                shown == failure
+                    ? event
+                    : copy(event, event.getFormattedMessage(), shown, context)),
+        why ->
+            appender.doAppend(
+                Logs.author() == null
+                    ? copy(event, event.getFormattedMessage() + why, shown, Map.of())
+                    : bare(event, why, Exits.holder() == null ? shown : null)));
+    return true;
+  }
+
+  /** Whether the appender has written an event when it returns. */
+  public static boolean isDirect(Appender<ILoggingEvent> appender) {
+    return appender instanceof OutputStreamAppender<?> stream && stream.isImmediateFlush();
+  }
+
+  /** The zone to check an event against: this one, with what other requests left in the MDC. */
+  public static Zone sender(ILoggingEvent event, Zone zone) {
+    render(event);
+    return requireNonNullElse(holder(event), zone);
+  }
+
+  private static @Nullable Zone holder(ILoggingEvent event) {
+    Map<String, String> context = event.getMDCPropertyMap();
+    return Logs.holder(Iterables.concat(context.keySet(), context.values()));
+  }
+
+  /** Runs the values' {@code toString} before the check, since that may read labelled data. */
+  private static void render(ILoggingEvent event) {
+    event.prepareForDeferredProcessing();
+    if (event.getKeyValuePairs() != null) {
+      event.getKeyValuePairs().forEach(pair -> Logs.render(pair::toString));
+    }
+    Logs.read(failure(event));
+  }
+
+  /** Gives appenders only what cannot hold data: see {@link #bare}. */
+  public static void withhold(ILoggingEvent event, String why, Consumer<ILoggingEvent> appenders) {
+    Logs.withoutData(() -> appenders.accept(bare(event, " [" + why + "]", null)));
+  }
+
+  /** The time, level and logger, the message if it is a literal, and the exception's classes. */
+  private static ILoggingEvent bare(ILoggingEvent event, String why, @Nullable Throwable shown) {
+    StackTraceElement[] callers = event.getCallerData();
+    StringBuilder message =
+        new StringBuilder(
+            Literals.orWithheld(
+                event.getMessage(),
+                type -> callers.length > 0 && type.getName().equals(callers[0].getClassName())));
+    for (IThrowableProxy e = event.getThrowableProxy(); e != null; e = e.getCause()) {
+      message.append(" <").append(e.getClassName()).append('>');
+    }
+    LoggingEvent bare = copy(event, message.append(why).toString(), shown, Map.of());
+    if (!Literals.isFixedName(event.getLoggerName())) {
+      bare.setLoggerName(callers.length > 0 ? callers[0].getClassName() : Withheld.MESSAGE);
+    }
+    return bare;
+  }
+
+  private static LoggingEvent copy(
+      ILoggingEvent event, String message, @Nullable Throwable failure, Map<String, String> mdc) {
+    LoggingEvent copy = new LoggingEvent();
+    copy.setLoggerContextRemoteView(event.getLoggerContextVO());
+    copy.setInstant(event.getInstant());
+    copy.setLevel(event.getLevel());
+    copy.setLoggerName(event.getLoggerName());
+    copy.setThreadName(
+        Marks.of(Thread.currentThread()) == null
+            ? event.getThreadName()
+            : Thread.currentThread().getName());
+    copy.setMDCPropertyMap(mdc);
+    copy.setCallerData(new StackTraceElement[0]);
+    copy.setMessage(message);
+    if (failure != null) {
+      copy.setThrowableProxy(new ThrowableProxy(failure));
+    }
+    return copy;
+  }
+
+  private static @Nullable Throwable failure(ILoggingEvent event) {
+    return event.getThrowableProxy() instanceof ThrowableProxy proxy ? proxy.getThrowable() : null;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.pmesh.weaver;
+
+import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.enforcer.internal.carry.JavaAgent;
+import dev.pmesh.weaver.caches.CacheLibrary;
+import dev.pmesh.weaver.futures.Stages;
+import dev.pmesh.weaver.runtime.Installer;
+import dev.pmesh.weaver.threads.Threads;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+
+/** The agent as the enforcer sees it. */
+@AutoService(JavaAgent.class)
+public final class WeavingAgent extends JavaAgent {
+  @Override
+  public void start(@Nullable Class<?> application) {
+    Installer.require();
+    if (application == null) {
+      Threads.recogniseApplication();
+    } else {
+      Threads.recogniseApplication(application);
+    }
+    Exits.forgetClosed();
+  }
+
+  @Override
+  public Runnable guard(Gate gate) {
+    return Exits.guard(gate)::close;
+  }
+
+  @Override
+  public boolean isGuarding() {
+    return Exits.anyOpen();
+  }
+
+  @Override
+  public void entered(Zone zone) {
+    CacheLibrary.entered(zone);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> adopt(CompletionStage<T> stage, Custody owner) {
+    return Stages.adopt(stage, owner);
+  }
+}

@@ -1,0 +1,148 @@
+package dev.pmesh.weaver.authors;
+
+import com.google.common.base.Splitter;
+import java.net.URL;
+import java.security.CodeSource;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** Whose code a class is, which decides whether its work may be taken for one request's. */
+public enum Author {
+  /** The service's own code, and the few library classes that run one piece of it and end. */
+  APPLICATION,
+  /**
+   * The mesh and the clients under its adapters. The adapters label all data that passes through
+   * these, whose own tasks, futures and caches serve every request at once.
+   */
+  PLUMBING,
+  /** Any other library. Its task or thread may be a loop that goes on to serve other requests. */
+  LIBRARY;
+
+  private static final List<String> MESH =
+      Stream.of(
+              "enforcer",
+              "weaver",
+              "protocol",
+              "exits",
+              "grpc",
+              "http",
+              "kafka",
+              "sql",
+              "jdbc",
+              "query")
+          .map(module -> "dev.pmesh." + module + ".")
+          .toList();
+
+  private static final List<String> CLIENTS =
+      List.of(
+          "java.lang.VirtualThread",
+          "jdk.internal.net.http.",
+          "io.grpc.",
+          "org.apache.kafka.clients.",
+          "org.apache.kafka.common.",
+          "org.apache.calcite.",
+          "org.postgresql.",
+          "com.zaxxer.hikari.",
+          // A log's own tasks only move lines that have been checked.
+          "ch.qos.logback.classic.joran.ReconfigureOnChangeTask",
+          "ch.qos.logback.core.rolling.",
+          "org.apache.logging.log4j.core.appender.rolling.",
+          "com.github.benmanes.caffeine.cache.BoundedLocalCache$PerformCleanupTask",
+          "com.github.benmanes.caffeine.cache.Pacer");
+
+  private static final List<String> ONE_JOB =
+      List.of(
+          "java.util.stream.",
+          "java.util.Arrays",
+          "java.util.concurrent.ConcurrentHashMap$",
+          "dev.pmesh.enforcer.Zones$",
+          "io.grpc.Context$",
+          "io.opentelemetry.context.",
+          "io.micrometer.context.",
+          "com.github.benmanes.caffeine.cache.BoundedLocalCache$$Lambda",
+          "com.github.benmanes.caffeine.cache.UnboundedLocalCache$$Lambda",
+          "com.google.common.cache.RemovalListeners",
+          "com.google.common.util.concurrent.CombinedFuture$",
+          "com.google.common.util.concurrent.TrustedListenableFutureTask",
+          "com.google.common.util.concurrent.MoreExecutors$ScheduledListeningDecorator",
+          "org.springframework.aop.interceptor.",
+          "org.springframework.context.event.SimpleApplicationEventMulticaster",
+          "org.springframework.core.task.",
+          "org.springframework.http.client.OutputStreamPublisher",
+          "org.springframework.web.context.request.async.WebAsyncManager",
+          "io.github.resilience4j.bulkhead.",
+          "io.github.resilience4j.retry.",
+          "org.springframework.scheduling.concurrent.SimpleAsyncTaskScheduler",
+          "org.springframework.scheduling.support.",
+          "org.springframework.security.concurrent.");
+
+  /** The jars and the top packages of the code that has started an enforcer. */
+  private static final Set<String> HOMES = ConcurrentHashMap.newKeySet();
+
+  public static Author of(Class<?> type) {
+    return Profile.of(type).author();
+  }
+
+  static int homeCount() {
+    return HOMES.size();
+  }
+
+  /** Takes the class's jar and top package for the application's. */
+  public static void recognise(Class<?> type) {
+    HOMES.add(topPackage(type));
+    // A jar that holds the enforcer too holds all the libraries.
+    if (!location(type).isEmpty() && !location(type).equals(location(Author.class))) {
+      HOMES.add(location(type));
+    }
+  }
+
+  public static boolean isIn(Class<?> type, List<String> prefixes) {
+    for (String prefix : prefixes) {
+      if (type.getName().startsWith(prefix)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public static boolean runsOneJob(Class<?> type) {
+    return isIn(type, ONE_JOB);
+  }
+
+  /** For a class that is not loaded yet. */
+  public static boolean isOursOrPlumbing(String className) {
+    return className.startsWith("dev.pmesh.") || CLIENTS.stream().anyMatch(className::startsWith);
+  }
+
+  static Author workOut(Class<?> type) {
+    String location = location(type);
+    if (runsOneJob(type)) {
+      return APPLICATION;
+    }
+    // An asynchronous stage's callback brings its zone itself.
+    if (isIn(type, CLIENTS)
+        || CompletableFuture.AsynchronousCompletionTask.class.isAssignableFrom(type)
+        || (isIn(type, MESH) && !location.endsWith("/test-classes/"))) {
+      return PLUMBING;
+    }
+    boolean inNoJar = location.matches("(?!.*\\.jar!?/$).*/");
+    boolean atHome = HOMES.contains(topPackage(type)) || HOMES.contains(location);
+    return inNoJar || atHome || type.getName().startsWith("dev.pmesh.") ? APPLICATION : LIBRARY;
+  }
+
+  /** Such as {@code com.acme}, {@code io.github.acme} or {@code acme}. */
+  private static String topPackage(Class<?> type) {
+    List<String> parts = Splitter.on('.').splitToList(type.getPackageName());
+    int length = parts.get(0).length() > 3 ? 1 : parts.indexOf("github") == 1 ? 3 : 2;
+    return String.join(".", parts.subList(0, Math.min(length, parts.size()))) + ".";
+  }
+
+  private static String location(Class<?> type) {
+    CodeSource source = type.getProtectionDomain().getCodeSource();
+    URL url = source == null ? null : source.getLocation();
+    return url == null || url.getProtocol().equals("jrt") ? "" : url.toString();
+  }
+}

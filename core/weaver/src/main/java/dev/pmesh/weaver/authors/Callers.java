@@ -1,0 +1,161 @@
+package dev.pmesh.weaver.authors;
+
+import dev.pmesh.weaver.runtime.Installer;
+import java.lang.StackWalker.Option;
+import java.lang.StackWalker.StackFrame;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Who called an advised method. It takes microseconds to find out, so ask only on rare paths. */
+public final class Callers {
+  /** A method reference has only a hidden frame to tell whose it is. */
+  private static final StackWalker STACK =
+      StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
+
+  /** These fetch a value for whoever calls them. */
+  private static final List<String> GO_BETWEENS =
+      List.of(
+          "java.", "jdk.internal.reflect.", "com.google.common.", "com.github.benmanes.caffeine.");
+
+  private static final List<String> REFLECTION =
+      List.of("java.lang.invoke.", "java.lang.reflect.", "jdk.internal.reflect.");
+
+  /**
+   * What these do is not the work of the code that launched them. Test runners report to their
+   * build on the test's thread, and Boot starts its servers below the application's {@code main}.
+   */
+  private static final List<String> LAUNCHED =
+      List.of(
+          "org.apache.maven.surefire.", "org.junit.", "org.springframework.boot.SpringApplication");
+
+  private static final List<String> ADVICE =
+      List.of("dev.pmesh.weaver.", "dev.pmesh.enforcer.internal.carry.");
+
+  /** What these fetch is for their own use. */
+  private static final List<String> EXITS =
+      Stream.of("files.", "sockets.", "logs.", "deadlines.")
+          .map("dev.pmesh.weaver."::concat)
+          .toList();
+
+  private static final long JUST_LOADED_NANOS = 200_000_000;
+
+  private Callers() {}
+
+  /** Looks at the stack from the advised method down. */
+  public static <T> T walk(Function<Stream<StackFrame>, T> look) {
+    return STACK.walk(frames -> look.apply(frames.dropWhile(Callers::isAdvice)));
+  }
+
+  /** Whether the application has a frame on this thread, and so may have variables there. */
+  public static boolean includeTheApplication() {
+    return includeTheApplicationBesides(Callers.class);
+  }
+
+  /** As {@link #includeTheApplication}, for an asker that would itself be taken for it. */
+  public static boolean includeTheApplicationBesides(Class<?> asker) {
+    return walk(
+        frames ->
+            frames
+                .filter(frame -> frame.getDeclaringClass() != asker)
+                .takeWhile(frame -> !Author.isIn(frame.getDeclaringClass(), LAUNCHED))
+                .anyMatch(Callers::isOfTheApplicationItself));
+  }
+
+  /** The first caller that is not another form of the advised method. */
+  public static Optional<StackFrame> direct() {
+    String advised = walk(frames -> frames.findFirst().orElseThrow().getMethodName());
+    return walk(
+        frames ->
+            frames
+                .dropWhile(frame -> frame.getMethodName().equals(advised) && isGoBetween(frame))
+                .findFirst());
+  }
+
+  /** Whether the value is fetched or stored for the mesh's own use, or a guarded client's. */
+  public static boolean isForPlumbing() {
+    return walk(frames -> frames.dropWhile(Callers::isGoBetween).findFirst())
+        .filter(frame -> !isAdvice(frame) && author(frame) == Author.PLUMBING)
+        .isPresent();
+  }
+
+  /** Whether the application called the classes with such names, and no other library did. */
+  public static boolean isApplicationBehind(Predicate<String> isCalled) {
+    return isApplicationPast(frame -> isCalled.test(frame.getClassName()));
+  }
+
+  /** As {@link #isApplicationBehind}, where a library that runs one job for it is not enough. */
+  public static boolean isApplicationItselfBehind(Predicate<String> isCalled) {
+    return walk(
+        frames ->
+            frames
+                .dropWhile(frame -> isGoBetween(frame) || isCalled.test(frame.getClassName()))
+                .limit(1)
+                .anyMatch(Callers::isOfTheApplicationItself));
+  }
+
+  public static boolean isOfTheApplicationItself(StackFrame frame) {
+    return author(frame) == Author.APPLICATION && !Author.runsOneJob(frame.getDeclaringClass());
+  }
+
+  /** Whether the application called the object, maybe through the JDK, and no other library did. */
+  public static boolean isApplicationCalling(Object called) {
+    return isApplicationPast(frame -> frame.getDeclaringClass().isInstance(called));
+  }
+
+  private static boolean isApplicationPast(Predicate<StackFrame> isCalled) {
+    return walk(
+        frames ->
+            frames
+                .dropWhile(frame -> isGoBetween(frame) || isCalled.test(frame))
+                .limit(1)
+                .anyMatch(frame -> author(frame) == Author.APPLICATION));
+  }
+
+  public static boolean isReflection(StackFrame frame) {
+    return Author.isIn(frame.getDeclaringClass(), REFLECTION);
+  }
+
+  /**
+   * Whether what is being made is a constant of a class, which is no data of the request that
+   * happens to load it. A class is nearly always initialised just after it is loaded, so only then
+   * is it worth a look.
+   */
+  public static boolean isInitialisingAClass() {
+    return Installer.nanosSinceAClassLoaded() < JUST_LOADED_NANOS
+        && walk(
+            frames ->
+                frames
+                    .dropWhile(frame -> isGoBetween(frame) && !isInitialiser(frame))
+                    .limit(1)
+                    .anyMatch(Callers::isInitialiser));
+  }
+
+  public static boolean isInitialiser(StackFrame frame) {
+    return frame.getMethodName().equals("<clinit>");
+  }
+
+  /** Whether the frame's code has its own use for what it gets from a future or a cache. */
+  public static boolean isOutsider(StackFrame frame) {
+    return !isGoBetween(frame) && author(frame) != Author.PLUMBING;
+  }
+
+  public static boolean isGoBetween(StackFrame frame) {
+    return Author.isIn(frame.getDeclaringClass(), GO_BETWEENS);
+  }
+
+  public static Author author(StackFrame frame) {
+    return Author.of(frame.getDeclaringClass());
+  }
+
+  private static boolean isAdvice(StackFrame frame) {
+    Class<?> type = frame.getDeclaringClass();
+    return type.getPackageName().equals("java.lang.invoke")
+        || (Author.isIn(type, ADVICE)
+            && !Author.isIn(type, EXITS)
+            && Author.of(type) == Author.PLUMBING);
+  }
+}

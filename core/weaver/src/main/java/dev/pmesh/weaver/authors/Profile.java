@@ -1,0 +1,133 @@
+package dev.pmesh.weaver.authors;
+
+import dev.pmesh.enforcer.Sealed;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RunnableScheduledFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What the agent needs to know of a task's or callback's class, worked out once. */
+public final class Profile {
+  public static final String ADAPTERS = "java.util.concurrent";
+
+  /** What Spring's scheduler puts around each task if there is a {@code TaskDecorator}. */
+  private static final String SPRINGS_DECORATED_TASK =
+      "org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler$DelegatingRunnableScheduledFuture";
+
+  private static final ClassValue<Profile> ALL =
+      new ClassValue<>() {
+        @Override
+        protected Profile computeValue(Class<?> type) {
+          return new Profile(type);
+        }
+      };
+
+  /** A class value is six loads away, which mostly miss the processor's cache in a service. */
+  private static final @Nullable Profile[] RECENT = new Profile[4096];
+
+  private final Class<?> type;
+
+  /** Where one of the JDK's adapters, such as {@code FutureTask}, holds the task that it runs. */
+  private final Field[] held;
+
+  /** The enforcer's own, such as a sealed value, or a client's task. */
+  private final boolean holdsNoBareData;
+
+  /** A library turns out to be the application if its code later starts an enforcer. */
+  private volatile Author author;
+
+  private volatile int homesSeen;
+
+  /** Until then, no object of the class is worth looking up in the weak table of marks. */
+  public volatile boolean anyMarked;
+
+  private Profile(Class<?> type) {
+    this.type = type;
+    this.held = taskFields(type);
+    this.homesSeen = Author.homeCount();
+    this.author = Author.workOut(type);
+    this.holdsNoBareData =
+        author == Author.PLUMBING
+            && (type.getPackageName().equals(Sealed.class.getPackageName())
+                || Runnable.class.isAssignableFrom(type));
+  }
+
+  /** Whether a value may be data that has no label with it. */
+  public static boolean isBare(@Nullable Object value) {
+    return value != null && !of(value.getClass()).holdsNoBareData;
+  }
+
+  public static Profile of(Class<?> type) {
+    int slot = System.identityHashCode(type) & (RECENT.length - 1);
+    Profile recent = RECENT[slot];
+    if (recent != null && recent.type == type) {
+      return recent;
+    }
+    Profile profile = ALL.get(type);
+    // Any other loader may be meant to go away.
+    if (type.getClassLoader() == null || type.getClassLoader() == Profile.class.getClassLoader()) {
+      RECENT[slot] = profile;
+    }
+    return profile;
+  }
+
+  Author author() {
+    if (author == Author.LIBRARY && homesSeen != Author.homeCount()) {
+      int homes = Author.homeCount();
+      author = Author.workOut(type);
+      homesSeen = homes;
+    }
+    return author;
+  }
+
+  /** The author of a task, or of the one inside it if it is an adapter. */
+  public static Author authorOfTask(Object task) {
+    Profile profile = of(task.getClass());
+    for (Field field : profile.held) {
+      Object inner = read(field, task);
+      if (inner != null) {
+        Author author = authorOfTask(inner);
+        // What gives a result has an end, and is no library's loop.
+        return author == Author.LIBRARY
+                && field.getType() == Callable.class
+                && of(inner.getClass()).held.length == 0
+            ? Author.APPLICATION
+            : author;
+      }
+    }
+    return profile.author();
+  }
+
+  private static Field[] taskFields(Class<?> type) {
+    List<Field> fields = new ArrayList<>();
+    boolean isStage = CompletableFuture.AsynchronousCompletionTask.class.isAssignableFrom(type);
+    for (Class<?> above = type; above != null && !isStage; above = above.getSuperclass()) {
+      boolean decorates = above.getName().equals(SPRINGS_DECORATED_TASK);
+      if (decorates || above.getPackageName().equals(ADAPTERS)) {
+        for (Field field : above.getDeclaredFields()) {
+          boolean isTask =
+              decorates
+                  ? field.getType() == RunnableScheduledFuture.class
+                  : field.getType() == Runnable.class || field.getType() == Callable.class;
+          if (isTask && !Modifier.isStatic(field.getModifiers())) {
+            field.setAccessible(true);
+            fields.add(field);
+          }
+        }
+      }
+    }
+    return fields.toArray(Field[]::new);
+  }
+
+  public static @Nullable Object read(Field field, Object adapter) {
+    try {
+      return field.get(adapter);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot read " + field, e);
+    }
+  }
+}

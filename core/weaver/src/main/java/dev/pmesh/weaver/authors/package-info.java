@@ -1,0 +1,2 @@
+/** Says whose code a class is. */
+package dev.pmesh.weaver.authors;

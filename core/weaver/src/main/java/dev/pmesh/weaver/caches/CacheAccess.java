@@ -1,0 +1,149 @@
+package dev.pmesh.weaver.caches;
+
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Custody.Tenure;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.authors.Author;
+import dev.pmesh.weaver.authors.Callers;
+import java.lang.StackWalker.StackFrame;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What each kind of access to a cache does with its {@link Ledger}. */
+public final class CacheAccess {
+  private static final ThreadLocal<Boolean> HOLDING_ALL = ThreadLocal.withInitial(() -> false);
+
+  private CacheAccess() {}
+
+  public static void write(
+      Map<?, ?> cache, @Nullable Object key, @Nullable Object value, boolean conditional) {
+    Ledger ledger = Ledger.open(cache);
+    if (ledger != null) {
+      ledger.write(key, value, conditional);
+    }
+  }
+
+  /** This thread has learnt the value, or without one, that the key is there. */
+  public static void read(Object cache, @Nullable Object key, @Nullable Object value) {
+    Label label = lacking(cache, key, value);
+    if (label != null && !Callers.isForPlumbing()) {
+      require(label);
+    }
+  }
+
+  public static void readIfPresent(Object cache, @Nullable Object key, @Nullable Object value) {
+    if (value != null) {
+      read(cache, key, value);
+    }
+  }
+
+  /** For the value that a write or removal returns, which the cache's own methods often drop. */
+  public static void readDisplaced(Object cache, @Nullable Object key, @Nullable Object value) {
+    if (value != null && lacking(cache, key, value) != null && !Callers.walk(CacheAccess::drops)) {
+      read(cache, key, value);
+    }
+  }
+
+  public static void readAll(Object cache) {
+    Ledger ledger = Ledger.find(cache);
+    if (ledger != null && !ledger.isSweeping() && !Callers.isForPlumbing()) {
+      Label label = ledger.browse();
+      if (!Custody.covers(label)) {
+        require(label);
+      }
+    }
+  }
+
+  /** This thread is about to go through the values, and may change any of them. */
+  public static void holdAll(Map<?, ?> cache) {
+    Ledger ledger = Ledger.find(cache);
+    if (ledger == null || !ledger.hasMutableValues() || ledger.isSweeping() || HOLDING_ALL.get()) {
+      return;
+    }
+    HOLDING_ALL.set(true);
+    try {
+      cache.forEach((key, value) -> read(cache, key, value));
+    } finally {
+      HOLDING_ALL.set(false);
+    }
+  }
+
+  /** A function whose value is recorded before the cache stores it. */
+  public static Function<Object, Object> loading(Map<?, ?> cache, Function<Object, Object> loader) {
+    Ledger ledger = Ledger.open(cache);
+    if (ledger == null || loader == null) {
+      return loader;
+    }
+    return key -> {
+      try (MetadataLoad apart = MetadataLoad.begin(key, loader, false);
+          Scope scope = scopeForLoader()) {
+        Object value = loader.apply(key);
+        ledger.write(key, value, false);
+        return value;
+      }
+    };
+  }
+
+  public static BiFunction<Object, Object, Object> remapping(
+      Map<?, ?> cache, BiFunction<Object, Object, Object> remap) {
+    Ledger ledger = Ledger.open(cache);
+    if (ledger == null || remap == null) {
+      return remap;
+    }
+    return (key, old) -> {
+      readIfPresent(cache, key, old);
+      try (Scope scope = scopeForLoader()) {
+        Object value = remap.apply(key, old);
+        // The application's function may have changed the old value in place. The cache's own has
+        // not.
+        if (value != old || Author.of(remap.getClass()) != Author.LIBRARY) {
+          ledger.write(key, value, false);
+        }
+        return value;
+      }
+    };
+  }
+
+  /** A loader in no zone may enter one to read its value, and needs a scope to remember that. */
+  public static @Nullable Scope scopeForLoader() {
+    Custody custody = Custody.current();
+    return custody.hasZone() ? null : custody.resume(Tenure.CALLBACK);
+  }
+
+  private static @Nullable Label lacking(
+      Object cache, @Nullable Object key, @Nullable Object value) {
+    Ledger ledger = Ledger.find(cache);
+    if (ledger == null) {
+      return null;
+    }
+    Label changes = SharedValue.hold(value);
+    if (Custody.covers(ledger.whole())) {
+      return Custody.covers(changes) ? null : changes;
+    }
+    Label label = ledger.labelOf(key, value).join(changes);
+    return Custody.covers(label) ? null : label;
+  }
+
+  static void require(Label label) {
+    if (!Custody.gain(label, Ledger.ORIGIN)) {
+      throw new RefusedException(
+          RefusedException.Reason.NO_ZONE, "it read a cache's entry that has a label");
+    }
+  }
+
+  private static boolean drops(Stream<StackFrame> stack) {
+    return stack
+        .takeWhile(
+            frame ->
+                Callers.isGoBetween(frame)
+                    || frame.getClassName().startsWith("org.springframework.cache.concurrent."))
+        .anyMatch(
+            frame ->
+                frame.getDescriptor().endsWith(")V") || frame.getMethodName().equals("loadAll"));
+  }
+}

@@ -1,0 +1,233 @@
+package dev.pmesh.weaver.caches;
+
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.collect.MapMaker;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.authors.Callers;
+import java.lang.ref.WeakReference;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The labels of one cache's entries. An entry is recorded before it can be read, by its key's hash
+ * and its value's identity, so the ledger keeps neither alive. An entry that it does not know has
+ * the label of the whole cache, so it may forget any record.
+ */
+public final class Ledger {
+  public static final String ORIGIN = "a cache";
+
+  /** At 170 bytes a record and up to half as many stale ones, a ledger stays under 26 MB. */
+  static final int MAX_KEYS = 100_000;
+
+  private static final int SLACK = 1024;
+  private static final int MAX_BROWSERS = 256;
+  private static final Ledger OF_PLUMBING = new Ledger();
+  private static final Interner<Label> LABELS = Interners.newWeakInterner();
+  private static final ConcurrentMap<Object, Ledger> LEDGERS = new MapMaker().weakKeys().makeMap();
+
+  private final ConcurrentMap<Integer, Entry> entries = new ConcurrentHashMap<>();
+
+  /** Keys with one hash share a record, so one of these may still be there under another key. */
+  private final Set<Object> labelledValues =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+
+  private final Queue<Custody> browsers = EvictingQueue.create(MAX_BROWSERS);
+  private final AtomicReference<@Nullable Thread> sweeper = new AtomicReference<>();
+  private volatile Label whole = Label.PUBLIC;
+  private volatile Custody writer = Custody.NONE;
+  private volatile int sweepAt = SLACK;
+  private volatile boolean outgrown;
+  private volatile boolean mutableValues;
+
+  /**
+   * @param label that of the newest value
+   * @param ever that of every value under keys with this hash
+   * @param key that of the newest value, if {@link #holds} may be asked
+   */
+  private record Entry(int value, Label label, Label ever, @Nullable WeakReference<Object> key) {}
+
+  /** Null if the cache is plumbing, or nothing has been written since the agent started. */
+  public static @Nullable Ledger find(Object cache) {
+    Ledger ledger = LEDGERS.get(cache);
+    return ledger == OF_PLUMBING ? null : ledger;
+  }
+
+  /** For a write, before the cache takes a lock. Null if the cache is plumbing. */
+  public static @Nullable Ledger open(Map<?, ?> cache) {
+    Ledger ledger = LEDGERS.get(cache);
+    if (ledger == null) {
+      LEDGERS.putIfAbsent(cache, Callers.isForPlumbing() ? OF_PLUMBING : ofEarlierEntries(cache));
+      return open(cache);
+    }
+    if (ledger == OF_PLUMBING) {
+      return null;
+    }
+    ledger.sweepIfDue(cache);
+    return ledger;
+  }
+
+  private static Ledger ofEarlierEntries(Map<?, ?> cache) {
+    Ledger ledger = new Ledger();
+    ledger.outgrown = cache.size() > MAX_KEYS;
+    cache.forEach((key, value) -> ledger.record(key, value, Label.PUBLIC, false));
+    return ledger;
+  }
+
+  /**
+   * This thread is about to store the value.
+   *
+   * @param conditional whether the cache may keep its present value instead
+   */
+  void write(@Nullable Object key, @Nullable Object value, boolean conditional) {
+    if (!writer.hasZone()) {
+      writer = Custody.current();
+    }
+    record(key, value, Custody.ofResults().join(SharedValue.hold(value)), conditional);
+  }
+
+  public void record(
+      @Nullable Object key, @Nullable Object value, Label label, boolean conditional) {
+    record(key, value, label, conditional, null);
+  }
+
+  private void record(
+      @Nullable Object key,
+      @Nullable Object value,
+      Label label,
+      boolean conditional,
+      @Nullable WeakReference<Object> kept) {
+    if (key == null || value == null) {
+      return;
+    }
+    if (!whole.covers(label)) {
+      raise(label);
+    }
+    if (!mutableValues && Fingerprint.canChange(value.getClass())) {
+      mutableValues = true;
+    }
+    if (!outgrown) {
+      int id = System.identityHashCode(value);
+      entries.compute(
+          key.hashCode(),
+          (hash, old) -> {
+            Label ever = LABELS.intern(old == null ? label : old.ever.join(label));
+            boolean labelledBefore =
+                Label.PUBLIC.covers(label)
+                    ? labelledValues.contains(value)
+                    : !labelledValues.add(value);
+            if (old == null || conditional || (labelledBefore && old.value != id)) {
+              return new Entry(id, ever, ever, kept);
+            }
+            return new Entry(
+                id, LABELS.intern(old.value == id ? old.label.join(label) : label), ever, kept);
+          });
+    }
+  }
+
+  /** For a cache whose keys cannot be listed, and so are never forgotten one by one. */
+  void recordUnswept(Object key, @Nullable Object value, Label label, boolean conditional) {
+    if (entries.size() > MAX_KEYS) {
+      outgrow();
+    }
+    record(key, value, label, conditional, new WeakReference<>(key));
+  }
+
+  private void outgrow() {
+    outgrown = true;
+    entries.clear();
+    labelledValues.clear();
+  }
+
+  boolean mayKnow(Object key) {
+    return outgrown || entries.containsKey(key.hashCode());
+  }
+
+  /** Whether this very value is the newest under the key. */
+  boolean holds(@Nullable Object key, @Nullable Object value) {
+    Entry entry = key == null ? null : entries.get(key.hashCode());
+    return entry != null
+        && entry.value == System.identityHashCode(value)
+        && entry.key != null
+        && Objects.equals(key, entry.key.get());
+  }
+
+  private synchronized void raise(Label label) {
+    Label raised = whole.join(label);
+    browsers.removeIf(browser -> !browser.raiseIfLive(raised, ORIGIN));
+    whole = raised;
+  }
+
+  /** The label of an entry. Without a value, that of all values under the key. */
+  public Label labelOf(@Nullable Object key, @Nullable Object value) {
+    Entry entry = key == null || outgrown ? null : entries.get(key.hashCode());
+    if (entry == null) {
+      return whole;
+    }
+    return value != null && entry.value == System.identityHashCode(value)
+        ? entry.label
+        : entry.ever;
+  }
+
+  /** The label of all that the cache has held. */
+  Label whole() {
+    return whole;
+  }
+
+  /** This thread is about to go through the entries, and may meet some that are written later. */
+  public synchronized Label browse() {
+    browsers.add(Custody.current());
+    return whole;
+  }
+
+  /** For the cache's own work on entries with the given label, which is part of no request. */
+  public Custody apart(Label label) {
+    Custody here = Custody.current();
+    return (here.hasZone() ? here : writer).apart(label, ORIGIN);
+  }
+
+  boolean hasMutableValues() {
+    return mutableValues;
+  }
+
+  boolean isSweeping() {
+    return sweeper.get() == Thread.currentThread();
+  }
+
+  int size() {
+    return entries.size();
+  }
+
+  /** Forgets the keys that have left the cache. */
+  @SuppressWarnings("ReferenceEquality")
+  private void sweepIfDue(Map<?, ?> cache) {
+    if (entries.size() < sweepAt || !sweeper.compareAndSet(null, Thread.currentThread())) {
+      return;
+    }
+    try {
+      // A key that is written meanwhile has a new record, which stays.
+      Map<Integer, Entry> stale = new HashMap<>(entries);
+      for (Object key : cache.keySet()) {
+        stale.remove(key.hashCode());
+      }
+      stale.forEach(
+          (hash, old) -> entries.computeIfPresent(hash, (h, now) -> now == old ? null : now));
+      if (entries.size() > MAX_KEYS) {
+        outgrow();
+      }
+      sweepAt = entries.size() * 3 / 2 + SLACK;
+    } finally {
+      sweeper.set(null);
+    }
+  }
+}

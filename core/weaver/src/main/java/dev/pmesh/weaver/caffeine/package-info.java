@@ -1,0 +1,2 @@
+/** Follows Caffeine's caches. */
+package dev.pmesh.weaver.caffeine;

@@ -1,0 +1,381 @@
+package dev.pmesh.weaver.files;
+
+import static java.util.Objects.requireNonNull;
+import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
+import static net.bytebuddy.matcher.ElementMatchers.isPrivate;
+import static net.bytebuddy.matcher.ElementMatchers.isPublic;
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+
+import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.enforcer.exits.HandOver;
+import dev.pmesh.enforcer.exits.Pass;
+import dev.pmesh.enforcer.exits.Sockets;
+import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.logs.StandardStreams;
+import dev.pmesh.weaver.logs.StreamWrites;
+import dev.pmesh.weaver.runtime.Internals;
+import dev.pmesh.weaver.runtime.Weaver;
+import dev.pmesh.weaver.runtime.Weaving;
+import dev.pmesh.weaver.sockets.Backlog;
+import java.io.Closeable;
+import java.io.File;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.AsynchronousCloseException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.channels.WritableByteChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.jar.JarFile;
+import net.bytebuddy.asm.Advice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Guards files, the standard streams and child processes against zones that hold data, and gives
+ * code that reads a file the label of its {@link Contents}.
+ */
+@AutoService(Weaving.class)
+public final class FileWeaving implements Weaving {
+  @Override
+  public void declare(Weaver weaver) {
+    // Loading a class reads a file, so this advice must have its classes beforehand.
+    boolean unused = Contents.anyLabel() || Read.holdsClasses("");
+    for (String reader :
+        List.of(
+            "java.io.FileInputStream", "java.io.RandomAccessFile", "sun.nio.ch.FileChannelImpl")) {
+      weaver.advise(reader, namedOneOf("read", "readLine").and(isPublic()), Read.class);
+    }
+    weaver.advise(
+        "sun.nio.fs.UnixFileSystemProvider", named("newAsynchronousFileChannel"), AsyncRead.class);
+    weaver.advise("java.util.zip.ZipFile$CleanableResource", isConstructor(), OpenZip.class);
+    weaver.advise(
+        "sun.net.www.protocol.jar.JarFileFactory", named("getCachedJarFile"), CachedZip.class);
+    String stream = "java.io.FileOutputStream";
+    weaver.advise(stream, named("write").and(isPublic()), StreamWrite.class);
+    weaver.advise("sun.nio.ch.FileChannelImpl", named("write").and(isPublic()), Write.class);
+    weaver.advise("sun.nio.ch.FileChannelImpl", named("transferFrom").and(isPublic()), Copy.class);
+    weaver.advise("sun.nio.ch.FileChannelImpl", namedOneOf("map", "transferTo"), Bulk.class);
+    weaver.advise(
+        "java.io.RandomAccessFile",
+        namedOneOf("write", "writeBytes", "writeChars").and(isPublic()),
+        Write.class);
+    weaver.advise("sun.nio.ch.SimpleAsynchronousFileChannelImpl", named("implWrite"), Async.class);
+    weaver.advise(
+        "sun.nio.ch.SimpleAsynchronousFileChannelImpl", named("implRead"), AsyncReadOn.class);
+    weaver.advise("java.util.prefs.AbstractPreferences", named("put"), Async.class);
+    weaver.advise("java.lang.ProcessBuilder", named("start").and(isPrivate()), Start.class);
+    weaver.advise("java.lang.ProcessBuilder", named("startPipeline"), Pipeline.class);
+    weaver.advise(
+        "java.lang.ProcessImpl", namedOneOf("getInputStream", "getErrorStream"), Output.class);
+    ReadAhead.declare(weaver);
+  }
+
+  static final class Read {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(
+        @Advice.FieldValue("fd") FileDescriptor descriptor,
+        @Advice.FieldValue("path") @Nullable String path)
+        throws IOException {
+      if (!Contents.anyLabel() || (path != null && holdsClasses(path))) {
+        return;
+      }
+      // A copy's label is noted first and stored later, so it is looked for in that order.
+      if (Contents.any() && path == null) {
+        Contents.readIfAny(Contents.keyNow(descriptor));
+      } else if (Contents.any()) {
+        LocalExit.behind(descriptor, path).wasRead(descriptor);
+      }
+      Contents.gain(StoredLabel.findAgain(descriptor));
+      if (!descriptor.valid() && path != null) {
+        Contents.gain(StoredLabel.of(path).find());
+      }
+    }
+
+    /** Advice that loaded a class here would move the position of the loader's own read. */
+    private static boolean holdsClasses(String path) {
+      return path.endsWith(".jar") || path.endsWith(".class") || path.endsWith(".war");
+    }
+  }
+
+  /** All who have one zip file open share its list of entries, which only the first has read. */
+  static final class OpenZip {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Argument(2) File file, @Advice.FieldValue("zsrc") Object shared)
+        throws IOException {
+      if (Contents.anyLabel() && !Read.holdsClasses(file.getPath())) {
+        Read.exit(Internals.descriptorOfZip(shared), file.getPath());
+      }
+    }
+  }
+
+  /** All connections to one {@code jar:} URL get the file that the first has opened. */
+  static final class CachedZip {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Return @Nullable JarFile zip) throws IOException {
+      if (zip != null && Contents.anyLabel() && !Read.holdsClasses(zip.getName())) {
+        Object shared = Internals.sourceOf(zip);
+        if (shared != null) {
+          Read.exit(Internals.descriptorOfZip(shared), zip.getName());
+        }
+      }
+    }
+  }
+
+  static final class AsyncReadOn {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("fdObj") FileDescriptor descriptor) throws IOException {
+      Read.exit(descriptor, null);
+    }
+  }
+
+  /** An asynchronous channel does not keep its path, so it is also read when it is opened. */
+  static final class AsyncRead {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Argument(0) Path path) throws IOException {
+      Contents.gain(Contents.labelOf(path.toString()));
+    }
+  }
+
+  static final class StreamWrite {
+    /** Says whether it has made the write itself, or dropped it. */
+    @Advice.OnMethodEnter(inline = false, skipOn = Advice.OnNonDefaultValue.class)
+    static boolean enter(
+        @Advice.This FileOutputStream out,
+        @Advice.FieldValue("fd") FileDescriptor descriptor,
+        @Advice.FieldValue("path") @Nullable String path,
+        @Advice.AllArguments Object[] arguments)
+        throws IOException {
+      Pass pass = Pass.current();
+      HandOver passed = pass == null ? null : pass.handOver();
+      Zone zone = pass == null ? Backlog.writer(out, Exits.writer()) : null;
+      if (passed == null && zone == null) {
+        if (!StandardStreams.include(descriptor)) {
+          LocalExit.countPublic(descriptor, path);
+        }
+        return false;
+      }
+      ByteBuffer bytes = bytes(arguments);
+      if (passed != null) {
+        if (!StreamWrites.write(out, bytes, passed)) {
+          // A logger that is thrown an error stops, or keeps the bytes for its next write.
+          StandardStreams.notice(
+              out, " (cut short) [" + Exits.outcome(passed.obstacle()).getMessage() + "]");
+        }
+      } else if (StandardStreams.include(descriptor)) {
+        StandardStreams.write(out, bytes, requireNonNull(zone));
+      } else {
+        return toFile(
+            out, descriptor, bytes, requireNonNull(zone), LocalExit.behind(descriptor, path));
+      }
+      return true;
+    }
+
+    private static boolean toFile(
+        FileOutputStream out,
+        FileDescriptor descriptor,
+        ByteBuffer bytes,
+        Zone zone,
+        LocalExit exit)
+        throws IOException {
+      try (HandOver handOver =
+          exit.startWrite(zone, out, descriptor, sink -> Exits.rest(zone, sink))) {
+        if (handOver != null && !StreamWrites.write(out, bytes, handOver)) {
+          throw exit.failure(out, Exits.outcome(handOver.obstacle()));
+        }
+        return handOver != null;
+      }
+    }
+
+    private static ByteBuffer bytes(Object[] arguments) {
+      if (arguments[0] instanceof Integer oneByte) {
+        return ByteBuffer.wrap(new byte[] {oneByte.byteValue()});
+      }
+      byte[] all = (byte[]) arguments[0];
+      return arguments.length == 1
+          ? ByteBuffer.wrap(all)
+          : ByteBuffer.wrap(all, (Integer) arguments[1], (Integer) arguments[2]);
+    }
+  }
+
+  static final class Write {
+    @Advice.OnMethodEnter(inline = false)
+    static @Nullable Object enter(
+        @Advice.This Closeable file,
+        @Advice.FieldValue("fd") FileDescriptor descriptor,
+        @Advice.FieldValue("path") @Nullable String path)
+        throws IOException {
+      Pass pass = Pass.current();
+      if (pass != null) {
+        HandOver passed = pass.handOver();
+        if (passed != null && !passed.sink().startsWith("log:") && Exits.zone() != null) {
+          LocalExit.behind(descriptor, path).willHold(descriptor, passed.label(), passed.sink());
+        }
+        if (passed == null || passed.isArmedThroughout()) {
+          return null;
+        }
+        if (!passed.wake()) {
+          Exits.shut(file);
+          throw new IOException(Exits.outcome(passed.obstacle()));
+        }
+        return (Runnable) passed::rest;
+      }
+      Zone zone = Backlog.writer(file, Exits.writer());
+      if (zone == null) {
+        LocalExit.countPublic(descriptor, path);
+        return null;
+      }
+      HandOver handOver =
+          LocalExit.behind(descriptor, path)
+              .startWrite(zone, file, descriptor, sink -> Exits.begin(zone, sink, file));
+      if (handOver == null) {
+        return null;
+      }
+      return (Runnable) handOver::close;
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Enter @Nullable Object after) {
+      Sockets.finish(after);
+    }
+  }
+
+  /**
+   * Only from a regular file can the kernel copy by itself. Any other source may keep the thread
+   * waiting, and the JDK passes each piece of it to {@code write}.
+   */
+  static final class Copy {
+    @Advice.OnMethodEnter(inline = false)
+    static @Nullable Object enter(
+        @Advice.This Closeable file,
+        @Advice.FieldValue("fd") FileDescriptor descriptor,
+        @Advice.FieldValue("path") @Nullable String path,
+        @Advice.Argument(0) Object source)
+        throws IOException {
+      if (!(source instanceof FileChannel from) || from.size() == 0) {
+        return null;
+      }
+      if (Contents.anyLabel()) {
+        from.read(Bulk.NOTHING, 0);
+      }
+      return Write.enter(file, descriptor, path);
+    }
+
+    /** Once a piece has been written, the JDK takes a failure for the end of the source. */
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(
+        @Advice.This FileChannel file,
+        @Advice.FieldValue("fd") FileDescriptor descriptor,
+        @Advice.FieldValue("path") @Nullable String path,
+        @Advice.Enter @Nullable Object after,
+        @Advice.Thrown @Nullable Throwable failure)
+        throws IOException {
+      Sockets.finish(after);
+      if (failure == null && !file.isOpen() && Exits.uncheckedWriter() != null) {
+        // The check says why the guard closed the file, unless the reason has passed.
+        Sockets.finish(Write.enter(file, descriptor, path));
+        throw new AsynchronousCloseException();
+      }
+    }
+  }
+
+  /** Ways for a channel's bytes to go out that pass no {@code write}. */
+  static final class Bulk {
+    private static final ByteBuffer NOTHING = ByteBuffer.allocate(0);
+
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(
+        @Advice.This FileChannel file,
+        @Advice.FieldValue("fd") FileDescriptor descriptor,
+        @Advice.FieldValue("path") @Nullable String path,
+        @Advice.Argument(0) Object mode,
+        @Advice.Argument(2) Object target)
+        throws IOException {
+      Read.exit(descriptor, path);
+      if (Exits.uncheckedWriter() == null) {
+        return;
+      }
+      if (mode == FileChannel.MapMode.READ_WRITE) {
+        file.write(NOTHING, 0);
+      } else if (target instanceof FileChannel || target instanceof SocketChannel) {
+        ((WritableByteChannel) target).write(NOTHING);
+      }
+    }
+  }
+
+  static final class Async {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter() {
+      Zone zone = Exits.uncheckedWriter();
+      if (zone != null) {
+        throw zone.gate()
+            .refusal(
+                RefusedException.Reason.UNTRACEABLE,
+                "asynchronous file channels and preferences could write after a tightening; use a FileChannel or a FileSink");
+      }
+    }
+  }
+
+  static final class Start {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This ProcessBuilder builder) throws IOException {
+      if (builder.command().isEmpty()) {
+        return;
+      }
+      File input = builder.redirectInput().file();
+      Zone zone =
+          Exits.uncheckedWriter(input == null ? Label.PUBLIC : Contents.labelOf(input.getPath()));
+      // The child's output may come back to this thread.
+      Contents.gain(zone == null || input == null ? null : zone.label());
+      LocalExit exit = LocalExit.process(builder, null);
+      if (zone != null) {
+        exit.check(zone);
+      } else {
+        exit.countPublic();
+      }
+    }
+
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This ProcessBuilder builder, @Advice.Return Process child)
+        throws IOException {
+      LocalExit exit = LocalExit.process(builder, child);
+      Zone starter = Exits.uncheckedWriter();
+      if (starter != null) {
+        exit.give(starter.label());
+      }
+      guardInput(child, exit);
+    }
+  }
+
+  private static void guardInput(Process child, LocalExit exit) throws IOException {
+    if (Internals.bottom(child.getOutputStream()) instanceof FileOutputStream input) {
+      exit.isBehind(input.getFD());
+    }
+  }
+
+  static final class Pipeline {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(
+        @Advice.Argument(0) List<ProcessBuilder> builders, @Advice.Return List<Process> children)
+        throws IOException {
+      if (!children.isEmpty()) {
+        guardInput(children.get(0), LocalExit.pipeline(builders, children));
+      }
+    }
+  }
+
+  static final class Output {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static InputStream exit(@Advice.This Process child, @Advice.Return InputStream pipe) {
+      return ChildPipe.of(child, pipe);
+    }
+  }
+}

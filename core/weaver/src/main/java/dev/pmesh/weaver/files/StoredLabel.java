@@ -1,0 +1,258 @@
+package dev.pmesh.weaver.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.MapMaker;
+import com.google.common.hash.Hashing;
+import com.sun.jna.Native;
+import com.sun.jna.Platform;
+import dev.pmesh.enforcer.exits.Pass;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.LabelFormatException;
+import dev.pmesh.weaver.deadlines.KernelTimer;
+import dev.pmesh.weaver.runtime.Internals;
+import java.io.FileDescriptor;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file's label in its extended attributes, where every process finds it.
+ *
+ * <p>Each label is an attribute of its own, named by its hash, and the file has the join of them
+ * all. So writers need no lock: each adds its own, and only then removes those that this covers.
+ *
+ * <p>The JDK's view of attributes would open the file again, and closing that releases the
+ * process's locks on it.
+ */
+public final class StoredLabel {
+  private static final String LABEL = "user.pmesh.label.";
+  private static final String SINK = "user.pmesh.sink";
+  private static final int HASH_DIGITS = 32;
+
+  private static final int NO_ATTRIBUTE = 61;
+  private static final int TOO_LONG = 34;
+
+  /** EPERM, ENOENT, EBADF, EACCES, ENOTDIR, ENAMETOOLONG, ELOOP and EOPNOTSUPP. */
+  private static final Set<Integer> OUT_OF_REACH = Set.of(1, 2, 9, 13, 20, 36, 40, 95);
+
+  private static final Charset OF_PATHS =
+      Charset.forName(System.getProperty("sun.jnu.encoding", UTF_8.name()));
+
+  private static final int USUAL_BYTES = 128;
+  private static final Map<FileDescriptor, Seen> SEEN = new MapMaker().weakKeys().makeMap();
+
+  private static volatile boolean available;
+
+  private record Seen(ByteBuffer names, Label label) {}
+
+  private final int descriptor;
+  private final byte @Nullable [] path;
+
+  private StoredLabel(int descriptor, byte @Nullable [] path) {
+    this.descriptor = descriptor;
+    this.path = path;
+  }
+
+  /** Loads the native code, which itself reads and writes files. */
+  public static void load() {
+    if (available || !KernelTimer.AVAILABLE) {
+      return;
+    }
+    try (Pass unpacking = Pass.withoutData()) {
+      byte[] unused = fetch(of(new FileDescriptor())::list);
+      available = true;
+    } catch (IOException | LinkageError e) {
+      System.getLogger(StoredLabel.class.getName())
+          .log(
+              System.Logger.Level.WARNING,
+              "Files' labels are neither stored nor read back, as JNA cannot be loaded. Give it a"
+                  + " folder that allows execution, with -Djna.tmpdir",
+              e);
+    }
+  }
+
+  static boolean isAvailable() {
+    return available;
+  }
+
+  static StoredLabel of(FileDescriptor open) {
+    return new StoredLabel(Internals.number(open), null);
+  }
+
+  static StoredLabel of(String path) {
+    return new StoredLabel(-1, (path + '\0').getBytes(OF_PATHS));
+  }
+
+  /**
+   * As {@link #find}, after each read. A name stands for one label, so an open file that has the
+   * same names as before has the same label.
+   */
+  static @Nullable Label findAgain(FileDescriptor open) throws IOException {
+    StoredLabel file = of(open);
+    byte[] names = file.names();
+    if (names == null || names.length == 0) {
+      return names == null ? null : Label.PUBLIC;
+    }
+    Seen seen = SEEN.get(open);
+    if (seen != null && seen.names.equals(ByteBuffer.wrap(names))) {
+      return seen.label;
+    }
+    // If a writer has replaced one of the names since, this is higher than they were.
+    Label label = joined(file.labels(names));
+    if (label != null) {
+      SEEN.put(open, new Seen(ByteBuffer.wrap(names), label));
+    }
+    return label;
+  }
+
+  /** Null if the file is closed or gone, or is of a kind that has no attributes. */
+  @Nullable Label find() throws IOException {
+    return joined(labels());
+  }
+
+  private static @Nullable Label joined(@Nullable Map<String, Label> labels) {
+    return labels == null ? null : labels.values().stream().reduce(Label.PUBLIC, Label::join);
+  }
+
+  /** The name that an adapter has given the file. */
+  @Nullable String sink() throws IOException {
+    byte[] name = available ? fetch((into, size) -> get(SINK, into, size)) : null;
+    return name == null ? null : new String(name, UTF_8);
+  }
+
+  /**
+   * Call it before the bytes are written.
+   *
+   * @return false if the file takes no attributes
+   */
+  boolean add(Label more, @Nullable String sink) throws IOException {
+    Map<String, Label> before = labels();
+    if (before == null || (sink != null && !set(SINK, sink.getBytes(UTF_8)))) {
+      return false;
+    }
+    Label known = before.values().stream().reduce(Label.PUBLIC, Label::join);
+    if (known.covers(more)) {
+      return true;
+    }
+    byte[] all = known.join(more).encode();
+    String name = LABEL + Hashing.sha256().hashBytes(all).toString().substring(0, HASH_DIGITS);
+    if (!set(name, all)) {
+      return false;
+    }
+    for (String covered : before.keySet()) {
+      int unused =
+          path == null ? Libc.fremovexattr(descriptor, covered) : Libc.removexattr(path, covered);
+    }
+    return true;
+  }
+
+  private @Nullable Map<String, Label> labels() throws IOException {
+    return labels(names());
+  }
+
+  private @Nullable Map<String, Label> labels(byte @Nullable [] names) throws IOException {
+    if (names == null || names.length == 0) {
+      return names == null ? null : Map.of();
+    }
+    Map<String, Label> labels = new HashMap<>();
+    List<String> all = Splitter.on('\0').splitToList(new String(names, UTF_8));
+    for (String name : all.stream().filter(one -> one.startsWith(LABEL)).toList()) {
+      byte[] bytes = fetch((into, size) -> get(name, into, size));
+      if (bytes == null) {
+        // Another writer has put a higher one in its place.
+        return Arrays.equals(names, fetch(this::list)) ? null : labels();
+      }
+      try {
+        labels.put(name, Label.decode(bytes));
+      } catch (LabelFormatException e) {
+        throw new IOException("the file's label, in its attribute " + name + ", is damaged", e);
+      }
+    }
+    return labels;
+  }
+
+  private byte @Nullable [] names() throws IOException {
+    return available ? fetch(this::list) : null;
+  }
+
+  private long list(byte @Nullable [] into, long size) {
+    return path == null
+        ? Libc.flistxattr(descriptor, into, size)
+        : Libc.listxattr(path, into, size);
+  }
+
+  private long get(String name, byte @Nullable [] into, long size) {
+    return path == null
+        ? Libc.fgetxattr(descriptor, name, into, size)
+        : Libc.getxattr(path, name, into, size);
+  }
+
+  private boolean set(String name, byte[] value) throws IOException {
+    int result =
+        path == null
+            ? Libc.fsetxattr(descriptor, name, value, value.length, 0)
+            : Libc.setxattr(path, name, value, value.length, 0);
+    if (result != 0) {
+      requireOutOfReach(Native.getLastError(), "store");
+    }
+    return result == 0;
+  }
+
+  /** Null if there are no bytes to be had. */
+  private static byte @Nullable [] fetch(Call call) throws IOException {
+    // Linux gives another error than TOO_LONG from 64 KB on.
+    for (int room = USUAL_BYTES; ; room *= 2) {
+      byte[] bytes = new byte[room];
+      long size = call.into(bytes, room);
+      if (size >= 0) {
+        return Arrays.copyOf(bytes, (int) size);
+      }
+      int error = Native.getLastError();
+      if (error != TOO_LONG) {
+        requireOutOfReach(error, "read");
+        return null;
+      }
+    }
+  }
+
+  private static void requireOutOfReach(int error, String verb) throws IOException {
+    if (error != NO_ATTRIBUTE && !OUT_OF_REACH.contains(error)) {
+      throw new IOException(
+          "cannot " + verb + " the file's label as an extended attribute: errno " + error);
+    }
+  }
+
+  private interface Call {
+    long into(byte @Nullable [] bytes, long size);
+  }
+
+  private static final class Libc {
+    static {
+      Native.register(Libc.class, Platform.C_LIBRARY_NAME);
+    }
+
+    static native long flistxattr(int file, byte @Nullable [] names, long size);
+
+    static native long listxattr(byte[] path, byte @Nullable [] names, long size);
+
+    static native long fgetxattr(int file, String name, byte @Nullable [] value, long size);
+
+    static native long getxattr(byte[] path, String name, byte @Nullable [] value, long size);
+
+    static native int fsetxattr(int file, String name, byte[] value, long size, int flags);
+
+    static native int setxattr(byte[] path, String name, byte[] value, long size, int flags);
+
+    static native int fremovexattr(int file, String name);
+
+    static native int removexattr(byte[] path, String name);
+  }
+}

@@ -1,0 +1,2 @@
+/** Guards files and child processes, and labels what is read back. */
+package dev.pmesh.weaver.files;

@@ -1,0 +1,64 @@
+package dev.pmesh.weaver.futures;
+
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.internal.carry.Errand;
+import dev.pmesh.weaver.authors.Callers;
+import dev.pmesh.weaver.locals.ThreadLocals;
+import java.lang.StackWalker.StackFrame;
+import java.util.concurrent.ExecutionException;
+import net.bytebuddy.asm.Advice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a future's task, whose future takes what it throws. Unlike an {@link Errand}, it need
+ * not have been handed on: a direct executor runs it within the code that made it.
+ */
+public final class FutureRun {
+  private static final ThreadLocal<@Nullable FutureRun> INNERMOST = ThreadLocals.unfollowed();
+
+  private final @Nullable FutureRun outer;
+  private volatile boolean over;
+
+  private FutureRun(@Nullable FutureRun outer) {
+    this.outer = outer;
+  }
+
+  /** The innermost one on this thread. */
+  public static @Nullable FutureRun current() {
+    return INNERMOST.get();
+  }
+
+  public boolean isOver() {
+    return over;
+  }
+
+  /** A library that takes a failure may only be moving it to another future. */
+  static void failureTaken(ExecutionException failure) {
+    if (Custody.owner() instanceof Errand.Sender sender
+        && Callers.walk(frames -> frames.dropWhile(FutureRun::onlyGets).findFirst())
+            .filter(Callers::isOfTheApplicationItself)
+            .isPresent()) {
+      sender.took(failure);
+    }
+  }
+
+  private static boolean onlyGets(StackFrame frame) {
+    return Callers.isGoBetween(frame) && frame.getMethodName().startsWith("get");
+  }
+
+  static final class Run {
+    @Advice.OnMethodEnter(inline = false)
+    static Object enter() {
+      FutureRun run = new FutureRun(INNERMOST.get());
+      INNERMOST.set(run);
+      return run;
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Enter Object entered) {
+      FutureRun run = (FutureRun) entered;
+      run.over = true;
+      INNERMOST.set(run.outer);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Follows Guava's caches, memoizers and event bus. */
+package dev.pmesh.weaver.guava;

@@ -1,0 +1,2 @@
+/** Labels the values of thread locals. */
+package dev.pmesh.weaver.locals;

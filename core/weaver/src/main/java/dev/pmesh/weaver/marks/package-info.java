@@ -1,0 +1,2 @@
+/** Labels that are kept beside objects which pass between requests. */
+package dev.pmesh.weaver.marks;

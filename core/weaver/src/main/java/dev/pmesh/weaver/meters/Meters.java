@@ -1,0 +1,162 @@
+package dev.pmesh.weaver.meters;
+
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+
+import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.exits.Literals;
+import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.authors.Callers;
+import dev.pmesh.weaver.caches.Ledger;
+import dev.pmesh.weaver.marks.Mark;
+import dev.pmesh.weaver.runtime.Members;
+import dev.pmesh.weaver.runtime.Weaver;
+import dev.pmesh.weaver.runtime.Weaving;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import net.bytebuddy.asm.Advice;
+import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the label of a Micrometer meter whose name or tags the application has computed. */
+@AutoService(Weaving.class)
+public final class Meters implements Weaving {
+  private static final String MICROMETER = "io.micrometer.";
+  private static final String REGISTRY = MICROMETER + "core.instrument.MeterRegistry";
+  private static final String PROMETHEUS = MICROMETER + "prometheusmetrics.PrometheusMeterRegistry";
+  private static final String BINDERS = MICROMETER + "core.instrument.binder.";
+  private static final String ORIGIN = "a meter";
+  private static final Members ID = new Members("getId");
+  private static final Members NAME = new Members("getName");
+  private static final Members DESCRIPTION = new Members("getDescription");
+  private static final Members UNIT = new Members("getBaseUnit");
+  private static final Members TAGS = new Members("getTags");
+  private static final Members PARENT = new Members("syntheticAssociation");
+  private static final Members KEY = new Members("getKey");
+  private static final Members VALUE = new Members("getValue");
+  private static final Members SCRAPED = new Members("getPrometheusRegistry");
+
+  @Override
+  public void declare(Weaver weaver) {
+    // These apply the filters to the id of a meter that is about to be made.
+    weaver.advise(REGISTRY, namedOneOf("mapId", "getMappedId"), Register.class);
+    weaver.advise(REGISTRY, named("getMeters"), GetAll.class);
+    weaver.advise(REGISTRY, named("forEachMeter"), ForEach.class);
+    weaver.advise(
+        "io.prometheus.metrics.model.registry.PrometheusRegistry", named("scrape"), Scrape.class);
+  }
+
+  /** A publisher has no zone, and gets the other meters. To refuse it would lose them all. */
+  private static boolean show(Object meters, Object meter) {
+    Ledger ledger = Ledger.find(meters);
+    Label label = ledger == null ? Label.PUBLIC : ledger.labelOf(ID.of(meter), null);
+    Mark amounts = Mark.find(meter);
+    // A zone gains this when it reads the numbers, which a listing does not.
+    if (amounts != null && !Custody.current().hasZone()) {
+      label = label.join(amounts.settle());
+    }
+    return Label.PUBLIC.covers(label)
+        || (Custody.current().hasZone() && !isForABinder() && Custody.gain(label, ORIGIN));
+  }
+
+  /** A binder looks for its own meters, in whichever request first uses its client. */
+  private static boolean isForABinder() {
+    return Callers.walk(
+        frames ->
+            frames
+                .takeWhile(frame -> !Callers.isOfTheApplicationItself(frame))
+                .anyMatch(frame -> frame.getClassName().startsWith(BINDERS)));
+  }
+
+  static final class Register {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(
+        @Advice.This Object registry,
+        @Advice.FieldValue("meterMap") Map<?, ?> meters,
+        @Advice.Argument(0) Object given,
+        @Advice.Return Object id) {
+      Ledger ledger = Ledger.find(meters);
+      Label label = labelOf(given, ledger);
+      if (!Label.PUBLIC.covers(label)) {
+        ledger = Ledger.open(meters);
+        if (isPrometheus(registry.getClass())) {
+          Mark.of(SCRAPED.of(registry)).join(label);
+        }
+      }
+      if (ledger != null) {
+        ledger.record(id, id, label, true);
+      }
+    }
+
+    private static boolean isPrometheus(@Nullable Class<?> type) {
+      return type != null
+          && (type.getName().equals(PROMETHEUS) || isPrometheus(type.getSuperclass()));
+    }
+
+    /** A binder makes meters of its own, such as the JVM's, whoever calls it. */
+    private static boolean passesTagsOn(String type) {
+      return type.startsWith(MICROMETER) && !type.contains(".binder.");
+    }
+
+    private static Label labelOf(Object id, @Nullable Ledger ledger) {
+      // Such as the gauge of a timer's percentile.
+      Object parent = PARENT.of(id);
+      if (parent != null) {
+        return ledger == null ? Label.PUBLIC : ledger.labelOf(parent, null);
+      }
+      Label held = Custody.ofResults();
+      return Label.PUBLIC.covers(held)
+              || !Callers.isApplicationItselfBehind(Register::passesTagsOn)
+              || Literals.areOfCallers(words(id))
+          ? Label.PUBLIC
+          : held;
+    }
+
+    private static List<String> words(Object id) {
+      return Stream.concat(
+              Stream.of(NAME.of(id), DESCRIPTION.of(id), UNIT.of(id)).filter(Objects::nonNull),
+              ((List<?>) TAGS.of(id))
+                  .stream().flatMap(tag -> Stream.of(KEY.of(tag), VALUE.of(tag))))
+          .map(String::valueOf)
+          .toList();
+    }
+  }
+
+  static final class GetAll {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static List<?> exit(@Advice.FieldValue("meterMap") Object meters, @Advice.Return List<?> all) {
+      return all.stream().filter(meter -> show(meters, meter)).toList();
+    }
+  }
+
+  static final class ForEach {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@ToArgument(0))
+    static Consumer<Object> enter(
+        @Advice.FieldValue("meterMap") Object meters, @Advice.Argument(0) Consumer<Object> action) {
+      return meter -> {
+        if (show(meters, meter)) {
+          action.accept(meter);
+        }
+      };
+    }
+  }
+
+  /** Prometheus keeps its own list of the meters, so a scrape has them all. */
+  static final class Scrape {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object registry) {
+      Label label = Mark.lacking(registry);
+      if (label != null && !Custody.gain(label, ORIGIN)) {
+        throw new RefusedException(
+            RefusedException.Reason.NO_ZONE, "it read a meter whose tag or amount has a label");
+      }
+    }
+  }
+}

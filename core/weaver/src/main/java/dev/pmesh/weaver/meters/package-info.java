@@ -1,0 +1,2 @@
+/** Labels meters, and checks their scrapes. */
+package dev.pmesh.weaver.meters;

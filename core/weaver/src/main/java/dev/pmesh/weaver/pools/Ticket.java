@@ -1,0 +1,111 @@
+package dev.pmesh.weaver.pools;
+
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Custody.Tenure;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.authors.Author;
+import dev.pmesh.weaver.authors.Profile;
+import dev.pmesh.weaver.marks.Mark;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a waiting task will run under.
+ *
+ * @param waiting how many runs of this one object are waiting
+ * @param turns null unless several have been
+ */
+public record Ticket(Custody custody, boolean periodic, int waiting, @Nullable Turns turns) {
+  /** These only run tasks that have tickets of their own, and which may be other requests'. */
+  private static final List<String> RELAYS =
+      List.of(
+          "com.google.common.util.concurrent.ExecutionSequencer$",
+          "com.google.common.util.concurrent.SequentialExecutor$");
+
+  Ticket(Custody custody, boolean periodic, int waiting) {
+    this(custody, periodic, waiting, null);
+  }
+
+  /** The ticket for a task that this thread hands on now, or null if the task is plumbing. */
+  public static @Nullable Ticket issue(Object task, boolean periodic) {
+    return switch (Profile.authorOfTask(task)) {
+      case PLUMBING -> null;
+      case APPLICATION -> new Ticket(Custody.current(), periodic, 1);
+      case LIBRARY -> new Ticket(Custody.current().withoutZone(), periodic, 1);
+    };
+  }
+
+  /** Issues a ticket, and keeps it with the task for {@link #redeem}. */
+  public static void attach(@Nullable Object task, boolean periodic) {
+    Ticket ticket = task == null ? null : issue(task, periodic);
+    if (task != null && ticket != null) {
+      Mark.of(task).enqueue(ticket.handedOn(task));
+    }
+  }
+
+  /** Takes the ticket that is kept with a task, if it has one. */
+  static @Nullable Ticket detach(@Nullable Object task) {
+    Mark mark = task == null ? null : Mark.find(task);
+    return mark == null ? null : mark.dequeue();
+  }
+
+  /** Ends the wait for a task that was turned down or cancelled. */
+  static void giveUp(Object task) {
+    Mark mark = Mark.find(task);
+    Ticket ticket = mark == null ? null : mark.ticket();
+    if (ticket != null && ticket.turns != null) {
+      ticket.turns.giveUp();
+    } else if (ticket != null) {
+      ticket.custody.dropTask();
+    }
+  }
+
+  /** The scope for a task that starts on this thread, if it has a ticket. */
+  static @Nullable Scope redeem(@Nullable Object task) {
+    Ticket ticket = detach(task);
+    return ticket == null ? null : ticket.open();
+  }
+
+  /** The label of what a task that waits in a pool may have captured. */
+  public static Label labelOf(Runnable queued) {
+    Mark mark = Mark.find(queued);
+    Ticket ticket =
+        queued instanceof CarriedTask carried
+            ? carried.ticket()
+            : mark == null ? null : mark.ticket();
+    return ticket == null ? Label.PUBLIC : ticket.custody.label();
+  }
+
+  /** For a task that is in a pool's hands, and so will run. A callback may never be called. */
+  Ticket handedOn(Object task) {
+    Custody counted =
+        periodic || Author.isIn(task.getClass(), RELAYS) ? custody : custody.forTask(task);
+    return counted == custody ? this : new Ticket(counted, false, waiting);
+  }
+
+  Scope open() {
+    Custody own = turns == null ? null : turns.begin(waiting);
+    return (own == null ? custody : custody.forRunOf(own))
+        .resume(periodic ? Tenure.REQUEST : Tenure.TASK);
+  }
+
+  /** Nothing tells two runs of one object apart, so they share a ticket. */
+  public Ticket and(Ticket other) {
+    Turns all = turns;
+    if (all == null) {
+      all = new Turns();
+      all.add(custody, 0);
+    }
+    all.add(other.custody, waiting);
+    return new Ticket(custody.or(other.custody), periodic || other.periodic, waiting + 1, all);
+  }
+
+  /** What is left after one run. */
+  public @Nullable Ticket rest() {
+    if (periodic) {
+      return this;
+    }
+    return waiting == 1 ? null : new Ticket(custody, false, waiting - 1, turns);
+  }
+}

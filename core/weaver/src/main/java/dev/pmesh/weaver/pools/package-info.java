@@ -1,0 +1,2 @@
+/** Carries zones with the tasks of pools, schedulers and timers. */
+package dev.pmesh.weaver.pools;

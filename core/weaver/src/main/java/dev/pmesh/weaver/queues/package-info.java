@@ -1,0 +1,2 @@
+/** Carries labels through concurrent queues and pipes. */
+package dev.pmesh.weaver.queues;

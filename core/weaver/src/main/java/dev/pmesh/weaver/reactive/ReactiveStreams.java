@@ -1,0 +1,143 @@
+package dev.pmesh.weaver.reactive;
+
+import static net.bytebuddy.matcher.ElementMatchers.isBridge;
+import static net.bytebuddy.matcher.ElementMatchers.nameMatches;
+import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.not;
+
+import com.google.auto.service.AutoService;
+import com.google.common.collect.MapMaker;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.marks.Mark;
+import dev.pmesh.weaver.runtime.Weaver;
+import dev.pmesh.weaver.runtime.Weaving;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import net.bytebuddy.asm.Advice;
+
+/**
+ * An operator of Reactor's or RxJava's that shares one subscription, such as {@code cache}, keeps
+ * the label of what has come through it.
+ */
+@AutoService(Weaving.class)
+public final class ReactiveStreams implements Weaving {
+  private static final String ORIGIN = "a shared stream";
+  static final String REACTOR = "reactor.core.publisher.";
+  static final String RX_OPERATORS = "io.reactivex.rxjava3.internal.operators.";
+  private static final int PRUNE_EVERY = 64;
+
+  /** For each sharing operator, the requests that may be waiting for its next value. */
+  private static final Map<Object, List<Custody>> WAITING = new MapMaker().weakKeys().makeMap();
+
+  @Override
+  public void declare(Weaver weaver) {
+    for (String cache :
+        List.of("MonoCacheTime", "MonoCacheInvalidateIf", "MonoCacheInvalidateWhen")) {
+      share(weaver, REACTOR + cache, Subscribe.class, "$CoordinatorSubscriber", SignalToMain.class);
+    }
+    share(
+        weaver, REACTOR + "FluxReplay", Subscribe.class, "$ReplaySubscriber", SignalToParent.class);
+    share(
+        weaver,
+        REACTOR + "FluxPublish",
+        Subscribe.class,
+        "$PublishSubscriber",
+        SignalToParent.class);
+    share(
+        weaver, "io.smallrye.mutiny.operators.uni.UniMemoizeOp", Subscribe.class, "", Signal.class);
+    share(weaver, REACTOR + "NextProcessor", Subscribe.class, "", Signal.class);
+    for (String kind :
+        List.of("single.Single", "maybe.Maybe", "observable.Observable", "flowable.Flowable")) {
+      share(weaver, RX_OPERATORS + kind + "Cache", Subscribe.class, "", Signal.class);
+    }
+    Map.of(
+            "observable.ObservablePublish", "$PublishConnection",
+            "flowable.FlowablePublish", "$PublishConnection",
+            "observable.ObservableReplay", "$ReplayObserver",
+            "flowable.FlowableReplay", "$ReplaySubscriber")
+        .forEach(
+            (operator, inner) ->
+                share(
+                    weaver,
+                    RX_OPERATORS + operator,
+                    SubscribeToCurrent.class,
+                    inner,
+                    SignalToCurrent.class));
+  }
+
+  private static void share(
+      Weaver weaver, String operator, Class<?> subscribe, String inner, Class<?> signal) {
+    weaver.advise(operator, nameMatches("subscribe.*|block").and(not(isBridge())), subscribe);
+    weaver.advise(
+        operator + inner,
+        namedOneOf("onNext", "onSuccess", "onError", "onItem", "onFailure"),
+        signal);
+  }
+
+  public static final class Subscribe {
+    @Advice.OnMethodEnter(inline = false)
+    public static void enter(@Advice.This Object operator) {
+      Custody subscriber = Custody.current();
+      if (subscriber.hasZone()) {
+        List<Custody> waiting = WAITING.computeIfAbsent(operator, first -> new ArrayList<>());
+        synchronized (waiting) {
+          if (waiting.size() % PRUNE_EVERY == PRUNE_EVERY - 1) {
+            raise(waiting, Label.PUBLIC);
+          }
+          waiting.add(subscriber);
+        }
+      }
+      // After it is listed: a value either finds the subscriber, or has left its label already.
+      Mark.takeOnThread(operator, ORIGIN);
+    }
+  }
+
+  public static final class Signal {
+    @Advice.OnMethodEnter(inline = false)
+    public static void enter(@Advice.This Object operator) {
+      Mark.give(operator);
+      List<Custody> waiting = WAITING.get(operator);
+      if (waiting != null) {
+        synchronized (waiting) {
+          raise(waiting, Custody.ofResults());
+        }
+      }
+    }
+  }
+
+  /** Raises the requests that are still running, and forgets the others. */
+  private static void raise(List<Custody> waiting, Label label) {
+    waiting.removeIf(subscriber -> !subscriber.raiseIfLive(label, ORIGIN));
+  }
+
+  static final class SignalToMain {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("main") Object operator) {
+      Signal.enter(operator);
+    }
+  }
+
+  static final class SignalToParent {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("parent") Object operator) {
+      Signal.enter(operator);
+    }
+  }
+
+  /** An operator of RxJava's and its connections have only this reference in common. */
+  static final class SubscribeToCurrent {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("current") Object shared) {
+      Subscribe.enter(shared);
+    }
+  }
+
+  static final class SignalToCurrent {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("current") Object shared) {
+      Signal.enter(shared);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Follows reactive streams, actors and event buses. */
+package dev.pmesh.weaver.reactive;

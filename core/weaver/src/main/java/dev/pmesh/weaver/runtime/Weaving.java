@@ -1,0 +1,12 @@
+package dev.pmesh.weaver.runtime;
+
+/**
+ * One part of the agent's instrumentation. Each is found by {@link java.util.ServiceLoader} beside
+ * the enforcer, and asked once in a process, before its first enforcer starts.
+ */
+public interface Weaving {
+  void declare(Weaver weaver);
+
+  /** Called once every declared class that is loaded has its advice. */
+  default void woven() {}
+}

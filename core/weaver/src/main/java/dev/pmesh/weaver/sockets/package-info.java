@@ -1,0 +1,2 @@
+/** Guards the connections that have no adapter. */
+package dev.pmesh.weaver.sockets;

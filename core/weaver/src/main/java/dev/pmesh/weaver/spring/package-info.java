@@ -1,0 +1,2 @@
+/** Follows Spring's caches and deferred results. */
+package dev.pmesh.weaver.spring;

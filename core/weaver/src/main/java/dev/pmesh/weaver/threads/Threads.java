@@ -1,0 +1,224 @@
+package dev.pmesh.weaver.threads;
+
+import static net.bytebuddy.matcher.ElementMatchers.isPublic;
+import static net.bytebuddy.matcher.ElementMatchers.nameMatches;
+import static net.bytebuddy.matcher.ElementMatchers.nameStartsWith;
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
+
+import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Custody.Tenure;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.weaver.authors.Author;
+import dev.pmesh.weaver.authors.Callers;
+import dev.pmesh.weaver.futures.Callback;
+import dev.pmesh.weaver.queues.Queues;
+import dev.pmesh.weaver.runtime.Weaver;
+import dev.pmesh.weaver.runtime.Weaving;
+import java.lang.StackWalker.StackFrame;
+import java.util.Iterator;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import net.bytebuddy.asm.Advice;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a new thread the zone of the application code that starts it. One that a library starts for
+ * a call may go on to serve other requests, so it gets only the label. A pool's gets nothing.
+ */
+@AutoService(Weaving.class)
+public final class Threads implements Weaving {
+  /** Executors that start a thread for each task, and what passes a task on to them. */
+  private static final List<String> THREAD_PER_TASK =
+      List.of(
+          "java.util.concurrent.ThreadPerTaskExecutor",
+          "java.util.concurrent.StructuredTaskScope",
+          "java.util.concurrent.AbstractExecutorService",
+          "java.util.concurrent.ExecutorCompletionService",
+          "java.util.concurrent.Executors$",
+          "com.google.common.util.concurrent.AbstractListeningExecutorService",
+          "com.google.common.util.concurrent.MoreExecutors$ListeningDecorator",
+          "org.springframework.core.task.");
+
+  /** The ways in which a call reaches the start of a thread. */
+  private static final List<String> THREADS =
+      List.of(
+          "java.lang.Thread",
+          "java.lang.VirtualThread",
+          "java.lang.System$",
+          "java.lang.invoke.",
+          "java.lang.reflect.",
+          "jdk.internal.misc.ThreadFlock",
+          "jdk.internal.reflect.");
+
+  /** These start a thread for one piece of their caller's code, and it ends with that. */
+  private static final List<String> STARTERS =
+      List.of(
+          "com.google.common.util.concurrent.AbstractExecutionThreadService",
+          "com.google.common.util.concurrent.AbstractIdleService",
+          "com.google.common.util.concurrent.AbstractService",
+          "com.google.common.util.concurrent.MoreExecutors",
+          "com.google.common.util.concurrent.ServiceManager",
+          "kotlin.concurrent.ThreadsKt");
+
+  /** Classes whose threads wait for work, which brings its own label. */
+  private static final Pattern POOLS =
+      Pattern.compile("Executor|Pool|EventLoop|Scheduler|Timer|Watchdog");
+
+  @Override
+  public void declare(Weaver weaver) {
+    weaver.advise("java.lang.Thread", named("start"), Start.class);
+    weaver.advise("java.lang.VirtualThread", named("start").and(takesArguments(1)), Start.class);
+    weaver.advise("java.lang.Runtime", named("addShutdownHook"), AddHook.class);
+    weaver.advise("java.lang.ref.Cleaner", named("register"), AddCleaner.class);
+    for (String queue : Queues.BLOCKING) {
+      weaver.advise(
+          "java.util.concurrent." + queue,
+          isPublic().and(nameMatches("(take|poll)(First|Last)?|drainTo")),
+          TakeWork.class);
+    }
+    for (String queue : Queues.NON_BLOCKING) {
+      weaver.advise("java.util.concurrent." + queue, nameStartsWith("poll"), PollWork.class);
+    }
+  }
+
+  /** Takes the code that is starting an enforcer on this thread for the application's. */
+  public static void recogniseApplication() {
+    Callers.walk(
+            frames ->
+                frames
+                    .filter(frame -> !Callers.isGoBetween(frame))
+                    .filter(frame -> !frame.getClassName().startsWith("dev.pmesh."))
+                    .findFirst())
+        .ifPresent(frame -> Author.recognise(frame.getDeclaringClass()));
+  }
+
+  /** Takes the code around this class for the application's. */
+  public static void recogniseApplication(Class<?> application) {
+    Author.recognise(application);
+  }
+
+  static final class Start {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Thread thread) {
+      Custody custody = Custody.current();
+      if (custody == Custody.NONE || thread.getState() != Thread.State.NEW) {
+        return;
+      }
+      Tenure tenure = Callers.walk(frames -> tenure(thread, frames));
+      if (tenure != null) {
+        custody.bequeath(thread, tenure);
+      } else if (custody.servesARequest() && Callers.walk(Start::isForACall)) {
+        custody.withoutZone().bequeath(thread, Tenure.TASK);
+      } else if (Callers.walk(Start::isForACall) && Callers.includeTheApplication()) {
+        custody.asPast().bequeath(thread, Tenure.TASK);
+      }
+    }
+
+    /** Whether a library starts the thread for what it was asked, and not as a part of itself. */
+    private static boolean isForACall(Stream<StackFrame> stack) {
+      return stack
+          .filter(frame -> !Author.isIn(frame.getDeclaringClass(), THREADS) || builds(frame))
+          .takeWhile(frame -> Callers.author(frame) != Author.APPLICATION)
+          .noneMatch(
+              frame ->
+                  builds(frame)
+                      || Callers.author(frame) == Author.PLUMBING
+                      || isOfTheJdk(frame)
+                      || POOLS.matcher(frame.getClassName()).find());
+    }
+
+    private static boolean builds(StackFrame frame) {
+      return frame.getMethodName().endsWith("init>");
+    }
+
+    private static boolean isOfTheJdk(StackFrame frame) {
+      ClassLoader loader = frame.getDeclaringClass().getClassLoader();
+      return loader == null || loader == ClassLoader.getPlatformClassLoader();
+    }
+
+    private static @Nullable Tenure tenure(Thread thread, Stream<StackFrame> stack) {
+      boolean forOneTask = thread.getClass().getName().equals("java.lang.VirtualThread");
+      for (Iterator<StackFrame> frames = stack.iterator(); frames.hasNext(); ) {
+        StackFrame frame = frames.next();
+        Class<?> caller = frame.getDeclaringClass();
+        if (Author.isIn(caller, THREADS) && frame.getMethodName().equals("<clinit>")) {
+          return null; // The JDK starts a thread of its own along with the first virtual one.
+        }
+        if (Author.isIn(caller, THREAD_PER_TASK)) {
+          forOneTask = true;
+        } else if (!Author.isIn(caller, THREADS) && !Author.isIn(caller, STARTERS)) {
+          if (Author.of(caller) != Author.APPLICATION) {
+            return null;
+          }
+          return forOneTask ? Tenure.TASK : Tenure.REQUEST;
+        }
+      }
+      return null;
+    }
+  }
+
+  /** The JDK starts the thread long after the request, so it gets no zone. */
+  static final class AddHook {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Argument(0) @Nullable Thread hook) {
+      // The JDK's logging adds a hook as it starts, and the first look for a zone needs that.
+      if (hook != null && Callers.direct().filter(Callers::isOfTheApplicationItself).isPresent()) {
+        Custody custody = Custody.forLater();
+        if (custody != Custody.NONE) {
+          custody.bequeath(hook, Tenure.TASK);
+        }
+      }
+    }
+  }
+
+  static final class AddCleaner {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@Advice.AssignReturned.ToArguments.ToArgument(1))
+    static @Nullable Runnable enter(@Advice.Argument(1) @Nullable Runnable action) {
+      // The JDK registers an action to link each lambda, so this path must have none.
+      if (action == null
+          || action.getClass().getClassLoader() == null
+          // Boot's loader registers one for each class that it loads, those below among them.
+          || action.getClass().getName().startsWith("org.springframework.boot.loader.")
+          || Author.of(action.getClass()) != Author.APPLICATION) {
+        return action;
+      }
+      Custody kept = Custody.forLater();
+      return kept == Custody.NONE
+          ? action
+          : () -> {
+            // A request may run it early, and so be handed whatever it has captured.
+            Custody now = Custody.current();
+            try (Scope own = now.hasZone() ? null : now.or(kept).resume(Tenure.CALLBACK)) {
+              Custody.gain(kept.label(), "a cleaning action");
+              action.run();
+            }
+          };
+    }
+  }
+
+  /** gRPC polls these queues for its own tasks in every call, which is not worth a look. */
+  static final class PollWork {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Return @Nullable Object item) {
+      if (item != null
+          && Custody.isInherited()
+          && !(item instanceof Runnable && Callback.isPlumbing(item))) {
+        TakeWork.enter();
+      }
+    }
+  }
+
+  /** Application code that takes from a queue is a worker, and what it takes may be anybody's. */
+  static final class TakeWork {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter() {
+      if (Custody.isInherited() && Callers.walk(Queues::isByApplication)) {
+        Custody.disinherit();
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Gives a new thread what its starter holds. */
+package dev.pmesh.weaver.threads;

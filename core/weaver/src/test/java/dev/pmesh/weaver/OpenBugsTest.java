@@ -1,0 +1,113 @@
+package dev.pmesh.weaver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.testkit.contract.TransferContract.Step;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.springframework.core.env.StandardEnvironment;
+
+/** Values that reach another request with too low a label, or too high a one. */
+@Timeout(60)
+class OpenBugsTest extends MeshFixture {
+  private static final String FAITH = "a faith";
+
+  private boolean raises(Step read) throws Exception {
+    try (Scope request = enforcer.enter("home")) {
+      read.run();
+      return request.zone().label().covers(religion);
+    }
+  }
+
+  private void shouldRaise(String bug, Step read) throws Exception {
+    boolean raised = raises(read);
+    ExpectedFailure.of(bug, () -> assertThat(raised).isTrue());
+  }
+
+  @Test
+  void aVariableThatOutlivesItsScope() throws Exception {
+    String faith;
+    try (Scope first = enforcer.enter("home")) {
+      faith = readReligion();
+    }
+    shouldRaise("K8", () -> assertThat(faith).isEqualTo(FAITH));
+  }
+
+  @Test
+  void aLibrarysStoreThatIsNotCalledOne() throws Exception {
+    StandardEnvironment settings = new StandardEnvironment();
+    request(() -> settings.addActiveProfile(readReligion()));
+    shouldRaise("K11", () -> assertThat(settings.getActiveProfiles()).contains(FAITH));
+  }
+
+  @Test
+  void aChangeAfterTheReaderHasTakenTheValue() throws Exception {
+    Cache<String, List<String>> cache = Caffeine.newBuilder().build();
+    request(() -> cache.put("ann", new ArrayList<>()));
+    shouldRaise(
+        "K13",
+        () -> {
+          List<String> cart = cache.getIfPresent("ann");
+          onForeignThread(
+              () -> {
+                try (Scope other = enforcer.enter("home")) {
+                  cache.getIfPresent("ann").add(readReligion());
+                }
+              });
+          assertThat(cart).contains(FAITH);
+        });
+  }
+
+  @Test
+  void aFutureThatIsMadeAndCompletedInNoZone() throws Exception {
+    CompletableFuture<String> reply = new CompletableFuture<>();
+    request(
+        () -> {
+          String faith = readReligion();
+          onForeignThread(() -> reply.complete(faith));
+        });
+    shouldRaise("K16", () -> assertThat(reply.join()).isEqualTo(FAITH));
+  }
+
+  @Test
+  void aCountOfEventsThatASecretChose() throws Exception {
+    Counter believers = new SimpleMeterRegistry().counter("believers");
+    request(
+        () -> {
+          if (readReligion().equals(FAITH)) {
+            believers.increment();
+          }
+        });
+    shouldRaise("K17", () -> assertThat(believers.count()).isEqualTo(1));
+  }
+
+  @Test
+  void aValueInAPlainMap() throws Exception {
+    Map<String, String> faiths = new HashMap<>();
+    request(() -> faiths.put("ann", readReligion()));
+    shouldRaise("K55", () -> assertThat(faiths.get("ann")).isEqualTo(FAITH));
+  }
+
+  @Test
+  void aPublicItemOfAQueueThatOnceHeldASecret() throws Exception {
+    Queue<String> queue = new ConcurrentLinkedQueue<>();
+    request(() -> queue.add(readReligion()));
+    assertRaises(queue::poll);
+    request(() -> queue.add("weather"));
+    boolean raised = raises(() -> assertThat(queue.poll()).isEqualTo("weather"));
+    ExpectedFailure.of("K68", () -> assertThat(raised).isFalse());
+  }
+}

@@ -1,0 +1,143 @@
+package dev.pmesh.weaver.files;
+
+import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.util.LogbackMDCAdapter;
+import ch.qos.logback.core.read.ListAppender;
+import com.google.common.net.InetAddresses;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.policy.Label;
+import dev.pmesh.testkit.contract.GuardedProcess;
+import java.io.OutputStream;
+import java.lang.reflect.Field;
+import java.net.ServerSocket;
+import java.nio.channels.AsynchronousSocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What passes a plain exit and should not, or the other way round. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(60)
+class OpenBugsTest {
+  @TempDir Path dir;
+  private GuardedProcess app;
+
+  @BeforeEach
+  void start() throws Exception {
+    app =
+        new GuardedProcess(
+            "file:" + dir + "/listed*",
+            "matchmaking",
+            "file:" + dir + "/partners/*",
+            "ads",
+            "process:tee",
+            "matchmaking",
+            "log:app",
+            "matchmaking",
+            "net:127.0.0.1:*",
+            "ads");
+  }
+
+  @AfterEach
+  void stop() {
+    app.close();
+  }
+
+  @Test
+  void whatAnotherProcessWroteToAFile() throws Exception {
+    Path matches = dir.resolve("matches");
+    app.withFaith(
+        () -> {
+          Process tee = new ProcessBuilder("tee", matches.toString()).start();
+          try (OutputStream input = tee.getOutputStream()) {
+            input.write(FAITH.getBytes(UTF_8));
+          }
+          assertThat(tee.waitFor()).isZero();
+        });
+    app.inPublic(
+        () -> {
+          assertThat(Files.readString(matches, UTF_8)).isEqualTo(FAITH);
+          Label label = Zone.current().label();
+          ExpectedFailure.of("K18", () -> assertThat(label).isNotEqualTo(Label.PUBLIC));
+        });
+  }
+
+  @Test
+  void aVariableThatIsWrittenAfterTheEnforcerHasClosed() throws Exception {
+    Path unlisted = dir.resolve("unlisted");
+    app.withFaithKept(() -> {});
+    app.closeEnforcer();
+    Throwable unused = catchThrowable(() -> Files.writeString(unlisted, FAITH));
+    ExpectedFailure.of("K14", () -> assertThat(unlisted).doesNotExist());
+  }
+
+  @Test
+  void aFailedMoveOfAFileThatTakesNoAttributes() throws Exception {
+    Path secret = dir.resolve("listed-secret");
+    Path open = Files.writeString(dir.resolve("listed-open"), "home");
+    Field attributes =
+        Class.forName("dev.pmesh.weaver.files.StoredLabel").getDeclaredField("available");
+    attributes.setAccessible(true);
+    Object before = attributes.get(null);
+    attributes.set(null, false);
+    try {
+      app.withFaith(() -> Files.writeString(secret, FAITH));
+    } finally {
+      attributes.set(null, before);
+    }
+    assertThatThrownBy(
+            () -> app.inPublic(() -> Files.move(secret, open, REPLACE_EXISTING, COPY_ATTRIBUTES)))
+        .isInstanceOf(UnsupportedOperationException.class);
+    app.inPublic(
+        () -> {
+          assertThat(Files.readString(open, UTF_8)).isEqualTo("home");
+          Label label = Zone.current().label();
+          ExpectedFailure.of(
+              "failed-move-labels-target", () -> assertThat(label).isEqualTo(Label.PUBLIC));
+        });
+  }
+
+  @Test
+  void anAllowedEventForAnAppenderThatQueues() throws Exception {
+    LoggerContext context = new LoggerContext();
+    context.setMDCAdapter(new LogbackMDCAdapter());
+    ListAppender<ILoggingEvent> events = new ListAppender<>();
+    events.start();
+    Logger log = context.getLogger("app");
+    log.addAppender(events);
+    app.withFaith(() -> log.info("faith {}", FAITH));
+    String message = events.list.get(0).getFormattedMessage();
+    ExpectedFailure.of("K69", () -> assertThat(message).contains(FAITH));
+  }
+
+  @Test
+  void publicDataThroughAClientThatDoesNotBlock() throws Exception {
+    try (ServerSocket ads = new ServerSocket(0, 2, InetAddresses.forString("127.0.0.1"));
+        var before = AsynchronousSocketChannel.open();
+        var after = AsynchronousSocketChannel.open()) {
+      app.inPublic(() -> before.connect(ads.getLocalSocketAddress()).get());
+      app.withFaith(() -> {});
+      Throwable refusal =
+          catchThrowable(
+              () -> app.inPublic(() -> after.connect(ads.getLocalSocketAddress()).get()));
+      ExpectedFailure.of("K63", () -> assertThat(refusal).isNull());
+    }
+  }
+}

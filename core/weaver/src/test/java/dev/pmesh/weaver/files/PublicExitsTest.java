@@ -1,0 +1,58 @@
+package dev.pmesh.weaver.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.protocol.audit.FlowCount;
+import dev.pmesh.testkit.contract.GuardedProcess;
+import java.io.FileOutputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Public data needs no check, but its source may gain a category, so where it goes is counted. */
+class PublicExitsTest {
+  @TempDir Path dir;
+
+  @Test
+  void publicWritesOfARequestAreCountedForEachListedFileAndProcess() throws Exception {
+    String file = "file:" + dir + "/";
+    try (var app =
+        new GuardedProcess(
+            file + "a*", "ads", file + "b*", "ads", file + "c*", "ads", "process:true", "ads")) {
+      app.inPublic(
+          () -> {
+            Files.writeString(dir.resolve("a.csv"), "x");
+            try (OutputStream out = new FileOutputStream(dir.resolve("b.csv").toFile())) {
+              out.write(1);
+            }
+            new ProcessBuilder("true").start().waitFor();
+          });
+      Files.writeString(dir.resolve("c.csv"), "by no request");
+
+      assertThat(reached(app)).containsOnly("app", file + "a*", file + "b*", "process:true");
+    }
+  }
+
+  @Test
+  void publicWritesToAnUnlistedFile() throws Exception {
+    try (var app = new GuardedProcess()) {
+      app.inPublic(() -> Files.writeString(dir.resolve("export.csv"), "x"));
+      List<String> reached = reached(app);
+      ExpectedFailure.of(
+          "public-exits-uncounted",
+          () -> assertThat(reached).anyMatch(name -> name.startsWith("file:")));
+    }
+  }
+
+  private static List<String> reached(GuardedProcess app) {
+    app.enforcer.close();
+    return app.mesh.tallies().stream()
+        .flatMap(tally -> tally.flows().stream())
+        .map(FlowCount::destination)
+        .toList();
+  }
+}
