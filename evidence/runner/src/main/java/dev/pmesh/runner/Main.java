@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,6 +88,8 @@ public final class Main {
   }
 
   private static boolean build(Selection selection) throws IOException, InterruptedException {
+    // Maven's threads would race to make this folder.
+    Path published = Files.createDirectories(ROOT.resolve("target/published"));
     List<String> command =
         new ArrayList<>(
             selection.needsCommand()
@@ -94,7 +97,7 @@ public final class Main {
                     "packaging/build",
                     "deploy",
                     "-Dmaven.install.skip",
-                    "-DaltDeploymentRepository=check::" + ROOT.resolve("target/published").toUri())
+                    "-DaltDeploymentRepository=check::" + published.toUri())
                 : List.of("mvn", "-B", "-q", "-T1C", "-Dquick", "-DskipTests", "package"));
     command.addAll(
         List.of("dependency:build-classpath", "-Dmdep.outputFile=" + TestClass.CLASS_PATH));
