@@ -15,9 +15,7 @@ import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -32,9 +30,6 @@ public final class Enforcer implements AutoCloseable {
   private static final Duration FIRST_LEASE = Duration.ofMinutes(1);
   private static final long TALLY_MILLIS = 5000;
 
-  /** By CA file and service. What an enforcer has labelled stays in memory when it closes. */
-  private static final Map<List<Object>, Long> FIRST_VERSIONS = new ConcurrentHashMap<>();
-
   private final Credentials credentials;
   private final ControlLink link;
   private final AuditSink audit;
@@ -46,7 +41,7 @@ public final class Enforcer implements AutoCloseable {
     this.credentials = credentials;
     this.link = link;
     this.audit = audit;
-    this.gate = new Gate(credentials.identity().name(), link, audit);
+    this.gate = new Gate(credentials.identity().name(), ProcessLabel.of(credentials), link, audit);
     this.reporting =
         Ticker.THREAD.scheduleWithFixedDelay(
             Chores.lasting("Reporting the flows", () -> gate.tallies().report(false)),
@@ -124,9 +119,6 @@ public final class Enforcer implements AutoCloseable {
     requireService(credentials);
     JavaAgent.get().start(application);
     Enforcer enforcer = new Enforcer(credentials, link, audit);
-    List<Object> key =
-        List.of(credentials.caFile().toAbsolutePath().normalize(), credentials.identity().name());
-    enforcer.gate.lease().follow(version -> FIRST_VERSIONS.merge(key, version, Math::min));
     link.start(enforcer.gate.lease());
     return enforcer;
   }

@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The checks that adapters are built on. Application code has no need of them.
  *
- * <p>A method whose name starts with {@code try} never blocks, and gives null if the transfer is
- * allowed. The others wait for a block's record and then throw a {@link FlowException}. Error Prone
- * fails the build of code that ignores a verdict.
+ * <p>A method whose name starts with {@code try} never blocks, but {@linkplain #tryEntrust once for
+ * a peer}, and gives null if the transfer is allowed. The others wait for a block's record and then
+ * throw a {@link FlowException}. Error Prone fails the build of code that ignores a verdict.
  */
 public final class Gate {
   private static final String NO_SOURCE = "no source";
@@ -37,15 +37,19 @@ public final class Gate {
       CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(Target::new));
   private final Target self;
   private final Lease lease;
+  private final ProcessLabel process;
+  private final PeerMemory peers;
   private final Tallies tallies;
   private final FlowCounter flows;
   private final Denials denials;
   private final Denials gathered;
   private final AtomicReference<Label> everHeld = new AtomicReference<>(Label.PUBLIC);
 
-  Gate(String service, ControlLink link, AuditSink audit) {
+  Gate(String service, ProcessLabel process, ControlLink link, AuditSink audit) {
     this.self = target(service);
-    this.lease = new Lease(self, () -> tallies().report(false));
+    this.lease = new Lease(self, process, () -> tallies().report(false));
+    this.process = process;
+    this.peers = new PeerMemory(link, lease);
     this.tallies = new Tallies(self, lease, audit);
     this.flows = tallies.flows();
     this.denials = new Denials(link, audit, lease, tallies, false);
@@ -295,13 +299,63 @@ public final class Gate {
     return lease.allows(policy, label, target);
   }
 
+  /**
+   * Sees that all which comes from a {@linkplain Target#asPeer peer} from now on has a label that
+   * is about to go there. The first time that any process sends it a category, this blocks for the
+   * {@linkplain ControlLink#peerNotice notice}. Each transfer does it, so call it only to wait
+   * before you take a lock. It is no check, and does nothing for other targets.
+   */
+  @CheckReturnValue
+  public @Nullable Denial tryEntrust(Label label, Target target) {
+    Policy policy = lease.held().policy();
+    try {
+      if (!isEntrusted(policy, label, target) && allows(policy, label, target)) {
+        peers.entrust(policy, label, target);
+      }
+      return null;
+    } catch (RefusedException e) {
+      return denials.refuse(e.reason());
+    }
+  }
+
+  boolean isEntrusted(Policy policy, Label label, Target target) {
+    return target.role != Target.Role.PEER || peers.isEntrusted(policy, label, target);
+  }
+
+  /**
+   * The label of what a {@linkplain Target#asPeer peer} has sent: its source, and all that any
+   * process ever sent to it. Ask once the bytes have arrived. It blocks if no peer was read lately.
+   *
+   * @throws RefusedException if that cannot be known now
+   */
+  public Label heldBy(Target peer) {
+    Policy policy = policy();
+    try {
+      return peers.heldBy(policy, peer);
+    } catch (RefusedException e) {
+      throw denials.refusal(e.reason());
+    }
+  }
+
+  /** What all work of this process carries, in a zone or not. The same object until it rises. */
+  public Label floor() {
+    return process.floor();
+  }
+
+  /** Whether the {@link #floor} has all that the process has held. That lasts until it ends. */
+  public boolean hasOneLabel() {
+    return process.isOneLabel();
+  }
+
   /** The join of the labels that any zone of this enforcer has had. */
   public Label everHeld() {
-    return Objects.requireNonNull(everHeld.get());
+    return Objects.requireNonNull(everHeld.get()).join(floor());
   }
 
   void noteHeld(Label label) {
-    if (!everHeld().covers(label)) {
+    if (!Objects.requireNonNull(everHeld.get()).covers(label)) {
+      // First, as another thread that finds the label noted goes on at once.
+      process.hold(label);
       everHeld.accumulateAndGet(label, Label::join);
     }
   }

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The policy that an enforcer holds now, and the transfers in flight under it. */
@@ -15,17 +14,17 @@ final class Lease implements Leaseholder {
   static final long NO_ROLL_CALL = -1;
 
   private final Target self;
+  private final ProcessLabel process;
   private final Runnable onRollCall;
   private final TransfersInFlight flights = new TransfersInFlight();
   private volatile LeasedPolicy held = LeasedPolicy.NOTHING;
   private volatile @Nullable Policy candidate;
   private volatile long rollCall = NO_ROLL_CALL;
-  private volatile long firstVersion;
-  private LongUnaryOperator firstOfProcess = LongUnaryOperator.identity();
   private LeasedPolicy longest = held;
   private boolean surrendered;
 
-  Lease(Target self, Runnable onRollCall) {
+  Lease(Target self, ProcessLabel process, Runnable onRollCall) {
+    this.process = process;
     this.self = self;
     this.onRollCall = onRollCall;
   }
@@ -51,8 +50,8 @@ final class Lease implements Leaseholder {
     if (surrendered || policy.version() < held.policy().version()) {
       return;
     }
-    if (firstVersion == 0) {
-      firstVersion = firstOfProcess.applyAsLong(policy.version());
+    if (policy.version() != held.policy().version()) {
+      process.follow(policy);
     }
     held = new LeasedPolicy(policy, deadlineNanos);
     if (deadlineNanos - longest.deadlineNanos() > 0) {
@@ -73,14 +72,9 @@ final class Lease implements Leaseholder {
     this.candidate = candidate;
   }
 
-  /** Sets what turns this lease's first version into its process's. Call it before any is held. */
-  synchronized void follow(LongUnaryOperator firstOfProcess) {
-    this.firstOfProcess = firstOfProcess;
-  }
-
-  /** No data in this process was labelled by an older version, unless another one sent it. */
+  /** That of the process, or zero before this lease has held any. */
   long firstVersion() {
-    return firstVersion;
+    return held.policy().version() == 0 ? 0 : process.firstVersion();
   }
 
   long rollCall() {

@@ -14,7 +14,8 @@ public final class Target extends PerVersion<Destination, RuntimeException> {
   enum Role {
     ANY,
     STORE,
-    EXIT
+    EXIT,
+    PEER
   }
 
   private final String name;
@@ -22,6 +23,10 @@ public final class Target extends PerVersion<Destination, RuntimeException> {
   final Role role;
   private final Supplier<Target> store = Suppliers.memoize(() -> as(Role.STORE));
   private final Supplier<Target> exit = Suppliers.memoize(() -> as(Role.EXIT));
+  private final Supplier<Target> peer = Suppliers.memoize(() -> as(Role.PEER));
+
+  /** Written without a lock: it is immutable, and any thread may work it out again. */
+  PeerMemory.@Nullable Holdings holdings;
 
   /** Held so that the gate, which keeps targets weakly, goes on giving the same ones. */
   private final Target named;
@@ -48,7 +53,12 @@ public final class Target extends PerVersion<Destination, RuntimeException> {
 
   /** The place of this name that has no enforcer. See {@link Destination#asExit}. */
   public Target asExit() {
-    return named.exit.get();
+    return role == Role.PEER ? this : named.exit.get();
+  }
+
+  /** An exit that can answer or call back, and so give out what it was sent. */
+  public Target asPeer() {
+    return named.peer.get();
   }
 
   private Target as(Role found) {
@@ -58,7 +68,7 @@ public final class Target extends PerVersion<Destination, RuntimeException> {
   @Override
   protected Destination lookUp(Policy policy) {
     Destination destination = policy.destination(name);
-    return role == Role.EXIT ? destination.asExit() : destination;
+    return role == Role.EXIT || role == Role.PEER ? destination.asExit() : destination;
   }
 
   boolean allows(Policy policy, Label label) {

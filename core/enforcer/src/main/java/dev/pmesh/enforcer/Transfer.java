@@ -35,6 +35,10 @@ public final class Transfer implements AutoCloseable {
 
   Transfer begin(Label next, Function<Policy, @Nullable Denial> check) {
     label = next;
+    denial = gate.tryEntrust(next, target);
+    if (denial != null) {
+      return this;
+    }
     // Registered before the policy is read: a drain either sees the transfer, or came before it.
     Slot claimed = gate.lease().flights().claim();
     slot = claimed;
@@ -48,6 +52,9 @@ public final class Transfer implements AutoCloseable {
       held = gate.lease().held();
       leftNanos = held.leftNanos();
       denial = leftNanos > 0 ? check.apply(held.policy()) : gate.refuse(Reason.NO_LEASE);
+      if (denial == null && !gate.isEntrusted(held.policy(), next, target)) {
+        denial = gate.refuse(Reason.STALE_POLICY); // A new version came in between.
+      }
       allowed = denial == null;
     } finally {
       if (allowed) {
@@ -92,7 +99,10 @@ public final class Transfer implements AutoCloseable {
     LeasedPolicy now = gate.lease().held();
     long left = now.leftNanos();
     boolean open = slot != null && slot.ticket() == ticket;
-    if (!open || left <= 0 || !gate.lease().allows(now.policy(), label, target)) {
+    if (!open
+        || left <= 0
+        || !gate.lease().allows(now.policy(), label, target)
+        || !gate.isEntrusted(now.policy(), label, target)) {
       return false;
     }
     held = now;

@@ -43,7 +43,8 @@ final class Amendment {
     var allCategories = new Section.Builder<Rule.Category>();
     allCategories.putAll(earlier.categories());
     categories.forEach((name, rule) -> allCategories.put(name, (Rule.Category) rule, 0));
-    wanted = earlier.with(allPurposes.build(), allCategories.build(), kept.sources());
+    wanted =
+        earlier.with(allPurposes.build(), allCategories.build(), kept.sources(), kept.outdated());
   }
 
   /** One that the earlier text lacks is retired by now, and is written so. */

@@ -19,7 +19,7 @@ public final class Policy {
   public static final int MEANING_BITS = 23;
 
   private static final Rule.Place NOWHERE =
-      new Rule.Place(Kind.UNKNOWN, List.of(), false, false, false);
+      new Rule.Place(Kind.UNKNOWN, List.of(), false, false, 0, false);
 
   private final long version;
   private final Rules rules;
@@ -77,6 +77,38 @@ public final class Policy {
     }
     Rules burnt = Succession.burn(rules, categories, purposes);
     return new Policy(laterVersion, burnt, PolicyCodec.fingerprint(laterVersion, burnt));
+  }
+
+  /**
+   * This version, which must not be in force yet, with the word that processes which are older may
+   * hold data without a label that it has gained since.
+   *
+   * @param services those that the data may have reached, by what it lacks
+   */
+  public Policy outdating(Map<Label, List<String>> services) {
+    if (services.isEmpty()) {
+      return this;
+    }
+    var outdated = new Section.Builder<Rule.Outdated>();
+    outdated.putAll(rules.outdated());
+    int count = rules.outdated().size();
+    for (Map.Entry<Label, List<String>> some : services.entrySet()) {
+      var lacks = new Rule.Source(categories(some.getKey()), purposes(some.getKey()).orElse(null));
+      List<String> names = some.getValue().stream().distinct().sorted().toList();
+      outdated.put(String.valueOf(count++), new Rule.Outdated(version, names, lacks), 0);
+    }
+    Rules more =
+        rules.with(rules.purposes(), rules.categories(), rules.sources(), outdated.build());
+    return new Policy(version, more, PolicyCodec.fingerprint(version, more));
+  }
+
+  /** What the data in a service's process may lack, if the process began under that version. */
+  public Label lackedBy(String service, long firstVersion) {
+    return Label.joinAll(
+        rules.outdated().rules().stream()
+            .filter(rule -> firstVersion < rule.since() && rule.services().contains(service))
+            .map(rule -> labelOf(rule.lacks()))
+            .toList());
   }
 
   Policy successor(Rules next) {
@@ -192,7 +224,8 @@ public final class Policy {
 
   /** Just its purposes and categories, which is all that it takes to name labels. */
   public Policy namesOnly() {
-    Rules names = Rules.NONE.with(rules.purposes(), rules.categories(), Section.empty());
+    Rules names =
+        Rules.NONE.with(rules.purposes(), rules.categories(), Section.empty(), Section.empty());
     return new Policy(version, names, PolicyCodec.fingerprint(version, names));
   }
 

@@ -77,7 +77,8 @@ final class PolicyCodec {
         SectionCodec.read(old.never(), RuleFields::never, in),
         later(old.pureFunctions(), fields -> new Rule.Pure(), in),
         later(old.optOuts(), fields -> new Rule.OptOut(), in),
-        later(old.heapExempt(), fields -> new Rule.Exempt(), in));
+        later(old.heapExempt(), fields -> new Rule.Exempt(), in),
+        later(old.outdated(), RuleFields::outdated, in));
   }
 
   /** Reads a section that may be left out, in which case only the checksum remains. */
@@ -90,8 +91,8 @@ final class PolicyCodec {
     var bytes = new ByteArrayOutputStream();
     try (var out = new DataOutputStream(bytes)) {
       out.writeLong(version);
-      List<Section<?>> before = List.copyOf(old.byKey().values());
-      List<Section<?>> after = List.copyOf(now.byKey().values());
+      List<Section<?>> before = old.all();
+      List<Section<?>> after = now.all();
       int count = after.size();
       while (count > ALWAYS_WRITTEN
           && before.get(count - 1).size() + after.get(count - 1).size() == 0) {

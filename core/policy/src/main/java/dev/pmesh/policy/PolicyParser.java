@@ -62,7 +62,8 @@ final class PolicyParser {
             listed(top.optional("never"), this::never),
             marked(top.optional("pure_functions"), PolicyParser::anyName, new Rule.Pure()),
             marked(top.optional("opt_outs"), this::categoryName, new Rule.OptOut()),
-            marked(top.optional("heap_exempt"), PolicyParser::className, new Rule.Exempt()));
+            marked(top.optional("heap_exempt"), PolicyParser::className, new Rule.Exempt()),
+            Section.empty());
   }
 
   Rules rules() {
@@ -130,13 +131,15 @@ final class PolicyParser {
     valid(
         name, name.endsWith(Names.STAR) ? name.substring(0, name.length() - 1) + "_" : name, value);
     Yaml.Fields fields =
-        value.fields("kind", "carrier", "purposes", "compacted", "stateless", "one_label");
+        value.fields(
+            "kind", "carrier", "purposes", "compacted", "stateless", "emptied", "one_label");
     var place =
         new Rule.Place(
             kind(fields.required("kind")),
             names(fields, "purposes", this::purposeName),
             fields.flag("compacted"),
             fields.flag("stateless"),
+            fields.optional("emptied").map(Yaml::count).orElse(0),
             fields.flag("one_label"));
     if (fields.flag("carrier") != place.carrier()) {
       throw value.error(
@@ -149,9 +152,10 @@ final class PolicyParser {
       throw value.error(
           Names.quote(name) + " is compacted, so it must be a topic with a label in 'sources'");
     }
-    if (place.stateless() && (place.carrier() || place.kind().isStore())) {
+    if ((place.stateless() || place.emptied() > 0) && !place.mayBePeer()) {
       throw value.error(
-          Names.quote(name) + " is stateless, so it must be a sink or a service with purposes");
+          Names.quote(name)
+              + " is stateless or emptied, so it must be a sink or a service with purposes");
     }
     if (place.oneLabel() && place.kind() != Kind.SERVICE) {
       throw value.error(Names.quote(name) + " has 'one_label', so it must be a service");
@@ -200,7 +204,7 @@ final class PolicyParser {
         new Rule.Never(
             categoryName(fields.required("category")),
             names(fields.required("reaches"), this::purposeName),
-            names(fields, "except", item -> known("declassifier", item, declassifiers)));
+            names(fields, "except", this::passageName));
     if (rule.reaches().isEmpty()) {
       throw value.error("'reaches' needs at least one purpose");
     }
@@ -264,6 +268,12 @@ final class PolicyParser {
 
   private String categoryName(Yaml item) {
     return known("category", item, categories);
+  }
+
+  private String passageName(Yaml item) {
+    return destinations.find(item.word()).filter(Rule.Place::stateless).isPresent()
+        ? item.word()
+        : known("declassifier", item, declassifiers);
   }
 
   private String serviceName(Yaml item) {

@@ -34,14 +34,25 @@ public sealed interface Rule {
    * A destination. It is a carrier if it has no purposes.
    *
    * @param stateless the word that a peer with no enforcer gives nothing back to a later request
+   * @param emptied how often such a peer has lost all that it was sent
    * @param oneLabel whether all that leaves a process of this service carries all that it has held
    */
   record Place(
-      Kind kind, List<String> purposes, boolean compacted, boolean stateless, boolean oneLabel)
+      Kind kind,
+      List<String> purposes,
+      boolean compacted,
+      boolean stateless,
+      int emptied,
+      boolean oneLabel)
       implements Rule {
     /** Whether it may hold any valid label. */
     public boolean carrier() {
       return purposes.isEmpty();
+    }
+
+    /** Whether a peer with no enforcer can be sent anything under this entry. */
+    public boolean mayBePeer() {
+      return !carrier() && !kind.isStore();
     }
   }
 
@@ -63,4 +74,11 @@ public sealed interface Rule {
 
   /** The word that a class, or a package's classes, carry no data from one request to another. */
   record Exempt() implements Rule {}
+
+  /**
+   * What the memory of some services may lack, since a source gained it after they had read. It
+   * concerns their processes that began under a version before {@code since}. No text has this
+   * rule: the roots add it.
+   */
+  record Outdated(long since, List<String> services, Source lacks) implements Rule {}
 }

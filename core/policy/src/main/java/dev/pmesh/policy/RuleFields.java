@@ -35,6 +35,7 @@ final class RuleFields {
       out.putIfAny("purposes", place.purposes());
       out.flag("compacted", place.compacted());
       out.flag("stateless", place.stateless());
+      out.put("emptied", place.emptied() == 0 ? null : List.of(String.valueOf(place.emptied())));
       out.flag("one_label", place.oneLabel());
     } else if (rule instanceof Rule.Source source) {
       out.put("categories", source.categories());
@@ -48,6 +49,10 @@ final class RuleFields {
       out.put("category", List.of(never.category()));
       out.put("reaches", never.reaches());
       out.putIfAny("except", never.except());
+    } else if (rule instanceof Rule.Outdated outdated) {
+      out.put("since", List.of(String.valueOf(outdated.since())));
+      out.put("services", outdated.services());
+      out.fields.putAll(of(outdated.lacks()));
     }
     return out.fields;
   }
@@ -68,6 +73,7 @@ final class RuleFields {
             "carrier",
             "compacted",
             "stateless",
+            "emptied",
             "one_label");
     return of(rule).entrySet().stream()
         .map(
@@ -98,6 +104,7 @@ final class RuleFields {
         list("purposes"),
         fields.containsKey("compacted"),
         fields.containsKey("stateless"),
+        fields.containsKey("emptied") ? Integer.parseInt(word("emptied")) : 0,
         fields.containsKey("one_label"));
   }
 
@@ -111,6 +118,10 @@ final class RuleFields {
 
   Rule.Never never() {
     return new Rule.Never(word("category"), list("reaches"), list("except"));
+  }
+
+  Rule.Outdated outdated() {
+    return new Rule.Outdated(Long.parseLong(word("since")), list("services"), source());
   }
 
   private List<String> list(String key) {

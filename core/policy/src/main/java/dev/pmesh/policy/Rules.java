@@ -1,5 +1,6 @@
 package dev.pmesh.policy;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +20,12 @@ public record Rules(
     Section<Rule.Never> never,
     Section<Rule.Pure> pureFunctions,
     Section<Rule.OptOut> optOuts,
-    Section<Rule.Exempt> heapExempt) {
+    Section<Rule.Exempt> heapExempt,
+    Section<Rule.Outdated> outdated) {
 
   static final Rules NONE =
       new Rules(
+          Section.empty(),
           Section.empty(),
           Section.empty(),
           Section.empty(),
@@ -38,7 +41,8 @@ public record Rules(
   Rules with(
       Section<Rule.Purpose> otherPurposes,
       Section<Rule.Category> otherCategories,
-      Section<Rule.Source> otherSources) {
+      Section<Rule.Source> otherSources,
+      Section<Rule.Outdated> otherOutdated) {
     return new Rules(
         otherPurposes,
         otherCategories,
@@ -49,7 +53,8 @@ public record Rules(
         never,
         pureFunctions,
         optOuts,
-        heapExempt);
+        heapExempt,
+        otherOutdated);
   }
 
   /** The sections by their keys in a policy's text, in the usual order. */
@@ -65,6 +70,13 @@ public record Rules(
     sections.put("pure_functions", pureFunctions);
     sections.put("opt_outs", optOuts);
     sections.put("heap_exempt", heapExempt);
+    return sections;
+  }
+
+  /** Those, and then the one that no text has. */
+  List<Section<?>> all() {
+    List<Section<?>> sections = new ArrayList<>(byKey().values());
+    sections.add(outdated);
     return sections;
   }
 

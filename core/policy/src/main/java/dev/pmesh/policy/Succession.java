@@ -71,7 +71,8 @@ final class Succession {
         rules.with(
             unnamed(rules.purposes(), purposes, new Rule.Purpose(true)),
             unnamed(rules.categories(), categories, new Rule.Category("", null, List.of(), true)),
-            rules.sources());
+            rules.sources(),
+            rules.outdated());
     return new Succession(rules, more).forward();
   }
 
@@ -84,7 +85,7 @@ final class Succession {
   }
 
   private Rules with(Section<Rule.Source> sources) {
-    return file.with(purposes, categories, sources);
+    return file.with(purposes, categories, sources, before.outdated());
   }
 
   private Label label(Rule.Source source) {

@@ -58,6 +58,13 @@ final class Yaml {
     return Boolean.parseBoolean(word);
   }
 
+  int count() {
+    if (node instanceof YamlNode.Scalar scalar && scalar.text().matches("[0-9]{1,9}")) {
+      return Integer.parseInt(scalar.text());
+    }
+    throw error(what + " must be a whole number of up to nine digits");
+  }
+
   List<Yaml> items() {
     if (!(node instanceof YamlNode.Sequence sequence)) {
       throw error(what + " must be a list");

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.policy.internal.review.Diff;
+import dev.pmesh.policy.internal.review.Reach;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** What a policy says of the memory of peers, processes and classes. */
@@ -15,7 +17,12 @@ class MemoryRulesTest {
   private static final String SCORER = "scorer: {kind: service, purposes: [product]%s}";
 
   private static String listing(String destination) {
-    return Samples.edited("destinations:\n", "destinations:\n  " + destination + "\n");
+    return listing(destination, "");
+  }
+
+  private static String listing(String destination, String never) {
+    String text = Samples.edited("destinations:\n", "destinations:\n  " + destination + "\n");
+    return text.substring(0, text.indexOf("never:")) + never;
   }
 
   @Test
@@ -67,6 +74,50 @@ class MemoryRulesTest {
         .containsExactly("what comes back from model");
     assertThat(Diff.between(forgets, forgets.next(listing(narrowed.formatted("")))).approvals())
         .isEmpty();
+  }
+
+  @Test
+  void neverAndWhereFollowAStatelessPeerAndNoOther() {
+    String never = "never: [{category: profile.religion, reaches: [ads]%s}]";
+    String stateless = MODEL.formatted(", stateless: true");
+    assertThatThrownBy(() -> POLICY.next(listing(stateless, never.formatted(""))))
+        .hasMessageContaining("profile.religion reaches ads through model");
+
+    Policy excepted = POLICY.next(listing(stateless, never.formatted(", except: [model]")));
+    assertThat(Reach.of(excepted, "profile.religion").routes())
+        .filteredOn(route -> route.destinations().contains("ads_*"))
+        .flatMap(Reach.Route::through)
+        .containsExactly("model");
+
+    Policy remembers = POLICY.next(listing(MODEL.formatted(""), never.formatted("")));
+    assertThat(Reach.of(remembers, "profile.religion").routes())
+        .flatMap(Reach.Route::destinations)
+        .contains("model")
+        .doesNotContain("ads_*");
+  }
+
+  @Test
+  void onlyAHigherCountOfEmptyingsNeedsOwners() {
+    Policy once = POLICY.next(listing(MODEL.formatted(", emptied: 1")));
+    Policy twice = once.next(listing(MODEL.formatted(", emptied: 2")));
+    assertThat(Diff.between(Policy.decode(once.encode()), twice).approvals())
+        .containsKey("privacy");
+    assertThat(Diff.between(twice, twice.next(listing(MODEL.formatted("")))).approvals()).isEmpty();
+    assertThatThrownBy(() -> POLICY.next(listing(MODEL.formatted(", emptied: yes"))))
+        .hasMessageContaining("'emptied' must be a whole number");
+  }
+
+  @Test
+  void whatOlderProcessesLackOutlastsLaterVersionsAndRollbacks() {
+    Label religion = Samples.label("profile.religion");
+    Policy second = POLICY.next(Samples.TEXT).outdating(Map.of(religion, List.of("ranker")));
+    Policy later =
+        POLICY.applyDelta(second.deltaFrom(POLICY)).next(Samples.TEXT).rollBack(Samples.TEXT);
+    Policy stored = Policy.decode(later.encode());
+
+    assertThat(stored.lackedBy("ranker", 1)).isEqualTo(religion);
+    assertThat(stored.lackedBy("ranker", 2)).isEqualTo(Label.PUBLIC);
+    assertThat(stored.lackedBy("geo", 1)).isEqualTo(Label.PUBLIC);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.pmesh.enforcer.link;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.internal.link.PeerMarks;
 import dev.pmesh.protocol.internal.link.RegistryClient;
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
@@ -34,7 +35,8 @@ public final class RemoteRegistry implements Registry {
 
   @Override
   public Map<String, Label> labels(String prefix) {
-    return orRefuse(() -> forLists.labels(prefix));
+    // The peers' list is short, and may be awaited on the thread that the other connection needs.
+    return orRefuse(() -> (prefix.equals(PeerMarks.PREFIX) ? client : forLists).labels(prefix));
   }
 
   @Override

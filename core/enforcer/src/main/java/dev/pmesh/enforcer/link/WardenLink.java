@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class WardenLink implements ControlLink {
   private static final Duration BETWEEN_EARLY_RENEWALS = Duration.ofMillis(500);
 
+  /** Outlasts an election among the roots. See journal/peer-memory.md before you change it. */
+  private static final Duration PEER_NOTICE = Duration.ofSeconds(2);
+
   private final long incarnation = RandomIds.draw();
   private final LeaseThread thread = new LeaseThread();
   private final WardenChoice choice = new WardenChoice(incarnation);
@@ -111,6 +114,11 @@ public final class WardenLink implements ControlLink {
   @Override
   public Registry registry() {
     return registry;
+  }
+
+  @Override
+  public Duration peerNotice() {
+    return PEER_NOTICE;
   }
 
   @Override

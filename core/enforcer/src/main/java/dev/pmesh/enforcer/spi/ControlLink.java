@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer.spi;
 
 import dev.pmesh.protocol.Cell;
+import java.time.Duration;
 import java.util.List;
 
 /** An enforcer's connection to the control plane. */
@@ -15,6 +16,14 @@ public interface ControlLink extends AutoCloseable {
   List<Cell> cells();
 
   Registry registry();
+
+  /**
+   * How long a reader may use its copy of what peers were sent, and so how long a sender waits
+   * after adding to that. All enforcers of a mesh must have the same. With zero, each read asks.
+   */
+  default Duration peerNotice() {
+    return Duration.ZERO;
+  }
 
   /** Hands the grants back. The holder has drained and lets nothing more pass. */
   @Override

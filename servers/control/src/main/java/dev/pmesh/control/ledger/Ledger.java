@@ -247,6 +247,8 @@ public final class Ledger {
     Directory.Builder directory = view.directory.toBuilder().clearShadow();
     if (view.suspended) {
       records.doubtAll();
+      records.assumeSent(view.policy);
+      records.assumeSent(next);
       Memory.noteResume(directory, next);
     }
     history = history.with(version);

@@ -3,6 +3,8 @@ package dev.pmesh.control.ledger;
 import com.google.protobuf.ByteString;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.LabelFormatException;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.link.PeerMarks;
 import dev.pmesh.protocol.wire.RegistryReply;
 import dev.pmesh.protocol.wire.RegistryRequest;
 import dev.pmesh.protocol.wire.RootState;
@@ -34,8 +36,8 @@ final class Records {
   Records(RootState state) {
     lostCommits = state.getLostCommits();
     writtenSinceLoss = new HashSet<>(state.getWrittenSinceLossList());
-    state.getLabelsMap().forEach((key, label) -> put(labels, key, label));
-    state.getValuesMap().forEach((key, value) -> put(values, key, value));
+    state.getLabelsMap().forEach((key, label) -> store(labels, key, label));
+    state.getValuesMap().forEach((key, value) -> store(values, key, value));
   }
 
   void save(RootState.Builder state) {
@@ -47,6 +49,17 @@ final class Records {
   void doubtAll() {
     lostCommits = true;
     writtenSinceLoss.clear();
+  }
+
+  /** Raises may be lost, so each peer counts as having been sent all that a policy allowed. */
+  void assumeSent(Policy policy) {
+    PeerMarks.atMost(policy)
+        .forEach(
+            (key, label) -> {
+              ByteString most = ByteString.copyFrom(label.encode());
+              store(labels, key, join(labels.getOrDefault(key, most), most));
+            });
+    store(values, PeerMarks.CHANGE, ByteString.copyFromUtf8(policy.toString()));
   }
 
   List<String> valueKeys(String prefix) {
@@ -107,7 +120,11 @@ final class Records {
           .withDescription("the registry is full at " + (MAX_BYTES >> 20) + " MB")
           .asRuntimeException();
     }
-    bytes = grown;
+    store(map, key, value);
+  }
+
+  private void store(Map<String, ByteString> map, String key, ByteString value) {
+    bytes += size(key, value) - size(key, map.get(key));
     map.put(key, value);
   }
 

@@ -243,6 +243,9 @@ public final class Approvals {
     if (now.stateless() && !old.stateless()) {
       askOwnersOf(restricted(), region.describe() + " is taken to keep nothing that it is sent");
     }
+    if (region.isEmptied()) {
+      askOwnersOf(restricted(), region.describe() + " is taken to have lost all that it was sent");
+    }
     if (old.oneLabel() && !now.oneLabel()) {
       Set<String> admitted = region.admitted(after, UnaryOperator.identity());
       askOwnersOf(

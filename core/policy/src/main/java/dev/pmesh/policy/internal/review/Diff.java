@@ -73,7 +73,7 @@ public record Diff(
       room -= add(lost, labels.lost(region, closed), "%s", where);
       boolean forgot = region.under(before).stateless();
       Destination now = region.under(after);
-      if (now.known() && now.stateless() != forgot) {
+      if (now.known() && (now.stateless() != forgot || region.isEmptied())) {
         room -= add(forgot ? lost : gained, where, "what comes back from %s", UNLABELLED);
       }
       if (room < 0) {

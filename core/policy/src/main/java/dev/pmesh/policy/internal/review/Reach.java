@@ -23,7 +23,8 @@ public record Reach(
   /**
    * Destination entries of one kind and the same purposes. Carriers have none.
    *
-   * @param through the declassifiers that the category must pass first; empty if it may go as it is
+   * @param through the declassifiers and stateless peers that the category must pass first; empty
+   *     if it may go as it is
    */
   public record Route(
       String kind, List<String> purposes, List<String> through, List<String> destinations) {}

@@ -26,6 +26,11 @@ final class Regions {
       return names.get(0) + (names.size() == 1 ? "" : " and " + (names.size() - 1) + " more");
     }
 
+    /** Whether the change says that its peers have lost what they were sent. */
+    boolean isEmptied() {
+      return after.map(Rule.Place::emptied).orElse(0) > before.map(Rule.Place::emptied).orElse(0);
+    }
+
     /** One of its entries, which stands for all. */
     Destination under(Policy policy) {
       return policy.destination(names.get(0));
@@ -47,7 +52,10 @@ final class Regions {
       return gained;
     }
 
-    /** The categories that may flow here only by way of declassifiers. */
+    /**
+     * The categories that may flow here only once a declassifier or a stateless peer has dropped
+     * them.
+     */
     Set<String> released(Policy policy) {
       Destination to = under(policy).asWritten();
       var passages = new Passages(policy, to);

@@ -1,0 +1,190 @@
+package dev.pmesh.enforcer;
+
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Striped;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.enforcer.spi.ControlLink;
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.HolderClock;
+import dev.pmesh.protocol.internal.lease.Drift;
+import dev.pmesh.protocol.internal.link.PeerMarks;
+import dev.pmesh.protocol.internal.link.RandomIds;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What peers with no enforcer have been sent, by any process, and so may give back.
+ *
+ * <p>A reader uses its copy of the {@link PeerMarks} for the {@linkplain ControlLink#peerNotice
+ * notice}, counted from before it asked, and renews it in the background. A sender raises the mark,
+ * and sends only when the notice has passed, so no copy without the rise is in use by then. Any
+ * method that must ask the registry blocks, and throws a {@link RefusedException} if that fails.
+ */
+final class PeerMemory {
+  private static final int RENEWALS_A_NOTICE = 5;
+  private static final int IDLE_RENEWALS = 750;
+
+  private final ControlLink link;
+  private final Lease lease;
+  private final Striped<Lock> announcing = Striped.lazyWeakLock(1024);
+  private final AtomicBoolean renewing = new AtomicBoolean();
+  private volatile Marks marks = new Marks(Map.of());
+  private volatile long deadlineNanos = HolderClock.nanos();
+  private volatile boolean read;
+  private byte @Nullable [] change;
+
+  private static final class Marks {
+    final Map<String, Label> labels;
+
+    Marks(Map<String, Label> labels) {
+      this.labels = labels;
+    }
+  }
+
+  /** One peer's labels under some marks and a version of the policy. Its target keeps them. */
+  static final class Holdings {
+    private final Marks marks;
+    private final long version;
+    private final Label givesBack;
+    private final Label entrusted;
+
+    private Holdings(Marks marks, Policy policy, Target peer) {
+      Map<String, Label> labels = peer.under(policy).stateless() ? Map.of() : marks.labels;
+      this.marks = marks;
+      this.version = policy.version();
+      this.entrusted = PeerMarks.KNOWN.of(labels, policy, peer.name());
+      this.givesBack =
+          PeerMarks.SENT
+              .of(labels, policy, peer.name())
+              .join(policy.source(peer.name()).orElse(Label.PUBLIC));
+    }
+  }
+
+  PeerMemory(ControlLink link, Lease lease) {
+    this.link = link;
+    this.lease = lease;
+  }
+
+  /** The label of what has arrived from a peer by now. */
+  Label heldBy(Policy policy, Target peer) {
+    if (!peer.under(policy).stateless()) {
+      if (!read) {
+        read = true;
+      }
+      long arrived = HolderClock.nanos();
+      if (deadlineNanos - arrived <= 0) {
+        renewPast(arrived);
+        keepRenewing();
+      }
+    }
+    return holdings(policy, peer).givesBack;
+  }
+
+  /** Whether the label can go to the peer without anybody being told. Does not block. */
+  boolean isEntrusted(Policy policy, Label label, Target peer) {
+    return peer.under(policy).stateless() || holdings(policy, peer).entrusted.covers(label);
+  }
+
+  /** Returns once all that comes from the peer has the label, in every process and for good. */
+  void entrust(Policy policy, Label label, Target peer) {
+    Lock lock = announcing.get(List.of(peer.name(), label));
+    lock.lock();
+    try {
+      if (!isEntrusted(policy, label, peer)) {
+        load();
+      }
+      if (!isEntrusted(policy, label, peer)) {
+        announce(policy, label, peer.name());
+        load();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void announce(Policy policy, Label label, String peer) {
+    Registry registry = registry();
+    registry.raise(PeerMarks.SENT.key(policy, peer), label);
+    // If this fails, another sender has changed the value since the rise, which does as well.
+    registry.compareAndSet(
+        PeerMarks.CHANGE,
+        registry.get(PeerMarks.CHANGE).orElse(null),
+        Longs.toByteArray(RandomIds.draw()));
+    Uninterruptibles.sleepUninterruptibly(
+        Duration.ofNanos(Drift.lengthen(link.peerNotice().toNanos())));
+    registry.raise(PeerMarks.KNOWN.key(policy, peer), label);
+  }
+
+  private Holdings holdings(Policy policy, Target peer) {
+    Marks now = marks;
+    Holdings known = peer.holdings;
+    if (known == null || known.marks != now || known.version != policy.version()) {
+      known = new Holdings(now, policy, peer);
+      peer.holdings = known;
+    }
+    return known;
+  }
+
+  private synchronized void load() {
+    marks = new Marks(registry().labels(PeerMarks.PREFIX));
+  }
+
+  private synchronized void renewPast(long nanos) {
+    if (deadlineNanos - nanos <= 0) {
+      renew();
+    }
+  }
+
+  private synchronized void renew() {
+    Duration notice = link.peerNotice();
+    Duration age = notice.dividedBy(2 * RENEWALS_A_NOTICE);
+    long asked = HolderClock.nanos();
+    byte[] latest = registry().get(PeerMarks.CHANGE, age).orElse(null);
+    if (!Arrays.equals(latest, change)) {
+      load();
+      change = latest;
+    }
+    deadlineNanos = asked + notice.minus(age).toNanos();
+  }
+
+  private void keepRenewing() {
+    if (!link.peerNotice().isZero() && renewing.compareAndSet(false, true)) {
+      // Not from the caller, whose zone a thread would inherit.
+      Ticker.THREAD.execute(
+          () -> {
+            Thread renewer = new Thread(this::renewWhileRead, "pmesh-peer-marks");
+            renewer.setDaemon(true);
+            renewer.start();
+          });
+    }
+  }
+
+  private void renewWhileRead() {
+    try {
+      for (int idle = 0; idle < IDLE_RENEWALS; idle = read ? 0 : idle + 1) {
+        read = false;
+        Uninterruptibles.sleepUninterruptibly(link.peerNotice().dividedBy(RENEWALS_A_NOTICE));
+        renew();
+      }
+    } catch (RefusedException e) {
+      // The next reader whose copy has run out asks for itself, and starts this again.
+    } finally {
+      renewing.set(false);
+    }
+  }
+
+  /** Threads wait in line here, and must not each try for seconds once the roots are gone. */
+  private Registry registry() {
+    if (!lease.held().valid()) {
+      throw new RefusedException(RefusedException.Reason.NO_LEASE);
+    }
+    return link.registry();
+  }
+}

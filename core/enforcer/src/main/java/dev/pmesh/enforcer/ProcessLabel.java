@@ -1,0 +1,68 @@
+package dev.pmesh.enforcer;
+
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.tls.Credentials;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The label that all work of a process carries. That is what its memory may lack because a source
+ * gained it later, and with {@code one_label} also all that the process has held. It outlives the
+ * enforcer, as the data does.
+ */
+final class ProcessLabel {
+  /** By CA file and service. */
+  private static final Map<List<Object>, ProcessLabel> ALL = new ConcurrentHashMap<>();
+
+  private final String service;
+  private volatile long firstVersion;
+  private volatile boolean oneLabel;
+  private volatile Label floor = Label.PUBLIC;
+  private Label everHeld = Label.PUBLIC;
+
+  private ProcessLabel(String service) {
+    this.service = service;
+  }
+
+  static ProcessLabel of(Credentials credentials) {
+    String service = credentials.identity().name();
+    return ALL.computeIfAbsent(
+        List.of(credentials.caFile().toAbsolutePath().normalize(), service),
+        first -> new ProcessLabel(service));
+  }
+
+  /** Call it before anything is checked under the policy. */
+  synchronized void follow(Policy policy) {
+    firstVersion = firstVersion == 0 ? policy.version() : Math.min(firstVersion, policy.version());
+    // For good: what the process has stored meanwhile has no label of its own.
+    if (policy.destination(service).oneLabel()) {
+      floor = floor.join(everHeld);
+      oneLabel = true;
+    }
+    floor = floor.join(policy.lackedBy(service, firstVersion));
+  }
+
+  /** Call it before any code can see the data. */
+  synchronized void hold(Label label) {
+    everHeld = everHeld.join(label);
+    if (oneLabel) {
+      floor = floor.join(label);
+    }
+  }
+
+  /** The same object until it rises. */
+  Label floor() {
+    return floor;
+  }
+
+  boolean isOneLabel() {
+    return oneLabel;
+  }
+
+  /** No data in this process was labelled by an older version, unless another one sent it. */
+  long firstVersion() {
+    return firstVersion;
+  }
+}
