@@ -5,21 +5,17 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.kafka.Entries.Entry;
 import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.kafka.admin.TopicDecisions;
+import dev.pmesh.kafka.internal.client.Retention;
 import dev.pmesh.policy.Label;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -28,8 +24,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -46,7 +40,6 @@ final class Changelog implements AutoCloseable {
   /** Longer than Kafka's own clients leave an abandoned transaction open. */
   private static final Duration STALL_LIMIT = Duration.ofSeconds(90);
 
-  private static final String UNLIMITED = "-1";
   private static final int TRIES = 3;
 
   /** What a zone wrote when it had this label. */
@@ -83,7 +76,7 @@ final class Changelog implements AutoCloseable {
     this.state = state;
     this.writer = new ChangelogWriter(kafka, log);
     try (Reading reading = new Reading()) {
-      reading.begin(keepForEver(reading.labels.admin()));
+      reading.begin(requireKeptForEver(reading.labels.admin()));
       // First, so that a partition which cannot be opened gains no probe at each try.
       reading.until(reading.toldEnd(), this::take);
       catchUp(reading);
@@ -267,39 +260,29 @@ final class Changelog implements AutoCloseable {
   }
 
   /** Gives whether the brokers drop nothing but a key's earlier records. */
-  private boolean keepForEver(Admin admin) {
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name);
+  private boolean requireKeptForEver(Admin admin) {
+    Retention retention;
     try {
-      Config config =
-          Objects.requireNonNull(
-              Calls.await(admin.describeConfigs(List.of(resource)).all()).get(resource));
-      String cleanup = config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
-      if (cleanup.contains(TopicConfig.CLEANUP_POLICY_COMPACT)
-          && !rules().destination().compacted()) {
-        throw untraceable(
-            "the brokers compact "
-                + topic.name
-                + ", which erases labels."
-                + " Give it 'compacted: true' and a label under sources in the policy");
-      }
-      List<AlterConfigOp> changes =
-          Stream.of(TopicConfig.RETENTION_MS_CONFIG, TopicConfig.RETENTION_BYTES_CONFIG)
-              .filter(limit -> !config.get(limit).value().equals(UNLIMITED))
-              .map(
-                  limit ->
-                      new AlterConfigOp(
-                          new ConfigEntry(limit, UNLIMITED), AlterConfigOp.OpType.SET))
-              .toList();
-      if (!changes.isEmpty()) {
-        Calls.await(admin.incrementalAlterConfigs(Map.of(resource, changes)).all());
-      }
-      return cleanup.equals(TopicConfig.CLEANUP_POLICY_COMPACT);
+      retention = Retention.of(admin, topic.name);
     } catch (TopicAuthorizationException e) {
       throw new TopicAuthorizationException(
-          "cannot keep "
+          "cannot read the settings of "
               + topic.name
-              + " from expiring. Name it in the policy, and run: pmesh kafka acls");
+              + ". Name it in the policy, and run: pmesh kafka acls");
     }
+    if (retention.compacts() && !rules().destination().compacted()) {
+      throw untraceable(
+          "the brokers compact "
+              + topic.name
+              + ", which erases labels."
+              + " Give it 'compacted: true' and a label under sources in the policy");
+    }
+    if (retention.expires()) {
+      throw untraceable(
+          "the records of %1$s expire, and their labels with them. Run: pmesh kafka create %1$s --changelog"
+              .formatted(topic.name));
+    }
+    return retention.compacts() && !retention.deletes();
   }
 
   /** The labels of the lost records are unknown, so only the topic's own can stand for them. */

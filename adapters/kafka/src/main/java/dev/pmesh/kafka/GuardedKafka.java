@@ -83,11 +83,11 @@ public final class GuardedKafka {
   }
 
   /**
-   * Rebuilds keyed state from one partition of a changelog topic, and has the brokers keep that
-   * topic's records for ever. Opened on a consumer's thread, as in {@link
-   * PartitionListener#assigned}, it ends the writes of the partition's former owner.
+   * Rebuilds keyed state from one partition of a changelog topic, whose records must never expire.
+   * Opened on a consumer's thread, as in {@link PartitionListener#assigned}, it ends the writes of
+   * the partition's former owner.
    *
-   * @throws dev.pmesh.enforcer.RefusedException if the partition has lost records
+   * @throws dev.pmesh.enforcer.RefusedException if records can expire, or have been lost
    * @throws StoppedPartitionException if a record's label is missing or damaged
    */
   public <K, V> KeyedState<K, V> state(TopicPartition changelog, Serde<K> keys, Serde<V> values) {

@@ -121,7 +121,7 @@ class AccessTest extends KafkaScenario {
     "User:*, *, LITERAL, ALL",
     "User:plain:crm, t, PREFIXED, READ"
   })
-  void theDoctorFindsAReaderAndApplyingThePolicyRemovesIt(
+  void theDoctorFindsAnotherApplicationsAclWhichStaysUntilItIsRevoked(
       String principal, String name, PatternType type, AclOperation operation) {
     emit("faith", RELIGION);
     Credentials crm = broker.credentials(Role.PLAIN, "crm");
@@ -138,7 +138,10 @@ class AccessTest extends KafkaScenario {
     assertThat(doctor.problemsFor(crm, broker.bootstrap()))
         .contains("a stock client with the certificate of plain:crm can read topic " + events);
 
-    assertThat(broker.brokers.applyAcls(SharedBroker.ACLS).removed()).hasSize(1);
+    assertThat(broker.brokers.applyAcls(SharedBroker.ACLS).removed()).isEmpty();
+    assertThat(broker.brokers.revoke(SharedBroker.ACLS, "User:another")).isEmpty();
+    assertThat(broker.brokers.bypasses(SharedBroker.ACLS)).hasSize(1);
+    assertThat(broker.brokers.revoke(SharedBroker.ACLS, principal)).hasSize(1);
     assertThat(doctor.problems())
         .noneMatch(problem -> problem.contains("ACL") || problem.contains(" may "));
     assertThatThrownBy(() -> broker.readRaw(crm, events))
@@ -159,6 +162,7 @@ class AccessTest extends KafkaScenario {
       for (AlterConfigOp change :
           List.of(
               new AlterConfigOp(new ConfigEntry("retention.ms", "1"), OpType.SET),
+              new AlterConfigOp(new ConfigEntry("retention.ms", "-1"), OpType.SET),
               new AlterConfigOp(new ConfigEntry("retention.ms", "-1"), OpType.DELETE),
               new AlterConfigOp(new ConfigEntry("cleanup.policy", "compact"), OpType.APPEND))) {
         Map<ConfigResource, Collection<AlterConfigOp>> changes = Map.of(topic, List.of(change));
@@ -167,5 +171,31 @@ class AccessTest extends KafkaScenario {
         Calls.await(broker.brokers.admin().incrementalAlterConfigs(changes).all());
       }
     }
+  }
+
+  @Test
+  void anEarlierReleasesRightToChangeSettingsIsRemovedAndAnOperatorsDenialStays() {
+    var topics = new ResourcePattern(ResourceType.TOPIC, "t-", PatternType.PREFIXED);
+    var earlier =
+        new AclBinding(
+            topics,
+            new AccessControlEntry(
+                "User:service", "*", AclOperation.ALTER_CONFIGS, AclPermissionType.ALLOW));
+    var denial =
+        new AclBinding(
+            topics,
+            new AccessControlEntry(
+                "User:service", "*", AclOperation.DELETE, AclPermissionType.DENY));
+    var admin = broker.brokers.admin();
+    Calls.await(admin.createAcls(List.of(denial, earlier)).all());
+    until(
+        () ->
+            doctor
+                .problems()
+                .contains("User:service may ALTER_CONFIGS TOPIC t-* without an enforcer"));
+    assertThat(broker.brokers.applyAcls(SharedBroker.ACLS).removed())
+        .containsExactly("User:service may ALTER_CONFIGS TOPIC t-*");
+    assertThat(Calls.await(admin.deleteAcls(List.of(denial.toFilter())).all()))
+        .containsExactly(denial);
   }
 }

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keyed state that a consumer's handler writes counts each record once. */
 class HandlerStateTest extends KafkaScenario {
-  private final TopicPartition log = new TopicPartition(broker.topic("log", 1), 0);
+  private final TopicPartition log = new TopicPartition(broker.changelog(1), 0);
   private KeyedState<String, Integer> counts;
   private GuardedProducer<String, String> producer;
 
@@ -98,7 +98,7 @@ class HandlerStateTest extends KafkaScenario {
 
   @Test
   void aParkedRecordLeavesNoneOfItsWrites() {
-    var histories = new TopicPartition(broker.topic("log", 1), 0);
+    var histories = new TopicPartition(broker.changelog(1), 0);
     var history = closing(kafka("worker").state(histories, Serdes.String(), Serdes.String()));
     List.of("click", "grow", "click").forEach(this::emit);
     closing(

@@ -65,7 +65,7 @@ class HandlerTasksTest extends KafkaScenario {
 
   private final List<String> seen = new CopyOnWriteArrayList<>();
   private final String out = broker.topic("out", 1);
-  private final TopicPartition log = new TopicPartition(broker.topic("log", 1), 0);
+  private final TopicPartition log = new TopicPartition(broker.changelog(1), 0);
   private final ThreadPoolExecutor pool =
       new ThreadPoolExecutor(1, 1, 1, HOURS, new LinkedBlockingQueue<>());
   private final CompletableFuture<Void> free = new CompletableFuture<>();

@@ -7,7 +7,6 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.kafka.admin.Calls;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,7 +14,6 @@ import java.util.TreeSet;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,7 +23,7 @@ class KeyedStateTest extends KafkaScenario {
 
   @BeforeEach
   void createChangelog() {
-    changelog = broker.topic("changelog", 1);
+    changelog = broker.changelog(1);
   }
 
   private KeyedState<String, String> open(String service) {
@@ -138,18 +136,18 @@ class KeyedStateTest extends KafkaScenario {
   }
 
   @Test
-  void openingStateKeepsItsChangelogFromExpiring() {
-    assertThat(retention()).isEqualTo(Long.toString(Duration.ofDays(7).toMillis()));
-    open("worker");
-    until(() -> retention().equals("-1"));
-  }
-
-  private String retention() {
-    var topic = new ConfigResource(ConfigResource.Type.TOPIC, changelog);
-    return Calls.await(broker.brokers.admin().describeConfigs(List.of(topic)).all())
-        .get(topic)
-        .get("retention.ms")
-        .value();
+  void aStateOpensOnlyOnceAnOperatorHasKeptItsChangelogFromExpiring() {
+    for (var limits :
+        List.of(
+            Map.<String, String>of(), Map.of("retention.ms", "-1", "retention.bytes", "1000000"))) {
+      changelog = broker.topic("expiring", limits);
+      assertThatThrownBy(() -> open("worker"))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageEndingWith("pmesh kafka create " + changelog + " --changelog");
+      broker.brokers.keepForEver(changelog);
+      put(open("worker"), "ann", "faith", RELIGION);
+      assertThat(get(open("worker"), "ann")).isEqualTo("faith [religion]");
+    }
   }
 
   @Test
@@ -252,6 +250,7 @@ class KeyedStateTest extends KafkaScenario {
   @Test
   void aCompactedChangelogThatWasAlsoCutShortDoesNotOpen() {
     changelog = broker.topic("compacted", Map.of("cleanup.policy", "compact,delete"));
+    broker.brokers.keepForEver(changelog);
     mesh.apply(compacting(changelog));
     emit(new ProducerRecord<>(changelog, "ann", "faith"), RELIGION);
     put(open("worker"), "bob", "faith", RELIGION);

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * transactions back. So a consumer that counts each record once must send none that can.
  */
 class LateCommitTest extends KafkaScenario {
-  private final TopicPartition log = new TopicPartition(broker.topic("log", 1), 0);
+  private final TopicPartition log = new TopicPartition(broker.changelog(1), 0);
 
   @Test
   void aConsumerWithTransactionsCommitsOnlyInThem() throws JMException {

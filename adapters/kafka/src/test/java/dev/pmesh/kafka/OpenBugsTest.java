@@ -2,22 +2,17 @@ package dev.pmesh.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.admin.Calls;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.junit.jupiter.api.Test;
 
 /** Each of these shows a bug that is still open. */
@@ -93,19 +88,6 @@ class OpenBugsTest extends KafkaScenario {
       int millis = Integer.parseInt(config.get(wait).value());
       ExpectedFailure.of(
           "kafka-brokers-keep-dead-links", () -> assertThat(millis).isLessThanOrEqualTo(5000));
-    }
-  }
-
-  @Test
-  void anAdapterMayKeepAnyTopicFromExpiring() {
-    var change = new AlterConfigOp(new ConfigEntry("retention.ms", "-1"), AlterConfigOp.OpType.SET);
-    Map<ConfigResource, Collection<AlterConfigOp>> changes =
-        Map.of(new ConfigResource(ConfigResource.Type.TOPIC, events), List.of(change));
-    try (var admin = kafka("ads").clients().admin()) {
-      Throwable answer =
-          catchThrowable(() -> Calls.await(admin.incrementalAlterConfigs(changes).all()));
-      ExpectedFailure.of(
-          "K49", () -> assertThat(answer).isInstanceOf(AuthorizationException.class));
     }
   }
 }

@@ -118,7 +118,7 @@ class QueuedItemsTest extends KafkaScenario {
 
   @Test
   void anItemDoesNotMoveTheCommitOfKeyedStateBack() {
-    var log = new TopicPartition(broker.topic("log", 1), 0);
+    var log = new TopicPartition(broker.changelog(1), 0);
     var state = closing(kafka("worker").state(log, Serdes.String(), Serdes.Long()));
     emit("queued");
     emit("counted");

@@ -110,6 +110,12 @@ final class SharedBroker {
     return name;
   }
 
+  String changelog(int partitions) {
+    String name = topic("log", partitions);
+    brokers.keepForEver(name);
+    return name;
+  }
+
   String topicOfAtMost(int bytes) {
     return topic("small", Map.of("max.message.bytes", "" + bytes));
   }

@@ -73,7 +73,7 @@ class SilentBootstrapTest extends KafkaScenario {
 
   @Test
   void soDoTheClientsOfAKeyedState() {
-    var log = new TopicPartition(broker.topic("log", 1), 0);
+    var log = new TopicPartition(broker.changelog(1), 0);
     var state = closing(kafka.state(log, Serdes.String(), Serdes.Long()));
     try (Scope scope = zone("worker")) {
       state.put("a", 1L);

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition and its keyed state move from one member of a group to another. */
 class StateOwnerTest extends KafkaScenario {
-  private final String log = broker.topic("log", 2);
+  private final String log = broker.changelog(2);
   private final CompletableFuture<Void> paused = new CompletableFuture<>();
   private final CompletableFuture<Void> woken = new CompletableFuture<>();
 

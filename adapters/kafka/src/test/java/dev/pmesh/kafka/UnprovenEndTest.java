@@ -23,8 +23,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -60,7 +62,13 @@ class UnprovenEndTest {
             LocalKafka.start(dir, 3, store -> authority.issue(store, dir.resolve("store")));
         Brokers brokers = Brokers.connect(operator, cluster.bootstrap())) {
       brokers.awaitReady(3, Duration.ofMinutes(3));
+      // The last of these is to die. It leads neither the controllers nor any of the topics.
+      List<Integer> nodes = BrokerRoles.controllerFirst(brokers);
+      int victim = nodes.get(2);
+      var homes = Stream.of(LOG, ADOPTED, SPARE).map(name -> new NewTopic(name, Map.of(0, nodes)));
+      await(brokers.admin().createTopics(homes.toList()).all());
       brokers.createTopics(Map.of(LOG, 1, ADOPTED, 1, SPARE, 1));
+      List.of(LOG, SPARE).forEach(brokers::keepForEver);
       GuardedKafka kafka =
           new GuardedKafka(mesh.enforcer("worker").gate(), operator, cluster.bootstrap());
       TopicAdmin admin = new TopicAdmin(brokers, mesh.registry(), decision -> {}, ADOPTED);
@@ -70,7 +78,8 @@ class UnprovenEndTest {
       open(kafka, SPARE).close();
 
       requireCopies(brokers, 3);
-      cluster.broker(2).kill();
+      cluster.broker(victim).kill();
+      until(() -> nodes.subList(0, 2).containsAll(BrokerRoles.coordinators(brokers)));
       until(() -> copiesInSync(brokers).equals(List.of(2, 2)));
       Label religion = mesh.label(KafkaScenario.RELIGION);
       try (var hasty =

@@ -112,7 +112,7 @@ class UnsettledTransactionTest extends KafkaScenario {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void keyedStateFollowsWhatTheTransactionReallyDid(boolean tookEffect) {
-    TopicPartition log = new TopicPartition(broker.topic("log", 1), 0);
+    TopicPartition log = new TopicPartition(broker.changelog(1), 0);
     counts = closing(kafka("worker").state(log, Serdes.String(), Serdes.Integer()));
     copier(new InvalidTxnStateException("stale"), tookEffect);
     awaitCommitted(3);

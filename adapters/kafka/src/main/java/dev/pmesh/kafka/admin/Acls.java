@@ -1,5 +1,6 @@
 package dev.pmesh.kafka.admin;
 
+import com.google.common.collect.Sets;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -23,6 +24,10 @@ final class Acls {
   private static final Set<AclOperation> HARMLESS =
       Set.of(AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS, AclOperation.IDEMPOTENT_WRITE);
 
+  private static final Set<AclOperation> CHECKED = Set.of(AclOperation.READ, AclOperation.WRITE);
+  private static final Set<AclOperation> GRANTED =
+      Sets.union(CHECKED, Set.of(AclOperation.DESCRIBE_CONFIGS, AclOperation.ALTER_CONFIGS));
+
   private final Policy policy;
   private final List<ResourcePattern> topics;
 
@@ -32,14 +37,28 @@ final class Acls {
   }
 
   /**
-   * Enforcers may use the policy's topics, since they check each record themselves. They change a
-   * topic's settings only to keep a changelog from expiring, and our brokers allow them no other
-   * change.
+   * Enforcers may use the policy's topics, since they check each record themselves. They read a
+   * topic's settings to see that a changelog does not expire.
    */
   Set<AclBinding> wanted() {
     Set<AclBinding> wanted = use(ENFORCERS);
-    topics.forEach(topic -> wanted.add(allow(topic, ENFORCERS, AclOperation.ALTER_CONFIGS)));
+    topics.forEach(topic -> wanted.add(allow(topic, ENFORCERS, AclOperation.DESCRIBE_CONFIGS)));
     return wanted;
+  }
+
+  /** Those that the mesh has made, and that the policy no longer calls for. */
+  List<AclBinding> outdated(Set<AclBinding> present) {
+    Set<AclBinding> wanted = wanted();
+    // Others give rights to everyone too, so a baseline's are known only by all being there.
+    Set<AclBinding> baseline = use(EVERYONE);
+    boolean hasBaseline = !topics.isEmpty() && present.containsAll(baseline);
+    return present.stream()
+        .filter(
+            acl ->
+                (isForEnforcers(acl) && !wanted.contains(acl))
+                    || (isPlainWriter(acl, acl.pattern().name()) && isBypass(acl))
+                    || (hasBaseline && baseline.contains(acl)))
+        .toList();
   }
 
   /** What a principal needs to produce to the policy's topics and consume them. */
@@ -54,8 +73,12 @@ final class Acls {
     return acls;
   }
 
-  static boolean isForEnforcers(AclBinding acl) {
-    return acl.entry().principal().equals(ENFORCERS);
+  /** Whether any release makes such an ACL for a policy. An operator's denial is none. */
+  private static boolean isForEnforcers(AclBinding acl) {
+    AclOperation operation = acl.entry().operation();
+    return acl.equals(allow(acl.pattern(), ENFORCERS, operation))
+        && acl.pattern().resourceType() != ResourceType.CLUSTER
+        && GRANTED.contains(operation);
   }
 
   static AclBinding plainWriter(String topic, String peer) {
@@ -83,7 +106,7 @@ final class Acls {
     AccessControlEntry entry = acl.entry();
     if (entry.permissionType() != AclPermissionType.ALLOW
         || HARMLESS.contains(entry.operation())
-        || isForEnforcers(acl)) {
+        || (entry.principal().equals(ENFORCERS) && CHECKED.contains(entry.operation()))) {
       return false;
     }
     ResourcePattern pattern = acl.pattern();

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.pmesh.kafka.KafkaSettings;
 import dev.pmesh.kafka.SilentBrokers;
+import dev.pmesh.kafka.internal.client.Retention;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.tls.Credentials;
 import java.time.Duration;
@@ -22,6 +23,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -35,14 +38,18 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An operator's connection to one Kafka cluster. Calls throw Kafka's unchecked exceptions. */
 public final class Brokers implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Brokers.class);
   private static final Duration SPREAD = Duration.ofSeconds(90);
 
   /** The controller takes at most 10,000 records in one request. */
@@ -103,6 +110,18 @@ public final class Brokers implements AutoCloseable {
         "the new topics' leaders", SPREAD, () -> ends(partitions.keySet()).size() >= topics.size());
   }
 
+  /** Keeps a topic's records from expiring, as the changelog of a keyed state needs. */
+  public void keepForEver(String topic) {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    List<AlterConfigOp> changes =
+        Retention.LIMITS.stream()
+            .map(limit -> new ConfigEntry(limit, Retention.UNLIMITED))
+            .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+            .toList();
+    await(admin.incrementalAlterConfigs(Map.of(resource, changes)).all());
+    until("the retention to take effect", SPREAD, () -> !Retention.of(admin, topic).expires());
+  }
+
   /** The offset after the last record, for each partition of these topics. */
   public Map<TopicPartition, Long> ends(Collection<String> topics) {
     Map<TopicPartition, OffsetSpec> all =
@@ -158,20 +177,37 @@ public final class Brokers implements AutoCloseable {
   public record AclChanges(List<String> added, List<String> removed) {}
 
   /**
-   * Opens the policy's topics to enforcers, and closes every other way to them. ACLs for topics
-   * that the policy does not name are left to whoever made them.
+   * Opens the policy's topics to enforcers, and removes the mesh's own ACLs that the policy no
+   * longer calls for. Other ACLs are left to whoever made them, with a warning for each of the
+   * {@link #bypasses}.
    */
   public AclChanges applyAcls(Policy policy) {
     Acls rules = new Acls(policy);
-    Set<AclBinding> wanted = rules.wanted();
     Set<AclBinding> present = acls();
-    List<AclBinding> added = wanted.stream().filter(acl -> !present.contains(acl)).toList();
-    List<AclBinding> removed =
-        present.stream()
-            .filter(acl -> Acls.isForEnforcers(acl) ? !wanted.contains(acl) : rules.isBypass(acl))
-            .toList();
+    List<AclBinding> added = rules.wanted().stream().filter(acl -> !present.contains(acl)).toList();
+    List<AclBinding> removed = rules.outdated(present);
     change(added, removed);
+    for (String bypass : bypasses(policy)) {
+      LOG.warn(
+          "{} without an enforcer. To end that, run: pmesh kafka acls --revoke PRINCIPAL", bypass);
+    }
     return new AclChanges(describe(added), describe(removed));
+  }
+
+  /** The ACLs that open a way to the policy's topics around the enforcers, in words. */
+  public List<String> bypasses(Policy policy) {
+    return describe(acls().stream().filter(new Acls(policy)::isBypass).toList());
+  }
+
+  /** Removes one principal's {@link #bypasses}, and gives them. */
+  public List<String> revoke(Policy policy, String principal) {
+    List<AclBinding> removed =
+        acls().stream()
+            .filter(new Acls(policy)::isBypass)
+            .filter(acl -> acl.entry().principal().equals(principal))
+            .toList();
+    change(List.of(), removed);
+    return describe(removed);
   }
 
   /**

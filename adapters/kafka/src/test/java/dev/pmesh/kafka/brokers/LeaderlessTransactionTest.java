@@ -3,6 +3,7 @@ package dev.pmesh.kafka.brokers;
 import static dev.pmesh.kafka.admin.Calls.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.kafka.BrokerRoles;
 import dev.pmesh.kafka.KafkaSettings;
 import dev.pmesh.kafka.admin.Brokers;
 import java.time.Duration;
@@ -19,35 +20,53 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.awaitility.Awaitility;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction's markers wait for a partition's leader. */
 class LeaderlessTransactionTest extends RecoveryScenario {
-  @Test
-  void aTransactionDoesNotEndWhileAPartitionThatItWroteHasNoLeader() {
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing else", "the controllers and both transactions"})
+  void aTransactionDoesNotEndWhileAPartitionThatItWroteHasNoLeader(String alsoLeads) {
+    // The first transactional client has the brokers make the transactions' topic.
+    try (var first =
+        new KafkaProducer<>(
+            transactional("first"), new StringSerializer(), new StringSerializer())) {
+      first.initTransactions();
+    }
+    int coordinator = quorum().leaderId();
+    int victim = alsoLeads.equals("nothing else") ? (coordinator + 1) % 3 : coordinator;
     TopicPartition lone = new TopicPartition("lone", 0);
     StringSerializer text = new StringSerializer();
     List<String> read = new ArrayList<>();
     try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap());
-        var commits = new KafkaProducer<>(transactional("commits"), text, text);
-        var aborts = new KafkaProducer<>(transactional("aborts"), text, text);
+        var commits =
+            new KafkaProducer<>(
+                transactional(BrokerRoles.idCoordinatedBy(brokers, coordinator, "commits")),
+                text,
+                text);
+        var aborts =
+            new KafkaProducer<>(
+                transactional(BrokerRoles.idCoordinatedBy(brokers, coordinator, "aborts")),
+                text,
+                text);
         var reader =
             new KafkaConsumer<>(
                 KafkaSettings.reader(operator, kafka.bootstrap()),
                 new StringDeserializer(),
                 new StringDeserializer())) {
-      NewTopic onOneBroker = new NewTopic(lone.topic(), Map.of(0, List.of(2)));
+      NewTopic onOneBroker = new NewTopic(lone.topic(), Map.of(0, List.of(victim)));
       await(brokers.admin().createTopics(List.of(onOneBroker)).all());
       commits.initTransactions();
       aborts.initTransactions();
       begin(commits, lone, "committed");
       begin(aborts, lone, "aborted");
 
-      kafka.broker(2).kill();
+      kafka.broker(victim).kill();
       awaitBrokersExactly(brokers, 2);
       commits.commitTransaction();
       aborts.abortTransaction();
-      kafka.broker(2).start();
+      kafka.broker(victim).start();
       awaitBrokers(3);
 
       // Each producer's next marker is the opposite one.

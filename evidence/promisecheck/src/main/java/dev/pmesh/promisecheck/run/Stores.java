@@ -5,6 +5,7 @@ import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.jdbc.Roles;
 import dev.pmesh.kafka.admin.Brokers;
+import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.promisecheck.client.Shelf;
 import dev.pmesh.promisecheck.history.Rules;
@@ -16,6 +17,9 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
 
 /**
  * Makes the topics and tables. Before an upgrade it runs by itself on the earlier build's jars, so
@@ -37,6 +41,11 @@ final class Stores {
           Map.of(Rules.TOPIC, 6, Rules.ORDERS, 2, Rules.DIGESTS, 2, Rules.CHANGELOG, 2));
       brokers.createTopics(Map.of(Rules.FAULTY, 1, Rules.LETTERS, 1));
       brokers.createCompactedTopics(Map.of(Rules.FAITHS, 1));
+      // Not Brokers.keepForEver, which an earlier build lacks.
+      var log = new ConfigResource(ConfigResource.Type.TOPIC, Rules.CHANGELOG);
+      var forEver =
+          new AlterConfigOp(new ConfigEntry("retention.ms", "-1"), AlterConfigOp.OpType.SET);
+      Calls.await(brokers.admin().incrementalAlterConfigs(Map.of(log, List.of(forEver))).all());
       brokers.applyAcls(firstPolicy());
     }
     Chores.insist(

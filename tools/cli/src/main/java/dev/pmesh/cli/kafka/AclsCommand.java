@@ -5,15 +5,24 @@ import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.policy.Policy;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code pmesh kafka acls}. */
 @Command(
     name = "acls",
-    description = "Open the policy's topics to enforcers, and remove every other access to them.")
+    description = "Open the policy's topics to enforcers, and fail if others can reach them too.")
 public final class AclsCommand implements Subcommand {
   record Change(String cluster, String change, String acl) {}
+
+  @Option(
+      names = "--revoke",
+      paramLabel = "PRINCIPAL",
+      description =
+          "Also remove the ACLs by which this principal, such as User:crm, passes the enforcers.")
+  private List<String> revoked = List.of();
 
   @Mixin private ControlOptions control;
   @Mixin private BrokerOptions kafka;
@@ -22,15 +31,24 @@ public final class AclsCommand implements Subcommand {
   @Override
   public Integer call() {
     Policy policy = control.policy();
+    boolean closed = true;
     for (String cluster : kafka.clusters(control)) {
       try (Brokers brokers = Brokers.connect(kafka.operator(control), cluster)) {
+        for (String principal : revoked) {
+          brokers
+              .revoke(policy, principal)
+              .forEach(acl -> print(new Change(cluster, "removed", acl)));
+        }
         Brokers.AclChanges changes = brokers.applyAcls(policy);
         changes.removed().forEach(acl -> print(new Change(cluster, "removed", acl)));
         changes.added().forEach(acl -> print(new Change(cluster, "added", acl)));
-        output.note("The ACLs of " + cluster + " follow " + policy);
+        List<String> left = brokers.bypasses(policy);
+        left.forEach(acl -> print(new Change(cluster, "left", acl)));
+        closed &= left.isEmpty();
+        output.note("The mesh's ACLs on " + cluster + " follow " + policy);
       }
     }
-    return OK;
+    return closed ? OK : FAILED;
   }
 
   private void print(Change change) {

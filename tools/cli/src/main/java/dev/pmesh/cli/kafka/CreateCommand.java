@@ -31,6 +31,12 @@ public final class CreateCommand implements Subcommand {
       description = "How many partitions (default: ${DEFAULT-VALUE}).")
   private int partitions = 3;
 
+  @Option(
+      names = "--changelog",
+      description =
+          "Keep its records for ever, as keyed state needs. Also for a topic that exists.")
+  private boolean changelog;
+
   @Mixin private ControlOptions control;
   @Mixin private BrokerOptions kafka;
   @Mixin private Output output;
@@ -51,6 +57,9 @@ public final class CreateCommand implements Subcommand {
         brokers.createCompactedTopics(Map.of(topic, partitions));
       } else {
         brokers.createTopics(Map.of(topic, partitions));
+      }
+      if (changelog) {
+        brokers.keepForEver(topic);
       }
       int count = brokers.ends(List.of(topic)).size();
       output.result(new Created(topic, count, home), "Partitions of " + topic + ": " + count);

@@ -16,6 +16,7 @@ import dev.pmesh.kafka.KafkaSettings;
 import dev.pmesh.kafka.StoppedPartitionException;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.kafka.admin.Calls;
+import dev.pmesh.kafka.internal.client.Retention;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.tls.Credentials;
@@ -137,6 +138,14 @@ class StoreCommandsTest {
   }
 
   @Test
+  void aTopicThatExistsBecomesAChangelog() {
+    pmesh(0, "kafka", "create", "events");
+    assertThat(Retention.of(brokers.admin(), "events").expires()).isTrue();
+    pmesh(0, "kafka", "create", "events", "--changelog");
+    assertThat(Retention.of(brokers.admin(), "events").expires()).isFalse();
+  }
+
+  @Test
   void theDoctorFailsWhileAPlainClientCanReadATopic() {
     assertThat(pmesh(0, "doctor")).contains("Kafka at", "PostgreSQL at");
     AclBinding leak =
@@ -148,7 +157,9 @@ class StoreCommandsTest {
     await()
         .atMost(PATIENCE)
         .untilAsserted(() -> assertThat(pmesh(1, "doctor")).contains("plain:crm may READ"));
-    assertThat(pmesh(0, "kafka", "acls")).contains("removed: User:plain:crm may READ TOPIC events");
+    assertThat(pmesh(1, "kafka", "acls")).contains("left: User:plain:crm may READ TOPIC events");
+    assertThat(pmesh(0, "kafka", "acls", "--revoke", "User:plain:crm"))
+        .contains("removed: User:plain:crm may READ TOPIC events");
     await().atMost(PATIENCE).untilAsserted(() -> pmesh(0, "doctor"));
   }
 

@@ -62,7 +62,6 @@ public final class BrokerMain {
     format(cluster, index, logs);
     GroupCommit commit = GroupCommit.start(logs);
     MarkerHook.install();
-    SettingsHook.install();
     Withdrawal.install();
     StatusPort status = new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs));
     status.listen();

@@ -38,11 +38,6 @@ public final class Principals extends DefaultKafkaPrincipalBuilder {
     super(null, MAPPER);
   }
 
-  /** By name, since a request that a broker forwards has a principal of its own making. */
-  static boolean isAdapter(KafkaPrincipal principal) {
-    return ADAPTER.getName().equals(principal.getName());
-  }
-
   @Override
   public KafkaPrincipal build(AuthenticationContext context) {
     return context instanceof SslAuthenticationContext tls
