@@ -26,6 +26,16 @@ What could go was reading the clock twice for one check. An entry did, and a han
 A later goal of 50 ns for a check, where this clock takes 44, is missed for the same reason. Reading the wall clock only when `nanoTime` has moved by some
 microseconds would meet it in a benchmark's loop, and gain nothing in a service, whose checks are further apart. It was not built.
 
+## A third clock, now and then
+
+The first row's hole was real, and the simulation hid it by reading the clock around each step. `CLOCK_BOOTTIME` closes it, but at 95 ns it cannot be in every check.
+It is now read when the wall clock has jumped either way, and otherwise once in each millisecond of `nanoTime`. A host runs for longer than that while it goes to sleep,
+wakes up and has its clock set, so the first check afterwards reads it. A reading takes 56 to 58 ns of the thread's CPU in a loop, against 55 before (two interleaved runs on a busy machine).
+A check that is the first of its millisecond pays the 95 ns as well. Loading JNA takes 110 ms at the start, which is new for control nodes.
+
+`/proc/uptime` is the same clock with no native code, but counts in steps of 10 ms, twice the shortest lease's margin. The simulation now has a fault that suspends a host
+and sets its clock back by exactly as much. Without the third clock, seed 75 delivers a forbidden flow. No real host was suspended.
+
 ## Is the comparison fair?
 
 It was kind to us. Every engine had its label ready in its own form, as a sender does. A receiver gets bytes. Ours must be decoded, and hashed

@@ -84,7 +84,8 @@ final class WriterProcess extends Node {
 
   private final class Host implements AuditEnvironment {
     private final HolderClock clock =
-        new HolderClock(WriterProcess.this::nanos, WriterProcess.this::millis);
+        new HolderClock(
+            WriterProcess.this::nanos, WriterProcess.this::bootNanos, WriterProcess.this::millis);
 
     @Override
     public long nanos() {

@@ -31,6 +31,7 @@ public final class Chaos {
     sometimes(() -> strike(node -> node.pause(network.faultLength())));
     sometimes(() -> strike(node -> node.suspend(network.faultLength())));
     sometimes(() -> strike(node -> node.stepWallClock(wallStep())));
+    sometimes(() -> strike(node -> node.suspendAndStepBack(network.faultLength())));
     sometimes(this::crash);
     sometimes(network::degrade);
     sometimes(this::partition);

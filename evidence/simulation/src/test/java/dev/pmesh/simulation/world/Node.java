@@ -67,6 +67,11 @@ public abstract class Node {
     return monotonicOffset + ticks(localTime());
   }
 
+  /** The clock that nobody sets, and that goes on in a suspension. */
+  public final long bootNanos() {
+    return ticks(localTime());
+  }
+
   public final long millis() {
     return (wallOffset + ticks(localTime())) / MILLI;
   }
@@ -125,6 +130,14 @@ public abstract class Node {
     frozenUntil = suspendedUntil;
     monotonicOffset -= ticks(nanos);
     mark(Mark.SUSPENSION);
+  }
+
+  /** A suspension that the wall clock does not show. Sleeping and waking take a moment. */
+  final void suspendAndStepBack(long nanos) {
+    suspend(nanos);
+    stepWallClock(-ticks(nanos));
+    suspendedUntil += 2 * MILLI;
+    frozenUntil = suspendedUntil;
   }
 
   protected void stepWallClock(long nanos) {
