@@ -1,12 +1,16 @@
 package dev.pmesh.cli.control;
 
+import dev.pmesh.cli.kafka.BrokerOptions;
 import dev.pmesh.cli.sql.Databases;
 import dev.pmesh.jdbc.StandbyCheck;
+import dev.pmesh.kafka.admin.BrokerCheck;
+import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.ClusterStatus;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,27 +22,56 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     description = {
-      "Show versions held, leases, who delays a fence, and databases that cannot commit.",
+      "Show versions held, leases, who delays a fence, and stores that are not whole.",
       "Exits 1 if anything is amiss."
     })
 public final class StatusCommand extends AdminCommand {
   @Mixin private Databases databases;
 
   @Option(
+      names = "--bootstrap",
+      paramLabel = "HOST:PORT,...",
+      description = "Examine this Kafka cluster, and not the local ones. May be repeated.")
+  private List<String> queues = new ArrayList<>();
+
+  @Option(
       names = "--operator",
       paramLabel = "DIR",
-      description = "An operator's credentials for --database, in place of the local cluster's.")
+      description = "An operator's credentials for the stores, in place of the local cluster's.")
   private @Nullable Path operator;
 
   @Override
   int run(AdminClient admin) {
     ClusterStatus status = admin.status();
-    List<String> problems = databaseProblems(admin);
+    List<String> ofBrokers = brokerProblems();
+    List<String> problems = new ArrayList<>(databaseProblems(admin));
     Map<String, Object> fields = Fields.of(status);
-    fields.put("databaseProblems", problems);
+    fields.put("databaseProblems", List.copyOf(problems));
+    fields.put("brokerProblems", ofBrokers);
+    problems.addAll(ofBrokers);
     String below = problems.isEmpty() ? "" : "\n\n" + String.join("\n", problems);
     output.result(fields, StatusText.of(status) + below);
     return StatusText.healthy(status) && problems.isEmpty() ? OK : FAILED;
+  }
+
+  private List<String> brokerProblems() {
+    List<String> examined =
+        queues.isEmpty() && control.reachesLocal() ? new BrokerOptions().clusters(control) : queues;
+    return examined.parallelStream().flatMap(queue -> problems(queue).stream()).toList();
+  }
+
+  private List<String> problems(String bootstrap) {
+    try (Brokers brokers = Brokers.connect(operator(), bootstrap)) {
+      return BrokerCheck.problems(brokers).stream()
+          .map(problem -> "Kafka at " + bootstrap + ": " + problem)
+          .toList();
+    }
+  }
+
+  private Credentials operator() {
+    return operator != null
+        ? Credentials.load(operator)
+        : control.cluster().credentials(Role.OPERATOR);
   }
 
   private List<String> databaseProblems(AdminClient admin) {
@@ -50,13 +83,9 @@ public final class StatusCommand extends AdminCommand {
   }
 
   private List<String> problems(String servers, AdminClient admin) {
-    Credentials credentials =
-        operator != null
-            ? Credentials.load(operator)
-            : control.cluster().credentials(Role.OPERATOR);
     return Databases.examine(
             servers,
-            credentials,
+            operator(),
             admin,
             (shard, primary) -> StandbyCheck.problem(primary).stream().toList())
         .stream()
