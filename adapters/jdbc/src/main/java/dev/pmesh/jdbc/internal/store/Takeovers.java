@@ -1,7 +1,6 @@
 package dev.pmesh.jdbc.internal.store;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.spi.Registry;
@@ -54,8 +53,8 @@ final class Takeovers {
   /** Polls overlap, so that one which hangs does not use up the term. */
   private static final ExecutorService POLLERS = Executors.newCachedThreadPool(THREADS);
 
-  private static final Cache<Registry, Takeovers> SHARED =
-      Caffeine.newBuilder().weakKeys().weakValues().build();
+  private static final Map<Registry, Takeovers> SHARED =
+      new MapMaker().weakKeys().weakValues().makeMap();
 
   private final Registry registry;
   private final Map<String, Announced> announced = new ConcurrentHashMap<>();
@@ -83,7 +82,7 @@ final class Takeovers {
   }
 
   static Takeovers of(Registry registry) {
-    return SHARED.get(registry, Takeovers::new);
+    return SHARED.computeIfAbsent(registry, Takeovers::new);
   }
 
   /** Where a database's number is. */
