@@ -1,4 +1,4 @@
-# K35 (open for the console and `policy diff`)
+# K35
 
 **Found by** the developers, and listed as known.
 
@@ -7,13 +7,12 @@
 **Cause.** Gaps were worked out from the span's own reports.
 
 **Fix.** The reader also asks for the reports after the span. An enforcer that has one there, began over a minute before the span's end, and has none within it, is a gap.
-`audit flows` asks for those before the span too, and shows each enforcer that did not stop in order and has been silent since.
+For those that fell silent before the span, each warden keeps every enforcer's last report in memory (`LastReports`). A reader asks all wardens who is silent, and then what they know of
+those, since an enforcer may only have moved to another cell. The console, `policy diff` and `audit flows` all do that.
 
-**Cost.** `audit flows` adds up the whole history, mostly from the files' sums. That was not measured anew: an hour of 1,800 enforcers [took 0.5 s](../audit-flows.md), so a week might take 90 s.
+**What failed.** At first `audit flows` alone looked back, by adding up the whole history. An hour of 1,800 enforcers [took 0.5 s](../audit-flows.md), so a page could not wait for a week.
+
+**Cost.** One more call to each warden, or two if an enforcer is silent. An entry in a warden's memory for each enforcer within retention. The first query after a warden's start reads the sums of all its segments.
 Each killed enforcer is a gap in every later span, until its reports are past retention.
 
-**Still open.** The console and the replay of `policy diff` do not look back, as a page cannot wait that long. A fix needs wardens to keep,
-on disk, a running list of the enforcers that have not stopped, and to reconcile it between cells.
-
-**Test.** `AuditCellTest.anEnforcerWhoseCountsForASpanArriveAfterItsEnd`, which was expected to fail before. `anEnforcerThatHasBeenSilentSinceBeforeASpan` passes with
-the look back, and is expected to fail without it.
+**Test.** `AuditCellTest.anEnforcerWhoseCountsForASpanArriveAfterItsEnd` and `anEnforcerThatHasBeenSilentSinceBeforeASpan`. Both were expected to fail before.

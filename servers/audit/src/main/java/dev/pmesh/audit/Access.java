@@ -32,6 +32,11 @@ final class Access implements ServerInterceptor {
   private static final Rule REPAIR = new Rule("copy the audit", Set.of(Role.CONTROL));
   private static final Rule READ =
       new Rule("read audit records, which takes an auditor", Set.of(Role.AUDITOR, Role.CONTROL));
+
+  /** Counts name no request or member, and whoever judges a change needs to replay them. */
+  private static final Rule COUNT =
+      new Rule("read flow counts", Set.of(Role.AUDITOR, Role.ADMIN, Role.OWNER, Role.CONTROL));
+
   private static final Map<MethodDescriptor<?, ?>, Rule> RULES =
       Map.of(
           AuditGrpc.getAppendMethod(),
@@ -44,9 +49,10 @@ final class Access implements ServerInterceptor {
           READ,
           AuditGrpc.getSearchMethod(),
           READ,
-          // Counts name no request or member, and whoever judges a change needs to replay them.
           AuditGrpc.getFlowsMethod(),
-          new Rule("read flow counts", Set.of(Role.AUDITOR, Role.ADMIN, Role.OWNER, Role.CONTROL)));
+          COUNT,
+          AuditGrpc.getLastReportsMethod(),
+          COUNT);
 
   /** For batches that come as frames, which pass no interceptor. */
   static void requireWriter(Identity caller) {

@@ -2,6 +2,7 @@ package dev.pmesh.audit;
 
 import dev.pmesh.audit.query.FlowScan;
 import dev.pmesh.audit.query.RecordScan;
+import dev.pmesh.audit.query.Silences;
 import dev.pmesh.audit.repair.Repair;
 import dev.pmesh.audit.store.BatchStore;
 import dev.pmesh.protocol.audit.wire.AppendReply;
@@ -11,6 +12,8 @@ import dev.pmesh.protocol.audit.wire.FetchReply;
 import dev.pmesh.protocol.audit.wire.FetchRequest;
 import dev.pmesh.protocol.audit.wire.FlowsReply;
 import dev.pmesh.protocol.audit.wire.FlowsRequest;
+import dev.pmesh.protocol.audit.wire.LastReportsReply;
+import dev.pmesh.protocol.audit.wire.LastReportsRequest;
 import dev.pmesh.protocol.audit.wire.ListHeldReply;
 import dev.pmesh.protocol.audit.wire.ListHeldRequest;
 import dev.pmesh.protocol.audit.wire.RecordsReply;
@@ -32,6 +35,7 @@ final class AuditService extends AuditGrpc.AuditImplBase {
   private static final Duration PAGE_TIME = Duration.ofSeconds(1);
 
   private final BatchStore store;
+  private final Silences silences;
   private final Intake intake;
   private final Repair repair;
   private final Executor repairs;
@@ -47,6 +51,7 @@ final class AuditService extends AuditGrpc.AuditImplBase {
       LongSupplier keptFromMillis) {
     this.keptFromMillis = keptFromMillis;
     this.store = store;
+    this.silences = new Silences(store);
     this.intake = intake;
     this.repair = repair;
     this.repairs = repairs;
@@ -91,6 +96,11 @@ final class AuditService extends AuditGrpc.AuditImplBase {
                     .run(store, PAGE_TIME).toBuilder()
                         .setKeptFromMillis(keptFromMillis.getAsLong())
                         .build()));
+  }
+
+  @Override
+  public void lastReports(LastReportsRequest request, StreamObserver<LastReportsReply> out) {
+    query(out, () -> List.of(silences.answer(request, PAGE_TIME)));
   }
 
   private <R> void query(StreamObserver<R> out, Supplier<List<R>> work) {

@@ -262,7 +262,7 @@ class AuditCellTest {
   }
 
   @Test
-  void anEnforcerThatHasBeenSilentSinceBeforeASpan() {
+  void anEnforcerThatHasBeenSilentSinceBeforeASpan() throws Exception {
     gateway.report(tally(1_000, 6_000, 5));
     AuditClient tidy = cells.writer(Role.SERVICE, "geo");
     tidy.report(tally(2_000, 3_000, 1));
@@ -270,14 +270,20 @@ class AuditCellTest {
     tidy.close();
     Instant from = Instant.ofEpochSecond(10);
     Instant to = Instant.ofEpochSecond(100);
-    assertThat(auditor.flowsWithAllGaps(from, to).gaps())
+    assertThat(auditor.flows(from, to).gaps())
         .singleElement()
         .extracting(FlowReport.Gap::service, FlowReport.Gap::from, FlowReport.Gap::to)
         .containsExactly("gateway", from, to);
-    assertThat(auditor.flowsWithAllGaps(from, from.plusSeconds(10)).gaps()).isEmpty();
+    assertThat(auditor.flows(from, from.plusSeconds(10)).gaps()).isEmpty();
 
-    FlowReport report = auditor.flows(from, to);
-    ExpectedFailure.of("K35", () -> assertThat(report.gaps()).isNotEmpty());
+    for (int i = 0; i < wardens.size(); i++) {
+      wardens.get(i).close();
+      wardens.set(i, cells.serve(i, disks.get(i)));
+    }
+    awaitComplete(auditor, Search.ALL);
+    assertThat(auditor.flows(from, to).gaps())
+        .extracting(FlowReport.Gap::service)
+        .containsExactly("gateway");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableList;
 import dev.pmesh.audit.store.IdSet;
+import dev.pmesh.audit.store.LastReports;
 import dev.pmesh.audit.store.Wanted;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.admin.KnownCells;
@@ -14,6 +15,9 @@ import dev.pmesh.protocol.audit.wire.Batch;
 import dev.pmesh.protocol.audit.wire.FetchReply;
 import dev.pmesh.protocol.audit.wire.FlowsReply;
 import dev.pmesh.protocol.audit.wire.FlowsRequest;
+import dev.pmesh.protocol.audit.wire.LastReport;
+import dev.pmesh.protocol.audit.wire.LastReportsReply;
+import dev.pmesh.protocol.audit.wire.LastReportsRequest;
 import dev.pmesh.protocol.audit.wire.RecordsReply;
 import dev.pmesh.protocol.audit.wire.Run;
 import dev.pmesh.protocol.tls.Credentials;
@@ -101,21 +105,12 @@ public final class AuditReader implements AutoCloseable {
     }
   }
 
-  /** Adds up the enforcers' tallies that end in {@code [from, to)}. */
-  public FlowReport flows(Instant from, Instant to) {
-    return report(from, to, false);
-  }
-
   /**
-   * As {@link #flows}, with a gap also for each enforcer that fell silent before the span. That
-   * takes reading all earlier tallies.
+   * Adds up the enforcers' tallies that end in {@code [from, to)}. An enforcer that fell silent
+   * before that, and did not stop in order, is a gap.
    */
-  public FlowReport flowsWithAllGaps(Instant from, Instant to) {
-    return report(from, to, from.toEpochMilli() > 0);
-  }
-
-  private FlowReport report(Instant from, Instant to, boolean lookBack) {
-    FlowTotal earlier = new FlowTotal();
+  public FlowReport flows(Instant from, Instant to) {
+    LastReports last = new LastReports();
     FlowTotal total = new FlowTotal();
     FlowTotal later = new FlowTotal();
     boolean past = to.toEpochMilli() < System.currentTimeMillis();
@@ -124,15 +119,36 @@ public final class AuditReader implements AutoCloseable {
         wardens.askInTurn(
             warden -> {
               addUp(warden, from.toEpochMilli(), to.toEpochMilli(), total);
-              if (lookBack) {
-                addUp(warden, 0, from.toEpochMilli(), earlier);
+              if (from.toEpochMilli() > 0) {
+                learn(
+                    warden,
+                    LastReportsRequest.newBuilder().setBeforeMillis(from.toEpochMilli()).build(),
+                    last);
               }
               if (past) {
                 addUp(warden, to.toEpochMilli(), Long.MAX_VALUE, later);
               }
             });
+    List<Long> suspects =
+        last.silentSince(from.toEpochMilli()).stream().map(LastReport::getIncarnation).toList();
+    if (!suspects.isEmpty()) {
+      // They may only have moved to another cell.
+      LastReportsRequest request = LastReportsRequest.newBuilder().addAllOf(suspects).build();
+      completeness =
+          completeness.and(wardens.askAtOnce(warden -> learn(warden, request, last), completeness));
+    }
     long endMillis = Math.min(to.toEpochMilli(), System.currentTimeMillis());
-    return total.toReport(from.toEpochMilli(), endMillis, earlier, later, completeness);
+    List<LastReport> silent = last.silentSince(from.toEpochMilli());
+    return total.toReport(from.toEpochMilli(), endMillis, silent, later, completeness);
+  }
+
+  private static void learn(
+      AuditBlockingStub warden, LastReportsRequest request, LastReports last) {
+    LastReportsReply reply;
+    do {
+      reply = warden.withDeadlineAfter(CALL_SECONDS, SECONDS).lastReports(request);
+    } while (reply.getUnready());
+    reply.getReportsList().forEach(last::note);
   }
 
   private static void addUp(AuditBlockingStub warden, long from, long to, FlowTotal total) {

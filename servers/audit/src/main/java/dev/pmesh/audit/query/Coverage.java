@@ -6,6 +6,7 @@ import com.google.common.collect.TreeRangeSet;
 import dev.pmesh.protocol.audit.wire.Afterlife;
 import dev.pmesh.protocol.audit.wire.Batch;
 import dev.pmesh.protocol.audit.wire.Counts;
+import dev.pmesh.protocol.audit.wire.LastReport;
 import dev.pmesh.protocol.audit.wire.Reporter;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,10 +37,12 @@ final class Coverage {
       this.service = service;
     }
 
+    boolean hasEnded() {
+      return last || afterlife == Afterlife.AFTERLIFE_OVER_VALUE;
+    }
+
     boolean isSilentAt(long millis) {
-      return !last
-          && afterlife != Afterlife.AFTERLIFE_OVER_VALUE
-          && millis - spans.span().upperEndpoint() > SILENCE_MILLIS;
+      return !hasEnded() && millis - spans.span().upperEndpoint() > SILENCE_MILLIS;
     }
   }
 
@@ -79,6 +82,20 @@ final class Coverage {
     seen.uncounted += reporter.getUncounted();
   }
 
+  List<LastReport> lastReports() {
+    List<LastReport> reports = new ArrayList<>();
+    enforcers.forEach(
+        (incarnation, seen) ->
+            reports.add(
+                LastReport.newBuilder()
+                    .setService(seen.service)
+                    .setIncarnation(incarnation)
+                    .setToMillis(seen.spans.span().upperEndpoint())
+                    .setEnded(seen.hasEnded())
+                    .build()));
+    return reports;
+  }
+
   List<Reporter> reporters() {
     List<Reporter> reporters = new ArrayList<>();
     enforcers.forEach(
@@ -107,24 +124,25 @@ final class Coverage {
   /**
    * The times within a span at which an enforcer may have run without its counts being here.
    *
-   * @param earlier the reports before the span, which tell of enforcers that are silent since
+   * @param silent the last reports of the enforcers that fell silent before the span
    * @param later the reports after the span, which tell of enforcers that have none within it
    */
-  List<FlowReport.Gap> gaps(long fromMillis, long toMillis, Coverage earlier, Coverage later) {
+  List<FlowReport.Gap> gaps(
+      long fromMillis, long toMillis, List<LastReport> silent, Coverage later) {
     List<FlowReport.Gap> gaps = new ArrayList<>();
-    earlier.enforcers.forEach(
-        (incarnation, seen) -> {
-          if (!enforcers.containsKey(incarnation)
-              && !later.enforcers.containsKey(incarnation)
-              && seen.isSilentAt(toMillis)) {
-            gaps.add(gap(incarnation, seen, fromMillis, toMillis));
-          }
-        });
+    for (LastReport last : silent) {
+      long incarnation = last.getIncarnation();
+      if (!enforcers.containsKey(incarnation)
+          && !later.enforcers.containsKey(incarnation)
+          && toMillis - last.getToMillis() > SILENCE_MILLIS) {
+        gaps.add(gap(incarnation, last.getService(), fromMillis, toMillis));
+      }
+    }
     later.enforcers.forEach(
         (incarnation, seen) -> {
           long began = seen.first ? seen.spans.span().lowerEndpoint() : 0;
           if (!enforcers.containsKey(incarnation) && toMillis - began > SILENCE_MILLIS) {
-            gaps.add(gap(incarnation, seen, Math.max(fromMillis, began), toMillis));
+            gaps.add(gap(incarnation, seen.service, Math.max(fromMillis, began), toMillis));
           }
         });
     enforcers.forEach(
@@ -134,16 +152,17 @@ final class Coverage {
           long to = seen.isSilentAt(toMillis) ? toMillis : known.upperEndpoint();
           Range<Long> alive = Range.closed(from, Math.max(from, to));
           for (Range<Long> hole : seen.spans.complement().subRangeSet(alive).asRanges()) {
-            gaps.add(gap(incarnation, seen, hole.lowerEndpoint(), hole.upperEndpoint()));
+            gaps.add(gap(incarnation, seen.service, hole.lowerEndpoint(), hole.upperEndpoint()));
           }
         });
     gaps.sort(Comparator.comparing(FlowReport.Gap::from).thenComparing(FlowReport.Gap::service));
     return gaps;
   }
 
-  private static FlowReport.Gap gap(long incarnation, Seen seen, long fromMillis, long toMillis) {
+  private static FlowReport.Gap gap(
+      long incarnation, String service, long fromMillis, long toMillis) {
     return new FlowReport.Gap(
-        seen.service,
+        service,
         HexFormat.of().toHexDigits(incarnation),
         Instant.ofEpochMilli(fromMillis),
         Instant.ofEpochMilli(toMillis));

@@ -7,8 +7,10 @@ import dev.pmesh.audit.store.Term;
 import dev.pmesh.protocol.audit.wire.Batch;
 import dev.pmesh.protocol.audit.wire.FlowsReply;
 import dev.pmesh.protocol.audit.wire.FlowsRequest;
+import dev.pmesh.protocol.audit.wire.LastReport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -17,6 +19,8 @@ import java.util.Optional;
  */
 public final class FlowScan {
   private static final int MAX_BYTES = 32 << 20;
+  private static final FlowsRequest ALL =
+      FlowsRequest.newBuilder().setToMillis(Long.MAX_VALUE).build();
 
   private final FlowsRequest request;
   private final IdSet seen;
@@ -32,10 +36,16 @@ public final class FlowScan {
   public static void summarizeNext(BatchStore store) throws IOException {
     Optional<Segment> next = store.segments().stream().filter(Segment::needsSummary).findFirst();
     if (next.isPresent()) {
-      FlowScan all = new FlowScan(FlowsRequest.newBuilder().setToMillis(Long.MAX_VALUE).build());
+      FlowScan all = new FlowScan(ALL);
       all.readThrough(next.get());
       next.get().summarize(all.total.toReply(MAX_BYTES).build());
     }
+  }
+
+  static List<LastReport> lastReports(Segment segment) {
+    FlowScan all = new FlowScan(ALL);
+    all.count(segment);
+    return all.total.lastReports();
   }
 
   /** Runs it, once, over as many segments as a page's time allows. */

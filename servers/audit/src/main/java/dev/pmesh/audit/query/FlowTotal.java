@@ -7,7 +7,9 @@ import dev.pmesh.protocol.audit.TallySum;
 import dev.pmesh.protocol.audit.wire.Batch;
 import dev.pmesh.protocol.audit.wire.Counts;
 import dev.pmesh.protocol.audit.wire.FlowsReply;
+import dev.pmesh.protocol.audit.wire.LastReport;
 import dev.pmesh.protocol.audit.wire.Run;
+import java.util.List;
 
 /** A sum of tallies that knows which they are, and what times they cover. */
 final class FlowTotal {
@@ -32,6 +34,10 @@ final class FlowTotal {
     keptFromMillis = Math.max(keptFromMillis, other.getKeptFromMillis());
   }
 
+  List<LastReport> lastReports() {
+    return coverage.lastReports();
+  }
+
   Iterable<Run> counted() {
     return counted.runs();
   }
@@ -46,13 +52,13 @@ final class FlowTotal {
   FlowReport toReport(
       long fromMillis,
       long toMillis,
-      FlowTotal earlier,
+      List<LastReport> silent,
       FlowTotal later,
       Completeness completeness) {
     return new FlowReport(
         sum.total(),
         coverage.reporters(),
-        coverage.gaps(fromMillis, toMillis, earlier.coverage, later.coverage),
+        coverage.gaps(fromMillis, toMillis, silent, later.coverage),
         keptFromMillis > fromMillis ? keptFromMillis : 0,
         completeness);
   }

@@ -44,6 +44,7 @@ public final class BatchStore implements Closeable {
   private final List<Segment> segments = new CopyOnWriteArrayList<>();
   private final RefusalTotals refusals = new RefusalTotals();
 
+  private final LastReports lastReports = new LastReports();
   private volatile Holdings holdings;
   private volatile @Nullable Segment active;
   private volatile boolean recounting;
@@ -112,12 +113,18 @@ public final class BatchStore implements Closeable {
       append(unheld);
       fresh.runs().forEach(holdings::add);
       unheld.forEach(refusals::add);
+      unheld.forEach(checked -> checked.report().ifPresent(lastReports::note));
     }
   }
 
   /** The refusals stored since opening, whether a writer or repair brought them, by cause. */
   public Map<String, Long> refusals() {
     return refusals.snapshot();
+  }
+
+  /** It has the tallies stored since opening. Whoever reads the older ones adds them. */
+  public LastReports lastReports() {
+    return lastReports;
   }
 
   private void append(List<CheckedBatch> batches) throws IOException {
@@ -225,7 +232,11 @@ public final class BatchStore implements Closeable {
             Instant.ofEpochMilli(newestMillis),
             retention.toDays());
         ages.forgetBefore(segments.get(0).number());
-        segment.index().runs().forEach(holdings::remove);
+        for (Run run : segment.index().runs()) {
+          if (holdings.remove(run)) {
+            lastReports.forget(run.getIncarnation());
+          }
+        }
         segments.remove(segment);
         segment.delete();
         return;

@@ -8,11 +8,14 @@ import dev.pmesh.protocol.audit.BatchLimits;
 import dev.pmesh.protocol.audit.EventColumns;
 import dev.pmesh.protocol.audit.Tally;
 import dev.pmesh.protocol.audit.TallyCodec;
+import dev.pmesh.protocol.audit.wire.Afterlife;
 import dev.pmesh.protocol.audit.wire.Batch;
 import dev.pmesh.protocol.audit.wire.Counts;
+import dev.pmesh.protocol.audit.wire.LastReport;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** A batch that is known to decode, so that storing it cannot break later queries. */
@@ -23,6 +26,7 @@ public final class CheckedBatch {
   private final Set<Term> terms = new HashSet<>();
   private final Set<AuditEvent.Kind> kinds = EnumSet.noneOf(AuditEvent.Kind.class);
   private Map<String, Long> refusals = Map.of();
+  private Optional<LastReport> report = Optional.empty();
 
   /**
    * Checks a batch.
@@ -42,10 +46,19 @@ public final class CheckedBatch {
         "the time is out of range");
     if (batch.hasTally()) {
       checkArgument(batch.getCount() == 1, "a tally has one id");
-      Tally tally = TallyCodec.decode(counts(batch));
+      Counts counts = counts(batch);
+      Tally tally = TallyCodec.decode(counts);
       checkArgument(tally.fromMillis() >= 0, "the tally's span is out of range");
       terms.add(Term.TALLIES);
       refusals = tally.refusals();
+      report =
+          Optional.of(
+              LastReport.newBuilder()
+                  .setService(batch.getWriter())
+                  .setIncarnation(batch.getIncarnation())
+                  .setToMillis(counts.getToMillis())
+                  .setEnded(counts.getLast() || counts.getAfterlife() == Afterlife.AFTERLIFE_OVER)
+                  .build());
     } else {
       checkEvents(EventColumns.parse(batch.getEvents()));
     }
@@ -86,6 +99,10 @@ public final class CheckedBatch {
   /** The refusals that a tally reports. */
   public Map<String, Long> refusals() {
     return refusals;
+  }
+
+  Optional<LastReport> report() {
+    return report;
   }
 
   Set<Term> terms() {

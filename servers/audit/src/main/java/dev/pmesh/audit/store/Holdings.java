@@ -29,11 +29,10 @@ public final class Holdings {
     changedAt.put(run.getIncarnation(), ++changes);
   }
 
-  synchronized void remove(Run run) {
+  /** Whether that was the last of its incarnation. */
+  synchronized boolean remove(Run run) {
     ids.remove(run);
-    if (runsOf(run.getIncarnation()).isEmpty()) {
-      changedAt.remove(run.getIncarnation());
-    }
+    return runsOf(run.getIncarnation()).isEmpty() && changedAt.remove(run.getIncarnation()) != null;
   }
 
   public long epoch() {

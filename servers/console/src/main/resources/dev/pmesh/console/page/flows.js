@@ -4,16 +4,32 @@ import { get } from './api.js';
 import { $, blindSpots, faint, h, number, pill, pills, reporting, show, table, values } from './dom.js';
 import { graph, nodeName } from './graph.js';
 
+const STALE_MILLIS = 10000;
+
 const form = $('#flows-form');
 let filter = values(form);
 
 export async function open() {
   const asked = filter;
-  const map = await get('flows/map', asked);
-  // An answer to an earlier filter may arrive late.
-  if (asked === filter) {
-    draw(map);
+  // Counts that could not be renewed are no longer those of the span above them.
+  const forget = () => asked === filter && clear();
+  const late = setTimeout(forget, STALE_MILLIS);
+  try {
+    const map = await get('flows/map', asked);
+    // An answer to an earlier filter may arrive late.
+    if (asked === filter) {
+      draw(map);
+    }
+  } catch (error) {
+    forget();
+    throw error;
+  } finally {
+    clearTimeout(late);
   }
+}
+
+function clear() {
+  ['#flows-totals', '#flows-gaps', '#map', '#edges'].forEach((part) => show($(part)));
 }
 
 function draw({ nodes, edges, refusals, coverage }) {
@@ -44,7 +60,7 @@ const total = (count, label, tone = '') => h('div', { class: tone }, h('b', {}, 
 const refilter = reporting(() => {
   filter = values(form);
   // An error must not stand above the answer to another filter.
-  ['#flows-totals', '#flows-gaps', '#map', '#edges'].forEach((part) => show($(part)));
+  clear();
   return open();
 });
 

@@ -56,7 +56,7 @@ public final class FlowsCommand implements Subcommand {
   public Integer call() {
     Moments.requireSpan(since, until);
     try (AuditSession session = AuditSession.open(control)) {
-      FlowReport report = session.reader().flowsWithAllGaps(since, until);
+      FlowReport report = session.reader().flows(since, until);
       FlowsView view = FlowsView.of(report, session.admin().policy(), category, destination);
       output.result(view, FlowText.flows(view));
       return AuditSession.exitCode(report.completeness(), output);
