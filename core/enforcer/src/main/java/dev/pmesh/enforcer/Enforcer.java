@@ -8,6 +8,7 @@ import dev.pmesh.enforcer.link.WardenLink;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.protocol.audit.AuditSink;
 import dev.pmesh.protocol.internal.link.Chores;
 import dev.pmesh.protocol.tls.Credentials;
@@ -180,10 +181,11 @@ public final class Enforcer implements AutoCloseable {
     Policy policy = gate.policy();
     Label label =
         policy
-            .source(route)
+            .source(Qualifier.ROUTE, route)
             .orElseThrow(() -> gate.reject(route, service(), "no source", "").await())
             .join(extra);
-    Denial.requireNone(gate.tryCheck(policy, label, gate.self(), route, ""));
+    Denial.requireNone(
+        gate.tryCheck(policy, label, gate.self(), policy.shorten(Qualifier.ROUTE, route), ""));
     return gate.open(label, route, null);
   }
 

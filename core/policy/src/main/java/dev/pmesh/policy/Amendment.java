@@ -158,7 +158,7 @@ final class Amendment {
         || rule instanceof Rule.Exempt) {
       return "- " + word(name);
     }
-    if (rule instanceof Rule.Source source && source.purposes() == null) {
+    if (rule instanceof Rule.Source source && source.purposes() == null && !source.absent()) {
       return word(name) + ": " + source.categories().stream().map(Amendment::word).toList();
     }
     boolean listed = rule instanceof Rule.Combination || rule instanceof Rule.Never;

@@ -124,7 +124,12 @@ public final class Destination {
   public Reason why(Label label) {
     if (isErased(label)) {
       String text = name + " is compacted, and its source does not cover the label";
-      return new Reason(COMPACTED_RULE, text, rules.destinations().line(name), "", List.of());
+      return new Reason(
+          COMPACTED_RULE,
+          text,
+          rules.entryFor(name).map(rules.destinations()::line).orElse(0),
+          "",
+          List.of());
     }
     return bar != null
         ? new Reason(bar, bar, 0, "", List.of())

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One version of the policy, with the stable ids that it inherited. Safe to share by threads. */
@@ -32,6 +33,7 @@ public final class Policy {
   private final Map<Rule.Source, Label> sourceLabels = new ConcurrentHashMap<>();
   private final Map<String, Declassifier> declassifiers = new ConcurrentHashMap<>();
   private final Meanings meanings;
+  private volatile @Nullable Boolean hasQualifiers;
 
   private Policy(long version, Rules rules, long fingerprint) {
     this(version, rules, fingerprint, null);
@@ -240,7 +242,47 @@ public final class Policy {
    * an enforcer. A source listed with no categories is present, and public.
    */
   public Optional<Label> source(String name) {
-    return rules.sources().find(name).map(this::labelOf);
+    if (Qualifier.of(name).equals(Qualifier.NONE)) {
+      return rules.sources().find(name).map(this::labelOf);
+    }
+    return Qualifier.spellings(name).stream()
+        .flatMap(spelling -> rules.sources().find(spelling).stream())
+        .map(this::labelOf)
+        .reduce(Label::join);
+  }
+
+  /** The same for a bare name of a known kind: the join of all sources that stand for it. */
+  public Optional<Label> source(Qualifier kind, String name) {
+    return source(hasQualifiers() ? kind.name(name) : name);
+  }
+
+  /** The shortest spelling of a qualified name of which this policy says the same. */
+  public String shorten(String name) {
+    if (Qualifier.of(name).equals(Qualifier.NONE) || !hasQualifiers()) {
+      return Qualifier.bare(name);
+    }
+    Optional<String> entry = rules.entryFor(name);
+    Qualifier needed = entry.map(Qualifier::of).orElse(Qualifier.NONE);
+    return Qualifier.spellings(name).stream()
+        .filter(each -> Qualifier.of(each).equals(needed) || rules.sources().position(each) >= 0)
+        .findFirst()
+        .orElse(name);
+  }
+
+  /** The same for a bare name of a known kind. */
+  public String shorten(Qualifier kind, String name) {
+    return hasQualifiers() ? shorten(kind.name(name)) : name;
+  }
+
+  private boolean hasQualifiers() {
+    Boolean known = hasQualifiers;
+    if (known == null) {
+      known =
+          Stream.concat(rules.destinations().names().stream(), rules.sources().names().stream())
+              .anyMatch(name -> !Qualifier.of(name).equals(Qualifier.NONE));
+      hasQualifiers = known;
+    }
+    return known;
   }
 
   /**
@@ -286,11 +328,13 @@ public final class Policy {
     return new Destination(name, rules, vocabulary, place, mask, cover);
   }
 
-  /** The names of one kind of destination as the policy lists them, so a prefix ends in a star. */
+  /** The bare names of one kind of destination. A prefix ends in a star. */
   public List<String> destinations(Kind kind) {
     Section<Rule.Place> all = rules.destinations();
     return all.names().stream()
         .filter(name -> all.find(name).orElseThrow().kind() == kind)
+        .map(Qualifier::bare)
+        .distinct()
         .toList();
   }
 

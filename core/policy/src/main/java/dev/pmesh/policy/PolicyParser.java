@@ -114,17 +114,19 @@ final class PolicyParser {
 
   private Rule.Source source(String name, Yaml value) {
     valid(name, value);
+    valid(name, Qualifier.bare(name), value);
     if (value.isList()) {
       return new Rule.Source(names(value, this::categoryName), null);
     }
-    Yaml.Fields fields = value.fields("categories", "purposes");
+    Yaml.Fields fields = value.fields("categories", "purposes", "absent");
     return new Rule.Source(
         names(fields.required("categories"), this::categoryName),
-        fields.optional("purposes").map(list -> names(list, this::purposeName)).orElse(null));
+        fields.optional("purposes").map(list -> names(list, this::purposeName)).orElse(null),
+        fields.flag("absent"));
   }
 
   private Rule.Place destination(String name, Yaml value) {
-    if (name.equals(Names.STAR)) {
+    if (Qualifier.bare(name).equals(Names.STAR)) {
       throw value.error("a destination's name may end in *, but not be only that");
     }
     // The final star stands for the rest of a name, so "ads.*" has no empty part.
@@ -141,6 +143,11 @@ final class PolicyParser {
             fields.flag("stateless"),
             fields.optional("emptied").map(Yaml::count).orElse(0),
             fields.flag("one_label"));
+    Qualifier qualifier = Qualifier.of(name);
+    if (!qualifier.equals(Qualifier.NONE) && qualifier.kind() != place.kind()) {
+      throw value.error(
+          "the name of a " + place.kind() + " cannot start with " + Names.quote(qualifier.text()));
+    }
     if (fields.flag("carrier") != place.carrier()) {
       throw value.error(
           Names.quote(name) + " needs either 'carrier: true' or some purposes, and not both");
@@ -148,7 +155,9 @@ final class PolicyParser {
     if (place.carrier() && place.kind() == Kind.SINK) {
       throw value.error(Names.quote(name) + " is a sink, where labels end, so not a carrier");
     }
-    if (place.compacted() && (place.kind() != Kind.TOPIC || sources.position(name) < 0)) {
+    if (place.compacted()
+        && (place.kind() != Kind.TOPIC
+            || Qualifier.spellings(name).stream().allMatch(each -> sources.position(each) < 0))) {
       throw value.error(
           Names.quote(name) + " is compacted, so it must be a topic with a label in 'sources'");
     }

@@ -56,8 +56,17 @@ public sealed interface Rule {
     }
   }
 
-  /** The label of a source. {@code purposes} is null where none are declared. */
-  record Source(List<String> categories, @Nullable List<String> purposes) implements Rule {}
+  /**
+   * The label of a source. {@code purposes} is null where none are declared.
+   *
+   * @param absent the word that no table, column or topic need have its name
+   */
+  record Source(List<String> categories, @Nullable List<String> purposes, boolean absent)
+      implements Rule {
+    public Source(List<String> categories, @Nullable List<String> purposes) {
+      this(categories, purposes, false);
+    }
+  }
 
   /** A declassifier. */
   record Release(List<String> by, List<String> remove, List<String> add, List<String> approvedBy)

@@ -40,6 +40,7 @@ final class RuleFields {
     } else if (rule instanceof Rule.Source source) {
       out.put("categories", source.categories());
       out.put("purposes", source.purposes());
+      out.flag("absent", source.absent());
     } else if (rule instanceof Rule.Release release) {
       out.put("by", release.by());
       out.put("remove", release.remove());
@@ -74,7 +75,8 @@ final class RuleFields {
             "compacted",
             "stateless",
             "emptied",
-            "one_label");
+            "one_label",
+            "absent");
     return of(rule).entrySet().stream()
         .map(
             e -> {
@@ -109,7 +111,8 @@ final class RuleFields {
   }
 
   Rule.Source source() {
-    return new Rule.Source(list("categories"), fields.get("purposes"));
+    return new Rule.Source(
+        list("categories"), fields.get("purposes"), fields.containsKey("absent"));
   }
 
   Rule.Release release() {

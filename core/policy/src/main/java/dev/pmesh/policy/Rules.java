@@ -80,19 +80,28 @@ public record Rules(
     return sections;
   }
 
-  /** The entry that governs a destination: its exact name, or else the longest prefix. */
+  /**
+   * The entry that governs a destination: its exact name, or else the longest prefix. Among equals,
+   * the one with the longest {@link Qualifier} wins.
+   */
   public Optional<String> entryFor(String destination) {
     return entryFor(destinations, destination);
   }
 
   static Optional<String> entryFor(Section<Rule.Place> destinations, String name) {
-    if (!name.endsWith(Names.STAR) && destinations.position(name) >= 0) {
-      return Optional.of(name);
+    List<String> spellings = Qualifier.spellings(name);
+    int whole = spellings.get(spellings.size() - 1).length();
+    for (String exact : name.endsWith(Names.STAR) ? List.<String>of() : spellings) {
+      if (destinations.position(exact) >= 0) {
+        return Optional.of(exact);
+      }
     }
-    for (int length = Math.min(name.length(), Names.MAX_LENGTH); length > 0; length--) {
-      String pattern = name.substring(0, length) + Names.STAR;
-      if (destinations.position(pattern) >= 0) {
-        return Optional.of(pattern);
+    for (int dropped = Math.max(0, whole - Names.MAX_LENGTH); dropped < whole; dropped++) {
+      for (String spelling : spellings) {
+        String pattern = spelling.substring(0, spelling.length() - dropped) + Names.STAR;
+        if (destinations.position(pattern) >= 0) {
+          return Optional.of(pattern);
+        }
       }
     }
     return Optional.empty();

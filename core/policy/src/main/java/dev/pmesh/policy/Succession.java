@@ -41,7 +41,7 @@ final class Succession {
                   || !(now.get().equals(old) || label(now.get()).covers(label(old)))) {
                 throw new PolicyException(
                     file.sources().line(name),
-                    "source %s must keep %s: a version may add to a source, never take away"
+                    "source %s must keep %s: a version may add to a source, never take away. If the name was a slip, keep it with 'absent: true'"
                         .formatted(Names.quote(name), old.text()));
               }
             });
@@ -59,7 +59,7 @@ final class Succession {
               Label both = label(old).join(label(file.sources().find(name).orElse(old)));
               List<String> declared =
                   both.declared == null ? null : vocabulary.purposes(both.declared);
-              var joined = new Rule.Source(vocabulary.categories(both), declared);
+              var joined = new Rule.Source(vocabulary.categories(both), declared, old.absent());
               sources.put(name, joined, file.sources().line(name));
             });
     return with(sources.build());

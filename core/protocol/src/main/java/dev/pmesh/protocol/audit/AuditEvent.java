@@ -58,13 +58,16 @@ public record AuditEvent(
     return kind == Kind.WAIVER ? trail.stream().map(Entry::origin).toList() : List.of();
   }
 
-  /** The same, with the fingerprint of what this policy calls its ids, if it knows them all. */
+  /**
+   * The same, with names as this policy spells them, and the fingerprint of what it calls the ids
+   * if it knows them all.
+   */
   public AuditEvent namedBy(Policy policy) {
     return new AuditEvent(
         kind,
         label,
-        source,
-        destination,
+        policy.shorten(source),
+        policy.shorten(destination),
         rule,
         policyVersion,
         reference,

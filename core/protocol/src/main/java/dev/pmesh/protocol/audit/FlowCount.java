@@ -2,6 +2,7 @@ package dev.pmesh.protocol.audit;
 
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +48,23 @@ public record FlowCount(
     return new FlowCount(source, through, destination, label, other, times, meaning);
   }
 
-  /** The same, with the fingerprint of what this policy calls its ids, if it has any. */
+  /**
+   * The same, with names as this policy spells them, and the fingerprint of what it calls the ids.
+   * A source that it does not list keeps its qualifier, as nothing else tells what it is.
+   */
   public FlowCount namedBy(Policy policy) {
-    return label.equals(Label.PUBLIC) || !policy.knows(label)
-        ? this
-        : new FlowCount(source, through, destination, label, outcome, count, policy.meaning(label));
+    Qualifier kind = Qualifier.of(source);
+    boolean unlisted = outcome == Outcome.UNSOURCED && !policy.destination(source).known();
+    return new FlowCount(
+        unlisted ? source : policy.shorten(source),
+        through.stream().map(name -> policy.shorten(kind, name)).toList(),
+        policy.shorten(destination),
+        label,
+        outcome,
+        count,
+        label.equals(Label.PUBLIC) || !policy.knows(label)
+            ? meaning
+            : Integer.valueOf(policy.meaning(label)));
   }
 
   /** False if the policy may have other names for its ids, as after the roots lost their state. */

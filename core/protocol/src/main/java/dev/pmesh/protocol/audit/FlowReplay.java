@@ -5,6 +5,7 @@ import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.Verdict;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -89,6 +90,7 @@ public record FlowReplay(Policy current, Policy candidate) {
     boolean table =
         flow.outcome() == FlowCount.Outcome.UNSOURCED
             && (!flow.through().isEmpty()
+                || Qualifier.of(flow.source()).kind().isStore()
                 || policy.destination(flow.source()).kind() == Kind.TABLE);
     return !table && (kind == Kind.UNKNOWN || kind == Kind.SINK)
         ? Optional.empty()

@@ -303,7 +303,7 @@ public final class Approvals {
         && after.destination(topic).known()
         && !after.destination(topic).compacted()) {
       askOwnersOf(
-          was.sources().find(topic).orElseThrow().categories(), topic + " is no longer compacted");
+          before.categories(before.source(topic).orElseThrow()), topic + " is no longer compacted");
     }
   }
 

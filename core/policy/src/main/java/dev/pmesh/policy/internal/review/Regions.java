@@ -1,9 +1,11 @@
 package dev.pmesh.policy.internal.review;
 
 import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Names;
 import dev.pmesh.policy.Passages;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.Rule;
 import dev.pmesh.policy.Rules;
 import dev.pmesh.policy.Verdict;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -68,11 +71,12 @@ final class Regions {
   }
 
   /** What decides at an entry. A compacted topic's source has a say. */
-  private record Terms(Optional<Rule.Place> place, Optional<Rule.Source> cover) {
-    static Terms of(Rules rules, String name) {
+  private record Terms(Optional<Rule.Place> place, Optional<Label> cover) {
+    static Terms of(Policy policy, String name) {
+      Rules rules = policy.rules();
       Optional<Rule.Place> place = rules.entryFor(name).flatMap(rules.destinations()::find);
       return new Terms(
-          place, place.filter(Rule.Place::compacted).flatMap(topic -> rules.sources().find(name)));
+          place, place.filter(Rule.Place::compacted).flatMap(topic -> policy.source(name)));
     }
   }
 
@@ -80,15 +84,17 @@ final class Regions {
 
   /**
    * Covers every possible name: it is an exact entry of one policy, or else behaves in both like
-   * the longest prefix entry of either that matches it.
+   * the longest prefix entry of either that matches it, or is one of the {@link #crossings}.
    */
   static List<Region> of(Policy before, Policy after) {
     Set<String> entries = new TreeSet<>(before.rules().destinations().names());
     entries.addAll(after.rules().destinations().names());
+    Function<String, List<Terms>> terms =
+        name -> List.of(Terms.of(before, name), Terms.of(after, name));
+    entries.addAll(crossings(entries, terms));
     Map<List<Terms>, List<String>> groups = new LinkedHashMap<>();
     for (String entry : entries) {
-      var rules = List.of(Terms.of(before.rules(), entry), Terms.of(after.rules(), entry));
-      groups.computeIfAbsent(rules, unused -> new ArrayList<>()).add(entry);
+      groups.computeIfAbsent(terms.apply(entry), unused -> new ArrayList<>()).add(entry);
     }
     return groups.entrySet().stream()
         .map(
@@ -98,5 +104,24 @@ final class Regions {
                     group.getKey().get(1).place,
                     List.copyOf(group.getValue())))
         .toList();
+  }
+
+  /** The names that one policy may govern by a qualified prefix, and the other by a longer name. */
+  private static List<String> crossings(Set<String> entries, Function<String, List<Terms>> terms) {
+    List<String> crossings = new ArrayList<>();
+    for (String prefix : entries) {
+      Qualifier qualifier = Qualifier.of(prefix);
+      if (prefix.endsWith(Names.STAR) && !qualifier.equals(Qualifier.NONE)) {
+        for (String entry : entries) {
+          String both = qualifier.name(Qualifier.bare(entry));
+          if (both.regionMatches(0, prefix, 0, prefix.length() - 1)
+              && Qualifier.of(entry).includes(qualifier)
+              && !terms.apply(both).equals(terms.apply(entry))) {
+            crossings.add(both);
+          }
+        }
+      }
+    }
+    return crossings;
   }
 }

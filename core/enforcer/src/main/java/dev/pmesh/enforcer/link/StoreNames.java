@@ -1,0 +1,98 @@
+package dev.pmesh.enforcer.link;
+
+import com.google.common.collect.Iterables;
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.internal.review.Stock;
+import dev.pmesh.policy.internal.review.StraySources;
+import dev.pmesh.policy.internal.review.Warning;
+import dev.pmesh.protocol.internal.link.Inventory;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Tells the roots which tables, columns and topics exist, so that each source names one. */
+public final class StoreNames {
+  private final Registry registry;
+  private final Inventory inventory;
+  private final Stock found;
+
+  /** What a database or the brokers have now, under former names too. */
+  public StoreNames(Registry registry, Stock found) {
+    Map<String, byte[]> pages = new HashMap<>();
+    this.registry = registry;
+    this.found = found;
+    this.inventory =
+        new Inventory(
+            registry.labels(Inventory.PREFIX).keySet(),
+            page -> pages.computeIfAbsent(page, key -> registry.get(key).orElseThrow()));
+  }
+
+  /** A sentence for each source that names nothing, and may be meant for what was found. */
+  public List<String> problems(Policy policy) {
+    List<Warning> here = new ArrayList<>(StraySources.among(policy, List.of(found)));
+    if (!here.isEmpty()) {
+      here.retainAll(
+          StraySources.among(policy, Iterables.concat(List.of(found), inventory.stocks())));
+    }
+    return here.stream().map(Warning::text).toList();
+  }
+
+  /**
+   * Registers the names, unless the policy's sources have problems with them.
+   *
+   * @param renamed the present name of each table and column that has had another, by that one
+   * @throws IllegalArgumentException with the problems and their cure
+   */
+  public void admit(Policy policy, Map<String, String> renamed) {
+    List<String> problems = problems(policy);
+    if (!problems.isEmpty()) {
+      throw new IllegalArgumentException(String.join("\n", problems) + "\n" + StraySources.CURE);
+    }
+    Stock known = known();
+    renamed.forEach((former, now) -> requireSearched(policy, known, former, now));
+    add(known);
+  }
+
+  /** The roots looked for earlier copies only under the names that they knew. */
+  private void requireSearched(Policy policy, Stock known, String former, String now) {
+    Label had = policy.source(found.where(), former).orElse(Label.PUBLIC);
+    Label has = policy.source(found.where(), now).orElse(Label.PUBLIC);
+    if (known.has(former) && !known.has(now) && !had.covers(has)) {
+      throw new IllegalArgumentException(
+          "%s got its source while the roots knew it as %s. Give %2$s the source %s too, so that they look for its earlier copies."
+              .formatted(now, former, policy.describe(has)));
+    }
+  }
+
+  private Stock known() {
+    Map<String, Set<String>> known = new HashMap<>();
+    for (Stock page : inventory.stocks()) {
+      if (page.where().equals(found.where())) {
+        page.stores()
+            .forEach(
+                (store, columns) ->
+                    known.computeIfAbsent(store, first -> new HashSet<>()).addAll(columns));
+      }
+    }
+    return new Stock(found.where(), known);
+  }
+
+  private void add(Stock known) {
+    Map<String, Set<String>> added = new HashMap<>(found.stores());
+    known
+        .stores()
+        .forEach(
+            (store, had) ->
+                added.computeIfPresent(store, (name, has) -> had.containsAll(has) ? null : has));
+    for (Inventory.Page page : Inventory.pages(new Stock(found.where(), added))) {
+      // If this fails, a database with the same names has stored the same page.
+      registry.compareAndSet(page.valueKey(), null, page.value());
+      registry.raise(page.labelKey(), Label.PUBLIC);
+    }
+  }
+}

@@ -1,0 +1,241 @@
+package dev.pmesh.policy.internal.review;
+
+import dev.pmesh.policy.Kind;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Names;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
+import dev.pmesh.policy.Rule;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Finds sources that name nothing, and so leave what they were meant for without its label.
+ *
+ * <p>A column of a known table must exist. Any other name may be a route's, or that of a store
+ * still to be made, so it is a problem only if it looks like a slip for something that lacks its
+ * label.
+ */
+public final class StraySources {
+  /** What to tell whoever has such problems. */
+  public static final String CURE =
+      "Correct the name. If it exists by now, run 'pmesh sql enrol'. If it is to come later, is no"
+          + " store's, or is a slip that is in force already, write it as {categories: [...], absent: true}.";
+
+  /** A qualifier, spelt well or badly, and the default schema. */
+  private static final Pattern BEFORE_THE_NAME =
+      Pattern.compile("^([a-z]+:([^/]*/)?)?(public\\.)?");
+
+  private final Policy policy;
+  private final Set<String> missing = new LinkedHashSet<>();
+  private final Map<String, String> causes = new HashMap<>();
+
+  // The missing sources by the keys of their names, and of their tables' if they may be columns.
+  private final Map<String, List<String>> byKey = new HashMap<>();
+  private final Map<String, List<String>> byTableKey = new HashMap<>();
+
+  /** Those that would be columns of no table of the policy, by their last part. */
+  private final Map<String, List<String>> byColumn = new HashMap<>();
+
+  private StraySources(Policy policy, Collection<String> sources, Iterable<Stock> stocks) {
+    this.policy = policy;
+    sources.stream().filter(this::mustExist).forEach(missing::add);
+    if (!missing.isEmpty()) {
+      stocks.forEach(stock -> missing.removeIf(stock::has));
+    }
+    if (!missing.isEmpty()) {
+      missing.forEach(this::index);
+      stocks.forEach(
+          stock ->
+              stock
+                  .stores()
+                  .forEach((name, columns) -> compare(stock.where().name(name), columns)));
+      policy.rules().destinations().forEach(this::compareWithEntry);
+    }
+  }
+
+  /** The problems of a policy's sources, while more databases may be still to enrol. */
+  public static List<Warning> among(Policy policy, Iterable<Stock> stocks) {
+    return new StraySources(policy, policy.rules().sources().names(), stocks).problems();
+  }
+
+  /**
+   * The problems of the sources that a change adds or edits. Once a database is enrolled, a table
+   * must exist too, unless the policy confirms its name by an entry of its own.
+   */
+  public static List<Warning> ofChange(
+      Policy before, Policy after, Iterable<Stock> stocks, boolean enrolled) {
+    var was = before.rules().sources();
+    var is = after.rules().sources();
+    if (was.saysTheSameAs(is)) {
+      return List.of();
+    }
+    var stray =
+        new StraySources(
+            after,
+            is.names().stream().filter(name -> !was.find(name).equals(is.find(name))).toList(),
+            stocks);
+    for (String source : enrolled ? stray.missing : Set.<String>of()) {
+      if (stray.isOfTable(source)
+          && !stray.isListed(source)
+          && tableOf(source).filter(stray::isListed).isEmpty()) {
+        stray.causes.putIfAbsent(source, "no enrolled database has that table");
+      }
+    }
+    return stray.problems();
+  }
+
+  private List<Warning> problems() {
+    return missing.stream()
+        .filter(causes::containsKey)
+        .map(
+            source ->
+                new Warning(
+                    policy.rules().sources().line(source),
+                    "the source " + source + " names nothing: " + causes.get(source)))
+        .toList();
+  }
+
+  /** A public source that is misspelt takes no label from anything. */
+  private boolean mustExist(String source) {
+    Rule.Source rule = policy.rules().sources().find(source).orElseThrow();
+    Kind kind = policy.destination(source).kind();
+    boolean peer =
+        Qualifier.of(source).equals(Qualifier.NONE) && kind != Kind.UNKNOWN && !kind.isStore();
+    return !rule.absent()
+        && (!rule.categories().isEmpty() || rule.purposes() != null)
+        && !Qualifier.of(source).equals(Qualifier.ROUTE)
+        && !peer;
+  }
+
+  private void index(String source) {
+    keys(source).forEach(key -> add(byKey, key, source));
+    tableOf(source)
+        .ifPresent(
+            table -> {
+              keys(table).forEach(key -> add(byTableKey, key, source));
+              if (!policy.destination(source).known() && !isOfTable(source)) {
+                add(byColumn, source.substring(table.length() + 1), source);
+              }
+            });
+  }
+
+  private void compareWithEntry(String entry, Rule.Place place) {
+    if (place.kind().isStore() && !entry.endsWith(Names.STAR)) {
+      Qualifier kind = place.kind() == Kind.TABLE ? Qualifier.TABLE : Qualifier.TOPIC;
+      compareNames(Qualifier.of(entry).equals(Qualifier.NONE) ? kind.name(entry) : entry, Set.of());
+    }
+  }
+
+  private void compare(String store, Set<String> columns) {
+    compareNames(store, columns);
+    String table = plain(store);
+    for (String column : columns) {
+      String meant = store + "." + column;
+      byColumn.getOrDefault(column, List.of()).forEach(source -> suspect(source, meant));
+      for (String source : byKey.getOrDefault(table + column, List.of())) {
+        // Only the dot is missing. Routes are often named for a table and a column, with a hyphen.
+        if (plain(source).equals(table + column)) {
+          suspect(source, meant);
+        }
+      }
+    }
+    for (String source : byTableKey.getOrDefault(table, List.of())) {
+      if (!columns.isEmpty()
+          && Qualifier.spellings(store).contains(tableOf(source).orElseThrow())
+          && !isListed(source)) {
+        causes.put(source, Qualifier.bare(store) + " has no such column");
+      }
+    }
+  }
+
+  private void compareNames(String store, Set<String> columns) {
+    Set<String> keys = keys(store);
+    // Its qualifier may have lost the colon or the slash.
+    Qualifier.spellings(store)
+        .forEach(each -> keys.add(plain(each.replaceFirst("[:/](?=[^/]*$)", ""))));
+    for (String key : keys) {
+      for (String source : byKey.getOrDefault(key, List.of())) {
+        if (mayBeSlip(source, store)) {
+          suspect(source, store);
+        }
+      }
+      for (String source : byTableKey.getOrDefault(key, List.of())) {
+        String table = tableOf(source).orElseThrow();
+        String column = source.substring(table.length() + 1);
+        if (Qualifier.of(store).kind() == Kind.TABLE
+            && columns.contains(column)
+            && mayBeSlip(table, store)) {
+          suspect(source, store + "." + column);
+        }
+      }
+    }
+  }
+
+  /** Two names that both have entries of their own are meant to differ. */
+  private boolean mayBeSlip(String name, String store) {
+    return !Qualifier.spellings(store).contains(name)
+        && !Qualifier.spellings(name).contains(store)
+        && !(isListed(name) && isListed(store) && !entryFor(name).equals(entryFor(store)));
+  }
+
+  private void suspect(String source, String meant) {
+    Label has = Growth.leastLabel(policy, meant).orElse(Label.PUBLIC);
+    if (policy.source(meant).isEmpty() && !has.covers(policy.source(source).orElseThrow())) {
+      causes.putIfAbsent(
+          source, "it may be meant for " + policy.shorten(meant) + ", which has no source");
+    }
+  }
+
+  private boolean isOfTable(String source) {
+    return Qualifier.of(source).kind() == Kind.TABLE
+        || policy.destination(source).kind() == Kind.TABLE
+        || Growth.tableOf(policy, source).isPresent();
+  }
+
+  private boolean isListed(String name) {
+    return entryFor(name).filter(entry -> !entry.endsWith(Names.STAR)).isPresent();
+  }
+
+  private Optional<String> entryFor(String name) {
+    return policy.rules().entryFor(name);
+  }
+
+  private static Optional<String> tableOf(String source) {
+    int dot = source.lastIndexOf('.');
+    return dot > Qualifier.of(source).text().length()
+        ? Optional.of(source.substring(0, dot))
+        : Optional.empty();
+  }
+
+  /**
+   * Two names share a key if they differ by one character that is missing, wrong or out of place.
+   * Digits stay, since they tell the members of a series apart.
+   */
+  private static Set<String> keys(String name) {
+    String plain = plain(name);
+    Set<String> keys = new LinkedHashSet<>(List.of(plain));
+    for (int i = 0; i < plain.length(); i++) {
+      if (!Character.isDigit(plain.charAt(i))) {
+        keys.add(plain.substring(0, i) + plain.substring(i + 1));
+      }
+    }
+    return keys;
+  }
+
+  private static String plain(String name) {
+    return BEFORE_THE_NAME.matcher(name.toLowerCase(Locale.ROOT)).replaceFirst("");
+  }
+
+  private static void add(Map<String, List<String>> index, String key, String source) {
+    index.computeIfAbsent(key, first -> new ArrayList<>()).add(source);
+  }
+}

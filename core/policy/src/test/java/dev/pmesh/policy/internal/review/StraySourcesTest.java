@@ -1,0 +1,124 @@
+package dev.pmesh.policy.internal.review;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StraySourcesTest {
+  private static final String TEXT =
+      """
+      purposes: [matchmaking, ads]
+      categories:
+        religion: {owner: privacy, allow: [matchmaking]}
+      destinations:
+        members: {kind: table, carrier: true}
+        planned: {kind: table, carrier: true}
+        "t_*": {kind: table, carrier: true}
+        events: {kind: topic, carrier: true}
+        "ev-*": {kind: topic, carrier: true}
+        "net:members.faith:80": {kind: sink, purposes: [matchmaking]}
+      sources:
+        home: []
+      """;
+  private static final Policy BEFORE = Policy.EMPTY.next(TEXT);
+  private static final List<Stock> STOCKS =
+      List.of(
+          new Stock(
+              Qualifier.database("main"),
+              Map.of(
+                  "members", Set.of("id", "faith"),
+                  "t_notes", Set.of("id", "text"),
+                  "t_north.t_log1", Set.of("line"),
+                  "believers", Set.of("creed"))),
+          Stock.ofTopics(List.of("events", "ev-faiths")));
+
+  private static Policy with(String source) {
+    return BEFORE.next(TEXT + "  '" + source + "': [religion]\n");
+  }
+
+  private static List<Warning> atApply(Policy after) {
+    return StraySources.ofChange(BEFORE, after, STOCKS, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "members",
+        "members.faith",
+        "t_notes",
+        "t_notes.text",
+        "believers.creed",
+        "events",
+        "ev-faiths",
+        "topic:events",
+        "table:main/members.faith"
+      })
+  void anyOneMissingCharacterIsCaughtByApplyAndByEnrolment(String name) {
+    assertThat(atApply(with(name))).isEmpty();
+    assertThat(StraySources.among(with(name), STOCKS)).isEmpty();
+    for (int i = 0; i < name.length(); i++) {
+      String slip = name.substring(0, i) + name.substring(i + 1);
+      assertThat(atApply(with(slip))).as(slip).singleElement().matches(found -> found.line() == 13);
+      assertThat(StraySources.among(with(slip), STOCKS)).as(slip).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "users.faith",
+        "members.religion",
+        "Members.faith",
+        "public.members.faith",
+        "mebmers",
+        "topic:members",
+        "table:events",
+        "table:other/members"
+      })
+  void soAreWrongTablesColumnsCasesAndKinds(String slip) {
+    assertThat(atApply(with(slip))).hasSize(1);
+    assertThat(StraySources.among(with(slip), STOCKS)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "edit-faith",
+        "profile.edit",
+        "route:member",
+        "planned",
+        "planned.faith",
+        "ev-prayers",
+        "net:members.faith:80"
+      })
+  void routesPeersAndStoresStillToBeMadePass(String name) {
+    assertThat(atApply(with(name))).isEmpty();
+    assertThat(StraySources.among(with(name), STOCKS)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t_orders", "t_orders.text", "t_north.t_log2"})
+  void aTableThatOnlyAPrefixListsMayBeInADatabaseThatTheFirstPolicyAwaits(String name) {
+    assertThat(StraySources.ofChange(BEFORE, with(name), List.of(), false)).isEmpty();
+    assertThat(StraySources.among(with(name), STOCKS)).isEmpty();
+    assertThat(atApply(with(name))).singleElement().asString().contains("no enrolled database");
+  }
+
+  @Test
+  void aSlipThatIsInForceIsKeptAsAbsentAndHoldsUpNoOtherChange() {
+    Policy slipped = with("members.fath");
+    Policy same = slipped.next(TEXT + "  members.fath: [religion]\n  t_notes: [religion]\n");
+    assertThat(StraySources.ofChange(slipped, same, STOCKS, true)).isEmpty();
+
+    Policy mended = slipped.next(TEXT + "  members.fath: {categories: [religion], absent: true}\n");
+    assertThat(StraySources.among(Policy.decode(mended.encode()), STOCKS)).isEmpty();
+    assertThat(mended.source("members.fath")).isEqualTo(slipped.source("members.fath"));
+  }
+}
