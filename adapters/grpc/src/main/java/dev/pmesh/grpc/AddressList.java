@@ -8,7 +8,10 @@ import io.grpc.NameResolver;
 import io.grpc.NameResolverProvider;
 import io.grpc.Status;
 import io.grpc.StatusOr;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -103,15 +106,30 @@ public final class AddressList extends NameResolverProvider {
     }
 
     private Optional<EquivalentAddressGroup> lookUp(HostAndPort instance) {
-      InetSocketAddress address = new InetSocketAddress(instance.getHost(), instance.getPort());
+
       Map<HostAndPort, Double> shares = args.getArg(SHARES);
       Attributes attributes =
           shares == null
               ? Attributes.EMPTY
               : Attributes.newBuilder().set(SHARE, shares.getOrDefault(instance, 0.0)).build();
-      return address.isUnresolved()
-          ? Optional.empty()
-          : Optional.of(new EquivalentAddressGroup(address, attributes));
+      return address(instance).map(found -> new EquivalentAddressGroup(found, attributes));
+    }
+
+    /** gRPC leaves it to each resolver to ask the channel's proxy detector. */
+    private Optional<SocketAddress> address(HostAndPort instance) {
+      try {
+        SocketAddress proxied =
+            args.getProxyDetector()
+                .proxyFor(
+                    InetSocketAddress.createUnresolved(instance.getHost(), instance.getPort()));
+        return Optional.of(
+            proxied != null
+                ? proxied
+                : new InetSocketAddress(
+                    InetAddress.getAllByName(instance.getHost())[0], instance.getPort()));
+      } catch (IOException unresolved) {
+        return Optional.empty();
+      }
     }
 
     @Override

@@ -103,6 +103,7 @@ final class Attempts extends CallCredentials implements BooleanSupplier {
       return MIXED;
     }
     if (denial == null && toPlain != null) {
+      headers.put(LabelHeader.CLIENT, "1");
       toPlain.use(connection);
       denial = toPlain.cover(requireNonNull(zone), sent);
     } else if (denial == null && starting != Thread.currentThread()) {

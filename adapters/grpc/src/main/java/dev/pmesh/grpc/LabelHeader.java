@@ -23,6 +23,10 @@ enum LabelHeader {
   static final Metadata.Key<byte[]> KEY =
       Metadata.Key.of("pmesh-label-bin", Metadata.BINARY_BYTE_MARSHALLER);
 
+  /** On a call to a peer with no enforcer, in case that is a proxy for a service with one. */
+  static final Metadata.Key<String> CLIENT =
+      Metadata.Key.of("pmesh-client", Metadata.ASCII_STRING_MARSHALLER);
+
   void put(Metadata metadata, Label label, Peer to, String method) {
     metadata.put(KEY, Seal.seal(label, place(to.gate().self().name(), to.name(), method)));
   }

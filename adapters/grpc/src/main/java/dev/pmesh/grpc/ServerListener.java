@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.Peer;
@@ -65,7 +66,10 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
   }
 
   void start() {
-    if (single()) {
+    if (caller.plain() && headers.containsKey(LabelHeader.CLIENT)) {
+      // A proxy has ended TLS, and the reply would be checked against it and not its caller.
+      replies.stop(caller.gate().refuse(RefusedException.Reason.UNTRACEABLE));
+    } else if (single()) {
       // One more than is allowed, to notice a second.
       wire.request(2);
     } else if (accept(() -> LabelHeader.REQUEST.take(headers, caller, name()))) {

@@ -1,5 +1,6 @@
 package dev.pmesh.grpc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -15,12 +16,20 @@ import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Context;
+import io.grpc.HttpConnectProxiedSocketAddress;
 import io.grpc.Metadata;
+import io.grpc.ProxyDetector;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCalls;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -290,5 +299,27 @@ class ChannelsTest extends MeshFixture {
               return reached.size() == expected;
             });
     return reached;
+  }
+
+  @Test
+  void aListOfAddressesIsReachedThroughTheChannelsProxy() throws IOException {
+    try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      proxy.setSoTimeout((int) PATIENCE.toMillis());
+      List<String> addresses = rig.serve(matchmaking, Rig.answering(request -> request));
+      ProxyDetector detector =
+          target ->
+              HttpConnectProxiedSocketAddress.newBuilder()
+                  .setTargetAddress((InetSocketAddress) target)
+                  .setProxyAddress(proxy.getLocalSocketAddress())
+                  .build();
+      rig.open(MeshGrpc.channelBuilder(profiles, "matchmaking", addresses).proxyDetector(detector))
+          .getState(true);
+      try (Socket caller = proxy.accept()) {
+        assertThat(
+                new BufferedReader(new InputStreamReader(caller.getInputStream(), UTF_8))
+                    .readLine())
+            .startsWith("CONNECT " + addresses.get(0));
+      }
+    }
   }
 }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
@@ -15,8 +16,10 @@ import dev.pmesh.protocol.tls.GrpcTls;
 import dev.pmesh.protocol.tls.Role;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
+import io.grpc.ClientInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ClientCalls;
+import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.ServerCalls;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -70,6 +73,39 @@ class PlainPeersTest extends MeshFixture {
                 CallOptions.DEFAULT,
                 forged))
         .isEqualTo("[segment]");
+  }
+
+  @Test
+  void aGuardedCallerCannotPassForTheProxyInFrontOfAService() throws IOException {
+    Channel onward = plainCaller("legacy", Rig.answering(request -> readFaith()));
+    ServerServiceDefinition proxy =
+        Rig.service(
+            Rig.UNARY,
+            (call, headers) -> {
+              Channel withHeaders =
+                  ClientInterceptors.intercept(
+                      onward, MetadataUtils.newAttachHeadersInterceptor(headers));
+              return ServerCalls.<String, String>asyncUnaryCall(
+                      (request, replies) -> {
+                        try {
+                          replies.onNext(Rig.call(withHeaders, request));
+                        } catch (RefusedException refused) {
+                          replies.onNext(refused.reason().name());
+                        }
+                        replies.onCompleted();
+                      })
+                  .startCall(call, headers);
+            });
+    List<String> address =
+        rig.start(
+            GrpcTls.server(Rig.LOOPBACK, mesh.credentials(Role.PLAIN, "banner")).addService(proxy));
+    Channel unguarded =
+        rig.open(Fleet.channelBuilder(mesh.credentials(Role.PLAIN, "legacy"), "banner", address));
+    assertThat(Rig.call(unguarded, "")).isEqualTo("pastafarian");
+    Channel guarded = rig.open(MeshGrpc.channelBuilder(ads, "banner", address));
+    try (Scope scope = ads.enter("entry")) {
+      assertThat(Rig.call(guarded, "")).isEqualTo("UNTRACEABLE");
+    }
   }
 
   @Test
