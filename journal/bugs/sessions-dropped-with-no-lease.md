@@ -7,10 +7,17 @@ session out in the same state, so a short outage of the control plane emptied it
 
 **Cause.** `Streams.admits` took a refusal, which passes, for a block, which does not.
 
-**Fix.** It throws the refusal. While the application runs, the save fails, and Tomcat keeps the session in memory. A stop waits 20 s for a lease, once for all sessions.
+**Fix.** It throws the refusal. While the application runs, the save fails, and Tomcat keeps the session in memory.
 
-**What is left.** After that wait the attributes are left out, with a warning. The fence forbids writing them with no lease, and a stop that waited for ever would be killed with none saved.
+## A stop
 
-**Cost.** A stop during an outage takes 20 s longer, if it has labelled sessions to save.
+The first fix waited 20 s for a lease, and then left the attributes out. A supervisor that kills after 10 s would have lost every session.
 
-**Test.** `SavedSessionsTest`, the two cases with no lease. Both fail without the fix.
+The fence forbids giving them to the file's readers with no lease, but not keeping them. So a stop now encrypts them, with their labels, under a key that is derived from the service's
+private key. Loading a session opens them again, and each read is checked as ever. The wait is deleted.
+
+**Not taken.** Writing under the last policy: a tightening may have been acknowledged since. A key in the same folder: its readers would have the data. A key beside the credentials: that folder is often read-only.
+
+**What is left.** If the private key is replaced between that stop and the next start, the attributes cannot be opened, and an error says so.
+
+**Test.** `SavedSessionsTest`, the two cases with no lease.

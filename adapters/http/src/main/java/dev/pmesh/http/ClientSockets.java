@@ -1,6 +1,7 @@
 package dev.pmesh.http;
 
 import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
+import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import com.google.auto.service.AutoService;
 import com.google.common.collect.MapMaker;
@@ -8,8 +9,11 @@ import dev.pmesh.enforcer.exits.Outlet;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.net.http.HttpClient;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import net.bytebuddy.asm.Advice;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shows the agent the sockets of the clients behind a {@link MeshHttpClient}, which the JDK hides.
@@ -18,6 +22,8 @@ import net.bytebuddy.asm.Advice;
 @AutoService(Weaving.class)
 public final class ClientSockets implements Weaving {
   private static final ThreadLocal<Outlet> BUILDING = new ThreadLocal<>();
+
+  private static final ThreadLocal<Duration> CONNECT_TIMEOUT = new ThreadLocal<>();
 
   /** By the client that does the work, which is not the one that a builder returns. */
   private static final Map<Object, Outlet> OUTLETS = new MapMaker().weakKeys().makeMap();
@@ -32,8 +38,27 @@ public final class ClientSockets implements Weaving {
     }
   }
 
+  /** Ends {@link #connectingWithin}. */
+  interface Limit extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /**
+   * Gives the requests that this thread starts a connect timeout. The JDK takes one only for a
+   * whole client, which has threads and connections of its own.
+   */
+  static Limit connectingWithin(@Nullable Duration timeout) {
+    if (timeout == null) {
+      return () -> {};
+    }
+    CONNECT_TIMEOUT.set(timeout);
+    return CONNECT_TIMEOUT::remove;
+  }
+
   @Override
   public void declare(Weaver weaver) {
+    weaver.advise("jdk.internal.net.http.HttpClientImpl", named("connectTimeout"), Timeout.class);
     weaver.advise("jdk.internal.net.http.HttpClientFacade", isConstructor(), NewClient.class);
     weaver.advise("jdk.internal.net.http.PlainHttpConnection", isConstructor(), NewSocket.class);
   }
@@ -55,6 +80,15 @@ public final class ClientSockets implements Weaving {
       if (outlet != null) {
         outlet.addSocket(socket);
       }
+    }
+  }
+
+  static final class Timeout {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static Optional<Duration> exit(@Advice.Return Optional<Duration> clients) {
+      Duration own = CONNECT_TIMEOUT.get();
+      return own == null ? clients : Optional.of(own);
     }
   }
 }

@@ -10,6 +10,7 @@ import java.net.http.HttpResponse.BodyHandler;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One request of the application, followed through its redirects. Each hop is a {@link Leg}. */
@@ -38,8 +39,14 @@ final class Exchange<T> {
     if (route == null) {
       return Leg.failure(gate.reject(gate.self().name(), origin, "unknown destination", zone.id()));
     }
-    boolean follow = client.followRedirects() != HttpClient.Redirect.NEVER;
-    Leg<T> next = new Leg<>(route, zone, request, handler, follow && redirects < MAX_REDIRECTS);
+    try {
+      client.vet(request.uri());
+    } catch (RuntimeException refused) {
+      return CompletableFuture.failedFuture(refused);
+    }
+    Leg<T> next =
+        new Leg<>(
+            route, zone, request, handler, following(request.uri()), client.ownConnectTimeout());
     leg = next;
     if (cancelled) {
       next.cancel();
@@ -57,6 +64,19 @@ final class Exchange<T> {
                   redirected(request, response.statusCode(), location),
                   mayBlock && Thread.currentThread() == caller);
             });
+  }
+
+  /** Which redirects to follow from here. Null if none. */
+  private @Nullable Predicate<URI> following(URI from) {
+    HttpClient.Redirect policy = client.followRedirects();
+    if (policy == HttpClient.Redirect.NEVER || redirects >= MAX_REDIRECTS) {
+      return null;
+    }
+    return to -> policy == HttpClient.Redirect.ALWAYS || isSecure(to) || !isSecure(from);
+  }
+
+  private static boolean isSecure(URI uri) {
+    return "https".equalsIgnoreCase(uri.getScheme());
   }
 
   void cancel() {

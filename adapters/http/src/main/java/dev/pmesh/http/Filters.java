@@ -2,12 +2,9 @@ package dev.pmesh.http;
 
 import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Enforcer;
-import dev.pmesh.enforcer.Gate;
 import jakarta.servlet.ServletContext;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.catalina.Context;
 import org.apache.catalina.Globals;
 import org.apache.catalina.connector.Request;
@@ -16,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The filters at work on this process's Tomcats, for advice on what Tomcat does around them. */
 final class Filters {
   private static final Map<Object, MeshFilter> BY_CONTEXT = new ConcurrentHashMap<>();
-  private static final Map<Object, Last> LAST = new MapMaker().weakKeys().makeMap();
+  private static final Map<Object, Enforcer> LAST = new MapMaker().weakKeys().makeMap();
 
   private Filters() {}
 
@@ -43,7 +40,7 @@ final class Filters {
   static void add(ServletContext application, MeshFilter filter, Enforcer enforcer) {
     Context context = TomcatErrorPages.contextOf(application);
     BY_CONTEXT.put(context, filter);
-    LAST.put(context, new Last(enforcer, new AtomicBoolean()));
+    LAST.put(context, enforcer);
   }
 
   static void remove(MeshFilter filter) {
@@ -59,28 +56,7 @@ final class Filters {
   }
 
   /** It outlasts the filter, as Tomcat saves an application's sessions after it has ended that. */
-  record Last(Enforcer enforcer, AtomicBoolean hasWaited) {
-    private static final Duration PATIENCE = Duration.ofSeconds(20);
-
-    Gate gate() {
-      return enforcer.gate();
-    }
-
-    /** Waits for a lease, and for none after one wait has been in vain. */
-    boolean awaitLease() {
-      try {
-        if (!hasWaited.get() && enforcer.awaitLease(PATIENCE)) {
-          return true;
-        }
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-      }
-      hasWaited.set(true);
-      return false;
-    }
-  }
-
-  static @Nullable Last lastOf(Object context) {
+  static @Nullable Enforcer lastOf(Object context) {
     return LAST.get(context);
   }
 

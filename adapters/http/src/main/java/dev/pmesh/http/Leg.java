@@ -21,10 +21,12 @@ import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpResponse.ResponseInfo;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,8 @@ final class Leg<T> {
   private final Readers readers;
   private final HttpRequest request;
   private final BodyHandler<T> handler;
-  private final boolean follow;
+  private final @Nullable Predicate<URI> follow;
+  private final @Nullable Duration connectTimeout;
   private final MeshHeaders headers;
   private volatile @Nullable HandOver handOver;
   private volatile @Nullable CompletableFuture<FlowException> outcome;
@@ -47,7 +50,14 @@ final class Leg<T> {
   private @Nullable CompletableFuture<?> running;
   private boolean cancelled;
 
-  Leg(Route route, Zone zone, HttpRequest request, BodyHandler<T> handler, boolean follow) {
+  Leg(
+      Route route,
+      Zone zone,
+      HttpRequest request,
+      BodyHandler<T> handler,
+      @Nullable Predicate<URI> follow,
+      @Nullable Duration connectTimeout) {
+    this.connectTimeout = connectTimeout;
     this.client = route.client();
     this.outlet = route.outlet();
     this.peer = route.peer();
@@ -109,7 +119,7 @@ final class Leg<T> {
     if (!mayBlock) {
       return start(wire.build());
     }
-    try {
+    try (var limit = ClientSockets.connectingWithin(connectTimeout)) {
       return CompletableFuture.completedFuture(client.send(wire.build(), this::receive));
     } catch (IOException | InterruptedException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);
@@ -120,6 +130,7 @@ final class Leg<T> {
   private CompletableFuture<HttpResponse<T>> toPlainPeer(@Nullable BodyPublisher body) {
     HttpRequest wire =
         copy(body == null ? null : RequestBodies.checked(body, zone, this::checkPiece))
+            .header(MeshHeaders.CLIENT, "1")
             .version(HttpClient.Version.HTTP_1_1)
             .build();
     HandOver started = peer.restingHandOver(zone, zone.label(), aborted -> cancel());
@@ -138,7 +149,7 @@ final class Leg<T> {
   private CompletableFuture<HttpResponse<T>> start(HttpRequest wire) {
     CompletableFuture<HttpResponse<T>> response;
     synchronized (this) {
-      try {
+      try (var limit = ClientSockets.connectingWithin(connectTimeout)) {
         response =
             cancelled
                 ? CompletableFuture.failedFuture(new CancellationException())
@@ -203,9 +214,12 @@ final class Leg<T> {
       return ResponseBody.dropped();
     }
     String location = first(sent, "Location");
-    if (follow && location != null && REDIRECTS.contains(response.statusCode())) {
-      redirect = request.uri().resolve(location);
-      return BodySubscribers.replacing(null);
+    if (follow != null && location != null && REDIRECTS.contains(response.statusCode())) {
+      URI next = request.uri().resolve(location);
+      if (follow.test(next)) {
+        redirect = next;
+        return BodySubscribers.replacing(null);
+      }
     }
     Supplier<ResponseBody<T>> body =
         () ->

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Accepted;
@@ -30,6 +31,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,7 @@ public final class MeshFilter extends HttpFilter {
   private final transient Enforcer enforcer;
   private final transient @Nullable Peer anonymous;
 
+  private final AtomicBoolean warned = new AtomicBoolean();
   private transient volatile ErrorPage.Finder errorPages = ErrorPage.Finder.NONE;
   private transient volatile Runnable leave = () -> {};
 
@@ -65,6 +68,7 @@ public final class MeshFilter extends HttpFilter {
   private MeshFilter(Enforcer enforcer, @Nullable Peer anonymous) {
     this.enforcer = enforcer;
     this.anonymous = anonymous;
+    LockedAttributes.mayBeFor(enforcer.credentials());
   }
 
   /**
@@ -135,13 +139,13 @@ public final class MeshFilter extends HttpFilter {
   record Admission(
       Peer caller, MeshHeaders headers, Zone zone, boolean framed, @Nullable Denial denial) {}
 
-  /** Checks a request. Null if its caller is unknown. */
+  /** Checks a request. Null if its caller is unknown, or is not the one that it comes from. */
   @Nullable Admission admit(HttpServletRequest request) {
     if (request.getAttribute(Admission.class.getName()) instanceof Admission earlier) {
       return earlier;
     }
     Peer caller = caller(request);
-    if (caller == null) {
+    if (caller == null || (caller.plain() && isFromAnEnforcer(request))) {
       return null;
     }
     MeshHeaders headers =
@@ -170,7 +174,7 @@ public final class MeshFilter extends HttpFilter {
       throws IOException {
     Admission admission = admit(request);
     if (admission == null) {
-      response.setStatus(HttpServletResponse.SC_UNAUTHORIZED);
+      turnAway(request, response);
       return null;
     }
     Denial denial = admission.denial();
@@ -179,6 +183,33 @@ public final class MeshFilter extends HttpFilter {
       return null;
     }
     return admission;
+  }
+
+  private static boolean isFromAnEnforcer(HttpServletRequest request) {
+    return request.getHeader(MeshHeaders.CLIENT) != null
+        || request.getHeader(MeshHeaders.LABEL) != null;
+  }
+
+  /** An enforcer would block a bare 401 for its missing label, though nothing is forbidden. */
+  private void turnAway(HttpServletRequest request, HttpServletResponse response) {
+    if (!isFromAnEnforcer(request)) {
+      response.setStatus(HttpServletResponse.SC_UNAUTHORIZED);
+    } else if (caller(request) == null && certificates(request) != null) {
+      // Its authority may have been replaced, and only a handshake shows the new certificate.
+      TomcatConnections.close(request);
+    } else {
+      RefusedException refused =
+          enforcer
+              .gate()
+              .refusal(
+                  RefusedException.Reason.UNTRACEABLE,
+                  "a guarded client has called without its certificate, as through a proxy that ends TLS. Declare this service with service(...) or pmesh.services, at an address that passes TLS on");
+      if (!warned.getAndSet(true)) {
+        log.warn("A request was {}", refused.getMessage());
+      }
+      response.setStatus(MeshHeaders.statusOf(refused));
+      response.setHeader(MeshHeaders.headerOf(refused), Peer.token(refused));
+    }
   }
 
   private Reply replyTo(Admission admission, HttpServletResponse response) {
@@ -275,15 +306,22 @@ public final class MeshFilter extends HttpFilter {
     ServletConnection connection = request.getServletConnection();
     Optional<Peer> caller = callers.getIfPresent(connection.getConnectionId());
     if (caller == null) {
-      // Without TLS of its own, a connection is a proxy's and may carry anyone's requests.
-      if (!connection.isSecure()
-          || !(request.getAttribute(CERTIFICATES) instanceof X509Certificate[] chain)) {
+      X509Certificate[] chain = certificates(request);
+      if (chain == null) {
         return anonymous;
       }
       caller = verify(chain);
       callers.put(connection.getConnectionId(), caller);
     }
     return caller.orElse(null);
+  }
+
+  /** Without TLS of its own, a connection is a proxy's and may carry anyone's requests. */
+  private static X509Certificate @Nullable [] certificates(HttpServletRequest request) {
+    return request.getServletConnection().isSecure()
+            && request.getAttribute(CERTIFICATES) instanceof X509Certificate[] chain
+        ? chain
+        : null;
   }
 
   /** The container may trust other authorities too, which could issue any name. */

@@ -23,6 +23,10 @@ record MeshHeaders(String client, String server, String method, String path) {
   static final String FRAMES = "Pmesh-Frames";
 
   static final String FRAMES_VERSION = "1";
+
+  /** On a request to a peer with no enforcer, in case that is a proxy for a service with one. */
+  static final String CLIENT = "Pmesh-Client";
+
   static final String BLOCKED = "Pmesh-Blocked";
   static final String REFUSED = "Pmesh-Refused";
   static final List<String> ALL = List.of(LABEL, FRAMES, BLOCKED, REFUSED);

@@ -6,6 +6,7 @@ import com.google.common.base.Preconditions;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
+import com.google.common.reflect.Reflection;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
@@ -16,6 +17,7 @@ import dev.pmesh.exits.Peer;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.net.Authenticator;
 import java.net.CookieHandler;
 import java.net.ProxySelector;
@@ -49,20 +51,51 @@ import org.jspecify.annotations.Nullable;
 public final class MeshHttpClient extends HttpClient {
   private final Gate gate;
   private final Map<String, Route> routes;
-  private final boolean followRedirects;
+  private final Redirect redirects;
+  private final @Nullable Duration connectTimeout;
+  private final Consumer<URI> filter;
 
   /** Any of the inner clients, which share their settings. */
   private final HttpClient settings;
 
-  private MeshHttpClient(Gate gate, Map<String, Route> routes, boolean followRedirects) {
+  private MeshHttpClient(
+      Gate gate,
+      Map<String, Route> routes,
+      Redirect redirects,
+      @Nullable Duration connectTimeout,
+      Consumer<URI> filter) {
     this.gate = gate;
-    this.routes = Map.copyOf(routes);
-    this.followRedirects = followRedirects;
+    this.routes = routes;
+    this.redirects = redirects;
+    this.connectTimeout = connectTimeout;
+    this.filter = filter;
     this.settings = routes.values().iterator().next().client();
   }
 
   public static Routes newBuilder(Enforcer enforcer) {
     return new Routes(enforcer);
+  }
+
+  /** A client with this one's threads and connections, and another policy for redirects. */
+  public MeshHttpClient withRedirects(Redirect policy) {
+    return new MeshHttpClient(gate, routes, policy, connectTimeout, filter);
+  }
+
+  /** A client with this one's threads and connections, and another connect timeout. */
+  public MeshHttpClient withConnectTimeout(Duration timeout) {
+    Preconditions.checkArgument(
+        timeout.compareTo(Duration.ZERO) > 0,
+        "a connect timeout must be positive, not %s",
+        timeout);
+    return new MeshHttpClient(gate, routes, redirects, timeout, filter);
+  }
+
+  /**
+   * A client with this one's threads and connections, which first shows the filter each URL that it
+   * is sent or redirected to. What the filter throws fails the request.
+   */
+  public MeshHttpClient withFilter(Consumer<URI> more) {
+    return new MeshHttpClient(gate, routes, redirects, connectTimeout, filter.andThen(more));
   }
 
   @Override
@@ -110,6 +143,14 @@ public final class MeshHttpClient extends HttpClient {
     return sendAsync(request, handler);
   }
 
+  void vet(URI uri) {
+    filter.accept(uri);
+  }
+
+  @Nullable Duration ownConnectTimeout() {
+    return connectTimeout;
+  }
+
   Gate gate() {
     return gate;
   }
@@ -120,7 +161,7 @@ public final class MeshHttpClient extends HttpClient {
 
   @Override
   public Redirect followRedirects() {
-    return followRedirects ? Redirect.ALWAYS : Redirect.NEVER;
+    return redirects;
   }
 
   @Override
@@ -130,7 +171,7 @@ public final class MeshHttpClient extends HttpClient {
 
   @Override
   public Optional<Duration> connectTimeout() {
-    return settings.connectTimeout();
+    return Optional.ofNullable(connectTimeout).or(settings::connectTimeout);
   }
 
   @Override
@@ -168,7 +209,9 @@ public final class MeshHttpClient extends HttpClient {
     private final Enforcer enforcer;
     private final Map<String, Supplier<Route>> routes = new LinkedHashMap<>();
     private Consumer<HttpClient.Builder> settings = builder -> {};
-    private boolean followRedirects;
+    private Redirect redirects = Redirect.NEVER;
+    private boolean hasOwnTls;
+    private boolean goesOutside;
 
     private Routes(Enforcer enforcer) {
       this.enforcer = enforcer;
@@ -186,12 +229,13 @@ public final class MeshHttpClient extends HttpClient {
 
     /** A server outside the mesh, verified by host name as usual: a plain exit. */
     public Routes outside(String sink, URI... origins) {
+      goesOutside = true;
       return add(new Peer(enforcer.gate(), sink, true), builder -> {}, origins);
     }
 
     /** Follows up to five redirects. Each is checked against its own destination first. */
     public Routes followRedirects() {
-      followRedirects = true;
+      redirects = Redirect.ALWAYS;
       return this;
     }
 
@@ -203,8 +247,29 @@ public final class MeshHttpClient extends HttpClient {
 
     public MeshHttpClient build() {
       Preconditions.checkState(!routes.isEmpty(), "the client has no destination");
-      return new MeshHttpClient(
-          enforcer.gate(), Maps.transformValues(routes, Supplier::get), followRedirects);
+      Map<String, Route> built = Map.copyOf(Maps.transformValues(routes, Supplier::get));
+      Preconditions.checkArgument(
+          goesOutside || !hasOwnTls,
+          "an sslContext or SSL bundle is used only for servers outside the mesh, and this client has none: remove it, as the mesh's peers get the service's certificate");
+      return new MeshHttpClient(enforcer.gate(), built, redirects, null, uri -> {});
+    }
+
+    /** Notes the settings that an inner client cannot be left with. A builder has no getters. */
+    private HttpClient.Builder watched(HttpClient.Builder builder) {
+      return Reflection.newProxy(
+          HttpClient.Builder.class,
+          (proxy, method, arguments) -> {
+            if (method.getName().equals("followRedirects")) {
+              redirects = (Redirect) arguments[0];
+            }
+            hasOwnTls |= method.getName().equals("sslContext");
+            try {
+              Object result = method.invoke(builder, arguments);
+              return result instanceof HttpClient.Builder ? proxy : result;
+            } catch (InvocationTargetException e) {
+              throw e.getCause();
+            }
+          });
     }
 
     private Routes inMesh(Identity peer, URI[] origins) {
@@ -223,7 +288,8 @@ public final class MeshHttpClient extends HttpClient {
           Suppliers.memoize(
               () -> {
                 HttpClient.Builder builder = HttpClient.newBuilder();
-                settings.andThen(tls).accept(builder);
+                settings.accept(watched(builder));
+                tls.accept(builder);
                 Outlet outlet = new Outlet();
                 HttpClient client =
                     ClientSockets.build(builder.followRedirects(Redirect.NEVER), outlet);

@@ -4,6 +4,7 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Streams;
@@ -14,10 +15,14 @@ import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import net.bytebuddy.asm.Advice;
 import org.apache.catalina.session.StandardSession;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +41,7 @@ public final class SavedSessions implements Weaving {
     }
     String session = "org.apache.catalina.session.StandardSession";
     weaver.advise(session, named("writeObjectData"), Write.class);
+    weaver.advise(session, named("readObjectData"), Load.class);
     weaver.advise(session, named("keys"), Names.class);
     weaver.advise(session, named("isAttributeDistributable"), Value.class);
     weaver.advise("org.apache.catalina.session.DataSourceStore", named("save"), Row.class);
@@ -46,6 +52,13 @@ public final class SavedSessions implements Weaving {
     static @Nullable Object enter(
         @Advice.This Object session, @Advice.Argument(0) ObjectOutputStream stream) {
       return Saving.begin(session, stream);
+    }
+  }
+
+  static final class Load {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object session) {
+      Saving.unlock(session);
     }
   }
 
@@ -81,31 +94,29 @@ public final class SavedSessions implements Weaving {
 
   /** Apart from the advice, whose methods the agent reads also where there is no Tomcat. */
   private record Saving(
-      Object session,
-      ObjectOutputStream stream,
-      Filters.Last filter,
-      Map<Label, Boolean> verdicts) {
+      Object session, ObjectOutputStream stream, Enforcer enforcer, Map<Label, Boolean> verdicts) {
     private static final ThreadLocal<@Nullable Saving> CURRENT = new ThreadLocal<>();
 
     static @Nullable Runnable begin(Object session, ObjectOutputStream stream) {
-      Filters.Last filter = filterOf(session);
-      if (filter == null) {
+      Enforcer enforcer = enforcerOf(session);
+      if (enforcer == null) {
         return null;
       }
-      Runnable leave = Sessions.apart(filter.gate(), Label.PUBLIC);
-      CURRENT.set(new Saving(session, stream, filter, new HashMap<>()));
+      Runnable leave = Sessions.apart(enforcer.gate(), Label.PUBLIC);
+      CURRENT.set(new Saving(session, stream, enforcer, new HashMap<>()));
       return () -> {
         CURRENT.remove();
+        Sessions.attributes((StandardSession) session).remove(LockedAttributes.NAME);
         leave.run();
       };
     }
 
     static @Nullable Runnable whole(Object session) {
-      Filters.Last filter = filterOf(session);
-      return filter == null ? null : Sessions.apart(filter.gate(), Sessions.ofAll(session));
+      Enforcer enforcer = enforcerOf(session);
+      return enforcer == null ? null : Sessions.apart(enforcer.gate(), Sessions.ofAll(session));
     }
 
-    private static Filters.@Nullable Last filterOf(Object anySession) {
+    private static @Nullable Enforcer enforcerOf(Object anySession) {
       return anySession instanceof StandardSession session && session.getManager() != null
           ? Filters.lastOf(session.getManager().getContext())
           : null;
@@ -123,39 +134,71 @@ public final class SavedSessions implements Weaving {
 
     String[] admitted(String[] names) throws IOException {
       List<String> admitted = new ArrayList<>();
+      Set<String> undecided = new HashSet<>();
       for (String name : names) {
-        Label label = label(name);
-        if (!verdicts.containsKey(label)) {
-          verdicts.put(label, admits(label));
+        try {
+          if (verdicts.computeIfAbsent(label(name), this::admits)) {
+            admitted.add(name);
+          } else {
+            LoggerFactory.getLogger(SavedSessions.class)
+                .warn("A session is saved without an attribute that was blocked");
+          }
+        } catch (RefusedException refused) {
+          if (((StandardSession) session).getManager().getContext().getState().isAvailable()) {
+            // The server goes on, and keeps the session in memory.
+            throw new IOException(refused.getMessage(), refused);
+          }
+          undecided.add(SessionLabels.subjectOf(name));
         }
-        if (verdicts.get(label)) {
-          admitted.add(name);
-        } else {
-          LoggerFactory.getLogger(SavedSessions.class)
-              .warn("A session is saved without an attribute that was blocked or refused");
-        }
+      }
+      if (!undecided.isEmpty()) {
+        // A lease may have come between an attribute and its label.
+        List<String> locked =
+            Stream.of(names)
+                .filter(name -> undecided.contains(SessionLabels.subjectOf(name)))
+                .toList();
+        lock(locked);
+        admitted.removeAll(locked);
+        admitted.add(LockedAttributes.NAME);
       }
       return admitted.toArray(String[]::new);
     }
 
-    /** After a refusal, a session stays in memory while there is any, and a stop waits a while. */
-    private boolean admits(Label label) throws IOException {
+    private void lock(List<String> names) throws IOException {
+      StandardSession tomcats = (StandardSession) session;
+      Map<String, Object> attributes = Sessions.attributes(tomcats);
+      Map<String, Object> kept = new HashMap<>();
+      Runnable leave = Sessions.apart(enforcer.gate(), Sessions.ofAll(session));
       try {
-        return probe(label);
-      } catch (RefusedException refused) {
-        if (((StandardSession) session).getManager().getContext().getState().isAvailable()) {
-          throw new IOException(refused.getMessage(), refused);
+        for (String name : names) {
+          Object value = attributes.get(name);
+          if (value instanceof Serializable
+              && tomcats.getManager().willAttributeDistribute(name, value)
+              && !Sessions.wouldLoseLabel(session, name)) {
+            kept.put(name, value);
+          }
         }
-      }
-      try {
-        return filter.awaitLease() && probe(label);
-      } catch (RefusedException again) {
-        return false;
+        attributes.put(LockedAttributes.NAME, LockedAttributes.lock(kept, enforcer.credentials()));
+      } finally {
+        leave.run();
       }
     }
 
-    private boolean probe(Label label) {
-      Zone probe = filter.gate().open(label, SessionLabels.ORIGIN, null);
+    static void unlock(Object anySession) {
+      if (anySession instanceof StandardSession session
+          && Sessions.attributes(session).remove(LockedAttributes.NAME) instanceof byte[] locked) {
+        try {
+          ClassLoader application = session.getManager().getContext().getLoader().getClassLoader();
+          Sessions.attributes(session).putAll(LockedAttributes.unlock(locked, application));
+        } catch (IOException | ClassNotFoundException e) {
+          LoggerFactory.getLogger(SavedSessions.class)
+              .error("A session is loaded without the attributes that were saved with no lease", e);
+        }
+      }
+    }
+
+    private boolean admits(Label label) {
+      Zone probe = enforcer.gate().open(label, SessionLabels.ORIGIN, null);
       try {
         return Streams.admits(stream, probe);
       } finally {

@@ -138,7 +138,8 @@ public final class TomcatSessions implements Weaving {
         @Advice.This Object session,
         @Advice.Argument(0) String name,
         @Advice.Return boolean excluded) {
-      return excluded || Sessions.wouldLoseLabel(session, name);
+      return !name.equals(LockedAttributes.NAME)
+          && (excluded || Sessions.wouldLoseLabel(session, name));
     }
   }
 
@@ -157,9 +158,10 @@ public final class TomcatSessions implements Weaving {
       }
     }
 
-    private static Map<?, ?> attributes(StandardSession session) {
+    @SuppressWarnings("unchecked") // So the field is declared.
+    static Map<String, Object> attributes(StandardSession session) {
       try {
-        return (Map<?, ?>) ATTRIBUTES.get(session);
+        return (Map<String, Object>) ATTRIBUTES.get(session);
       } catch (IllegalAccessException e) {
         throw new LinkageError("the mesh cannot guard this Tomcat's sessions", e);
       }
@@ -169,7 +171,7 @@ public final class TomcatSessions implements Weaving {
       if (!(anySession instanceof StandardSession session)) {
         return SessionLabels.of((HttpSession) anySession);
       }
-      Map<?, ?> attributes = attributes(session);
+      Map<String, Object> attributes = attributes(session);
       return new SessionLabels(
           session.getSession(),
           attributes::get,
@@ -178,9 +180,7 @@ public final class TomcatSessions implements Weaving {
               session.setAttribute(name, label, false);
             } catch (IllegalStateException ended) {
               // Only the listeners of its end have a use for the label now.
-              @SuppressWarnings("unchecked") // So the field is declared.
-              Map<String, Object> left = (Map<String, Object>) attributes;
-              left.put(name, label);
+              attributes.put(name, label);
             }
           });
     }
@@ -204,7 +204,7 @@ public final class TomcatSessions implements Weaving {
     static Label ofAll(Object session) {
       SessionLabels labels = labels(session);
       return attributes((StandardSession) session).keySet().stream()
-          .map(name -> labels.ofValue(SessionLabels.subjectOf((String) name)))
+          .map(name -> labels.ofValue(SessionLabels.subjectOf(name)))
           .reduce(Label.PUBLIC, Label::join);
     }
 
@@ -214,7 +214,7 @@ public final class TomcatSessions implements Weaving {
           labels.gate(),
           attributes((StandardSession) session).entrySet().stream()
               .filter(attribute -> attribute.getValue() instanceof HttpSessionActivationListener)
-              .map(attribute -> labels.ofValue((String) attribute.getKey()))
+              .map(attribute -> labels.ofValue(attribute.getKey()))
               .reduce(Label.PUBLIC, Label::join));
     }
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 
 /** Who is at the other end, and where a redirect may lead. */
@@ -65,6 +66,48 @@ class DestinationsTest extends WebFixture {
     assertThat(redirected(308, "matchmaking", target).statusCode()).isEqualTo(200);
     assertThat(redirected(303, "matchmaking", target).statusCode()).isEqualTo(200);
     assertThat(received).containsExactly("POST faith null", "GET  null");
+  }
+
+  @Test
+  void theBuildersOwnPolicyForRedirectsApplies() throws Exception {
+    URI clear = web.outside(this::collect);
+    URI secure =
+        web.guarded(
+            profiles,
+            (in, out) ->
+                out.sendRedirect(in.getRequestURI().equals("/") ? "/next" : clear.toString()));
+    MeshHttpClient client =
+        MeshHttpClient.newBuilder(ads)
+            .settings(it -> it.followRedirects(HttpClient.Redirect.NORMAL))
+            .service("profiles", secure)
+            .outside("banner", clear)
+            .build();
+    try (Scope scope = ads.enter("entry")) {
+      assertThat(Web.get(client, secure).uri()).hasPath("/next");
+      assertThat(received).isEmpty();
+      assertThat(Web.get(client.withRedirects(HttpClient.Redirect.ALWAYS), secure).uri())
+          .isEqualTo(clear);
+    }
+  }
+
+  @Test
+  void aTlsContextThatWouldNotBeUsedIsRefusedByName() throws Exception {
+    SSLContext own = SSLContext.getDefault();
+    URI uri = URI.create("https://127.0.0.1:1");
+    assertThatThrownBy(
+            () ->
+                MeshHttpClient.newBuilder(ads)
+                    .settings(it -> it.sslContext(own))
+                    .service("profiles", uri)
+                    .build())
+        .hasMessageContaining("sslContext");
+    assertThat(
+            MeshHttpClient.newBuilder(ads)
+                .settings(it -> it.sslContext(own))
+                .outside("banner", uri)
+                .build()
+                .sslContext())
+        .isSameAs(own);
   }
 
   @Test

@@ -44,7 +44,9 @@ class OutsideContractTest extends TransferContract {
 
   private void receive(String name, HttpServletRequest request, HttpServletResponse response)
       throws IOException {
-    assertThat(Collections.list(request.getHeaderNames())).noneMatch(MeshHeaders::isOurs);
+    assertThat(Collections.list(request.getHeaderNames()))
+        .filteredOn(MeshHeaders::isOurs)
+        .allMatch(MeshHeaders.CLIENT::equalsIgnoreCase);
     if (!request.getRequestURI().equals("/")) {
       beforeReading.runUnchecked();
     }

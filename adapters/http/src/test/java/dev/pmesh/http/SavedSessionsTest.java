@@ -14,17 +14,14 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.TestMesh;
 import jakarta.servlet.http.HttpSession;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.FutureTask;
 import org.apache.catalina.Context;
-import org.apache.catalina.Manager;
 import org.apache.catalina.Session;
 import org.apache.catalina.session.DataSourceStore;
 import org.apache.catalina.session.FileStore;
@@ -124,37 +121,30 @@ class SavedSessionsTest {
     await().until(() -> !web.awaitLease(Duration.ZERO));
   }
 
-  private Object faithOf(Manager owner, String id) throws IOException {
-    try (Scope task = task();
-        Scope scope = web.enter("entry")) {
-      return owner.findSession(id).getSession().getAttribute("faith");
-    }
-  }
-
   @Test
-  void aStopWithNoLeaseWaitsForOneAndSavesEverything() throws Exception {
+  void aStopWithNoLeaseKeepsEverythingFromTheFilesReadersAndLosesNothing() throws Exception {
     String id = session.getId();
     manager.setPathname(dir.resolve("matchmaking").toString());
     loseTheLease();
-    FutureTask<Void> stop =
-        new FutureTask<>(
-            () -> {
-              context.stop();
-              return null;
-            });
-    Thread stopper = new Thread(stop);
-    stopper.start();
-    await()
-        .until(
-            () ->
-                stop.isDone()
-                    || Arrays.stream(stopper.getStackTrace())
-                        .anyMatch(frame -> frame.getMethodName().equals("awaitLease")));
+    context.stop();
+    try (Scope task = task()) {
+      assertThat(dir.resolve("matchmaking"))
+          .content(ISO_8859_1)
+          .contains("dark")
+          .doesNotContain("faith", "quaker");
+    }
     mesh.restoreLeases();
-    stop.get();
-
+    assertThat(web.awaitLease(Duration.ofMinutes(1))).isTrue();
     context.start();
-    assertThat(faithOf(manager, id)).isEqualTo("quaker");
+    try (Scope task = task();
+        Scope scope = web.enter("entry")) {
+      HttpSession loaded = manager.findSession(id).getSession();
+      assertThat(loaded.getAttribute("theme")).isEqualTo("dark");
+      assertThat(scope.zone().label()).isEqualTo(Label.PUBLIC);
+      assertThat(loaded.getAttribute("faith")).isEqualTo("quaker");
+      assertThat(scope.zone().label()).isEqualTo(mesh.label("religion"));
+      assertThat(Collections.list(loaded.getAttributeNames())).containsOnly("theme", "faith");
+    }
   }
 
   @Test

@@ -1,0 +1,101 @@
+package dev.pmesh.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.MapMaker;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import dev.pmesh.protocol.tls.Credentials;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import javax.net.ssl.X509KeyManager;
+import org.apache.catalina.util.CustomObjectInputStream;
+
+/**
+ * The attributes that a server must save while it has no lease. Nothing may go to a file's readers
+ * then, so they are encrypted under the service's own key, with their labels.
+ *
+ * <p>Format 1: the byte 1, a nonce of 12 bytes, and a serialized map under AES-GCM.
+ */
+final class LockedAttributes {
+  /** The attribute that stands for them in the file. */
+  static final String NAME = "pmesh.locked";
+
+  private static final byte FORMAT = 1;
+  private static final int HEAD_BYTES = 13;
+  private static final int TAG_BITS = 128;
+  private static final SecureRandom NONCES = new SecureRandom();
+
+  /** Tomcat loads sessions before it starts the filter, which would say whose they are. */
+  private static final Set<Credentials> OWNERS =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+
+  private LockedAttributes() {}
+
+  static void mayBeFor(Credentials service) {
+    OWNERS.add(service);
+  }
+
+  static byte[] lock(Map<String, Object> attributes, Credentials service) throws IOException {
+    ByteArrayOutputStream clear = new ByteArrayOutputStream();
+    try (ObjectOutputStream out = new ObjectOutputStream(clear)) {
+      out.writeObject(new HashMap<>(attributes));
+    }
+    byte[] head = new byte[HEAD_BYTES];
+    NONCES.nextBytes(head);
+    head[0] = FORMAT;
+    try {
+      return Bytes.concat(
+          head, cipher(Cipher.ENCRYPT_MODE, service, head).doFinal(clear.toByteArray()));
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot encrypt a session's attributes", e);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // Only lock can have made it.
+  static Map<String, Object> unlock(byte[] locked, ClassLoader application)
+      throws IOException, ClassNotFoundException {
+    try (var in =
+        new CustomObjectInputStream(new ByteArrayInputStream(decrypt(locked)), application)) {
+      return (Map<String, Object>) in.readObject();
+    }
+  }
+
+  private static byte[] decrypt(byte[] locked) throws IOException {
+    if (locked.length < HEAD_BYTES || locked[0] != FORMAT) {
+      throw new IOException("they are damaged, or a later release saved them");
+    }
+    for (Credentials service : OWNERS) {
+      try {
+        return cipher(Cipher.DECRYPT_MODE, service, locked)
+            .doFinal(locked, HEAD_BYTES, locked.length - HEAD_BYTES);
+      } catch (GeneralSecurityException notThisKey) {
+        // They may be those of another service in this process.
+      }
+    }
+    throw new IOException("they are damaged, or the service's key has been replaced since");
+  }
+
+  private static Cipher cipher(int mode, Credentials service, byte[] head)
+      throws GeneralSecurityException {
+    X509KeyManager keys = service.keyManager();
+    byte[] secret = keys.getPrivateKey(keys.chooseServerAlias("", null, null)).getEncoded();
+    Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    cipher.init(
+        mode,
+        new SecretKeySpec(Hashing.hmacSha256(secret).hashString(NAME, UTF_8).asBytes(), "AES"),
+        new GCMParameterSpec(TAG_BITS, head, 1, HEAD_BYTES - 1));
+    return cipher;
+  }
+}

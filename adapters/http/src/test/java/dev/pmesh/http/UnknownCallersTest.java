@@ -1,0 +1,107 @@
+package dev.pmesh.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.pki.Authority;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.testkit.WebServer;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Guarded callers whose certificate does not reach the filter, or is trusted no more. */
+class UnknownCallersTest extends WebFixture {
+  private final WebServer.Handler faith = (in, out) -> out.getWriter().print(readFaith());
+
+  @Test
+  void behindAProxyABrowserIsServedAndAGuardedCallerIsNot() throws Exception {
+    URI edge = web.start(null, MeshFilter.atEdge(profiles, "legacy")::register, faith);
+    assertThat(Web.get(HttpClient.newHttpClient(), edge).body()).isEqualTo("pastafarian");
+    try (Scope scope = ads.enter("entry")) {
+      HttpResponse<String> reply =
+          Web.get(MeshHttpClient.newBuilder(ads).outside("banner", edge).build(), edge);
+      assertThat(reply.body()).isEmpty();
+      assertThat(reply.statusCode()).isEqualTo(503);
+      assertThat(reply.headers().firstValue("Pmesh-Refused")).hasValue("UNTRACEABLE");
+    }
+  }
+
+  @Test
+  void aLabelIsNotReplacedByTheBrowsersSource() throws Exception {
+    URI edge = web.start(null, MeshFilter.atEdge(profiles, "legacy")::register, faith);
+    var passedOn =
+        HttpRequest.newBuilder(edge)
+            .header(
+                "Pmesh-Label",
+                new MeshHeaders("matchmaking", "profiles", "GET", "/")
+                    .seal(MeshHeaders.Direction.REQUEST, religion, false))
+            .build();
+    assertThat(
+            HttpClient.newHttpClient()
+                .send(passedOn, HttpResponse.BodyHandlers.discarding())
+                .statusCode())
+        .isEqualTo(503);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aConnectionUnderAFormerAuthorityIsClosedAndTheNextIsServed(
+      HttpClient.Version version, @TempDir Path dir) throws Exception {
+    Credentials caller = matchmaking.credentials();
+    Credentials present = copy(caller, dir.resolve("present"));
+    Credentials former =
+        Authority.open(dir.resolve("authority")).issue(caller.identity(), dir.resolve("former"));
+    Credentials container = copy(profiles.credentials(), dir.resolve("container"));
+    Files.write(container.caFile(), Files.readAllBytes(former.caFile()), StandardOpenOption.APPEND);
+    Files.copy(container.caFile(), former.caFile(), StandardCopyOption.REPLACE_EXISTING);
+    URI uri =
+        web.full(Credentials.load(container.dir()), new MeshFilter(profiles)::register, faith);
+    HttpClient client =
+        MeshHttpClient.newBuilder(matchmaking)
+            .settings(it -> it.version(version))
+            .service("profiles", uri)
+            .build();
+
+    replace(caller, former);
+    try (Scope scope = matchmaking.enter("entry")) {
+      assertThatThrownBy(() -> Web.get(client, uri)).isInstanceOf(IOException.class);
+    }
+    replace(caller, present);
+    try (Scope scope = matchmaking.enter("entry")) {
+      assertThat(Web.get(client, uri).body()).isEqualTo("pastafarian");
+    }
+    assertThat(mesh.audit()).isEmpty();
+  }
+
+  private static void replace(Credentials inUse, Credentials next) throws IOException {
+    copy(next, inUse.dir());
+    await().until(() -> certificate(inUse).equals(certificate(next)));
+  }
+
+  private static Object certificate(Credentials credentials) {
+    var keys = credentials.keyManager();
+    return keys.getCertificateChain(keys.chooseServerAlias("", null, null))[0];
+  }
+
+  private static Credentials copy(Credentials from, Path to) throws IOException {
+    Files.createDirectories(to);
+    for (Path file : List.of(from.caFile(), from.certFile(), from.keyFile())) {
+      Files.copy(file, to.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+    }
+    return Credentials.load(to);
+  }
+}
