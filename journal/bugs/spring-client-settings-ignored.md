@@ -1,14 +1,24 @@
-# spring-client-settings-ignored (open, rank 3)
+# spring-client-settings-ignored
 
 **Found by** a developer (a model), in the search for more of [spring-redirects-ignored](spring-redirects-ignored.md).
 
-**How it shows.** A template with `InetAddressFilter.none()` still reaches a declared origin. By reading, Boot's SSL bundle and cookie handling are dropped too:
-a server outside the mesh is verified with the JVM's default trust, and no cookie is kept. Labels are checked as ever, and only declared origins can be reached.
-A connect timeout that is set on one template is ignored too: that of `spring.http.clients` applies.
+**How it showed.** A template with `InetAddressFilter.none()` still reached a declared origin. Its own connect timeout, Boot's SSL bundle and cookie handling were dropped too.
 
-**Cause.** `HttpClientGuards` passes on only Boot's timeouts and redirects, and a template's read timeout and redirects.
+**Cause.** The starter replaced a client and copied the few settings that someone had missed.
 
-**Fix.** A client for each connect timeout was tried and undone: see [spring-template-leaks-client](spring-template-leaks-client.md).
-The rest was not tried. A bundle and a filter would have to apply to some routes and to each redirect. A cookie handler would carry values between requests without their labels, so it could only be refused.
+**Fix.** Each list of settings was gone through. A setting now works, or stops the start by name.
 
-**Test.** `TemplatesTest.aTemplateKeepsItsFilterOfAddresses` and `aTemplateKeepsItsOwnConnectTimeout`, which are expected to fail.
+| List | Was ignored, and works | Was ignored, and is refused |
+| --- | --- | --- |
+| The JDK's builder | `followRedirects` | `sslContext`, with no server outside the mesh |
+| gRPC's channel builder | `proxyDetector`, for a list of addresses | |
+| `spring.http`, templates and connectors | Connect timeout, SSL bundle, address filter, proxy, all of a JDK client, no redirect from HTTPS to HTTP | Cookies, other libraries' factories, builders' customizers, SOCKS |
+| `spring.datasource` | `name`, `password`, `hikari.data-source-properties` | Other addresses, user, driver, pool, `connection-fetch` |
+| `server.ssl` | | TLS that asks for no certificate, away from the edge |
+
+A client for each connect timeout was [tried and undone](spring-template-leaks-client.md). The JDK asks its client for the timeout as each exchange starts, so the agent now
+gives that answer, and all timeouts share one client. Only a bundle, a proxy or a JDK client gets connections of its own, as it would unwrapped.
+
+**Left as it is.** gRPC's limits on a message's size count its envelope too. The builder is Netty's own, and the error names the limit.
+
+**Tests.** `TemplatesTest`, `UnusedSettingsTest`, `DestinationsTest` and `ChannelsTest.aListOfAddressesIsReachedThroughTheChannelsProxy`.

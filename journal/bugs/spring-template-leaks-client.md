@@ -9,6 +9,6 @@ and garbage collection ended none. With one timeout, each full collection led to
 
 **Fix.** That part is undone, as the leak was worse than the bug. All templates share two clients, of which one follows redirects.
 
-**Cost.** A template's own connect timeout is [ignored again](spring-client-settings-ignored.md). Set `spring.http.clients.connect-timeout`.
+A later fix gave each template [its own timeout](spring-client-settings-ignored.md) on one shared client.
 
-**Test.** `TemplatesTest.manyTemplatesShareTwoClients` failed without the fix. It counts clients, not threads.
+**Test.** `TemplatesTest.manyTemplatesShareOneSetOfClients` failed without the fix. It counts clients, not threads.

@@ -1,118 +1,170 @@
 package dev.pmesh.spring;
 
+import com.google.common.base.Suppliers;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.http.MeshHttpClient;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.DirectFieldAccessor;
-import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
-import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.boot.http.client.ClientHttpRequestFactoryBuilder;
-import org.springframework.boot.http.client.HttpClientSettings;
-import org.springframework.boot.http.client.HttpRedirects;
+import org.springframework.boot.http.client.autoconfigure.ClientHttpRequestFactoryBuilderCustomizer;
+import org.springframework.boot.http.client.autoconfigure.reactive.ClientHttpConnectorBuilderCustomizer;
+import org.springframework.boot.http.client.reactive.ClientHttpConnectorBuilder;
+import org.springframework.boot.ssl.SslBundles;
+import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.env.Environment;
 import org.springframework.http.client.AbstractClientHttpRequestFactoryWrapper;
 import org.springframework.http.client.ClientHttpRequestFactory;
 import org.springframework.http.client.JdkClientHttpRequestFactory;
+import org.springframework.http.client.SimpleClientHttpRequestFactory;
 import org.springframework.http.client.reactive.ClientHttpConnector;
 import org.springframework.http.client.reactive.JdkClientHttpConnector;
+import org.springframework.util.ClassUtils;
 import org.springframework.web.client.RestClient;
 import org.springframework.web.client.RestTemplate;
 import org.springframework.web.reactive.function.client.WebClient;
 import reactor.core.publisher.Mono;
 
 /** Puts the guarded client under Boot's builders of HTTP clients, and under template beans. */
-@AutoConfiguration(beforeName = HttpClientGuards.BOOTS_FACTORIES)
+@AutoConfiguration(
+    beforeName = {HttpClientGuards.BOOTS_FACTORIES, HttpClientGuards.BOOTS_CONNECTORS})
 public final class HttpClientGuards {
   static final String BOOTS_FACTORIES =
       "org.springframework.boot.http.client.autoconfigure.imperative.ImperativeHttpClientAutoConfiguration";
-  private static final String NO_ROUTES =
-      "this HTTP client has no destination: set pmesh.services.NAME or pmesh.outside.NAME to the"
-          + " address that it calls";
+  static final String BOOTS_CONNECTORS =
+      "org.springframework.boot.http.client.autoconfigure.reactive.ReactiveHttpClientAutoConfiguration";
+
+  /** The field in which Spring's factory and connector keep the JDK's client. */
+  private static final String CLIENT = "httpClient";
 
   @Bean
-  Routes pmeshRoutes(Enforcer enforcer, Environment environment) {
-    Options defaults =
-        new Options(
-            !bootsSetting(environment, "redirects", String.class)
-                .orElse("follow")
-                .matches("(?i)dont.?follow"),
-            bootsSetting(environment, "read-timeout", Duration.class).orElse(null));
-    Settings settings = Settings.of(environment);
-    if (settings.services() == null && settings.outside() == null) {
-      return new Routes(null, null, defaults);
+  GuardedClients pmeshRoutes(Enforcer enforcer, Environment environment) {
+    HttpOptions.check(environment);
+    return new GuardedClients(enforcer, Settings.of(environment));
+  }
+
+  private static HttpOptions defaults(ApplicationContext beans, String olderGroup) {
+    return HttpOptions.of(
+        beans.getEnvironment(),
+        olderGroup,
+        name -> beans.getBean(SslBundles.class).getBundle(name));
+  }
+
+  /** Spring's factories and builders have no getters. Null if there is no such field. */
+  static @Nullable Object field(Object holder, String name) {
+    var fields = new DirectFieldAccessor(holder);
+    return fields.isReadableProperty(name) ? fields.getPropertyValue(name) : null;
+  }
+
+  private static @Nullable Duration timeout(Object factory, String name) {
+    Object limit = field(factory, name);
+    if (limit instanceof Number millis) {
+      return Duration.ofMillis(millis.longValue());
     }
-    MeshHttpClient.Routes routes = MeshHttpClient.newBuilder(enforcer);
-    Objects.requireNonNullElse(settings.services(), Map.<String, List<URI>>of())
-        .forEach((name, origins) -> routes.service(name, origins.toArray(URI[]::new)));
-    Objects.requireNonNullElse(settings.outside(), Map.<String, List<URI>>of())
-        .forEach((name, origins) -> routes.outside(name, origins.toArray(URI[]::new)));
-    bootsSetting(environment, "connect-timeout", Duration.class)
-        .ifPresent(limit -> routes.settings(client -> client.connectTimeout(limit)));
-    HttpClient staying = routes.build();
-    return new Routes(staying, routes.followRedirects().build(), defaults);
+    return limit instanceof Duration duration ? duration : null;
   }
 
-  /** Some clients take zero or less for no limit, which the JDK's rejects. */
-  private static @Nullable Duration positive(@Nullable Duration limit) {
-    return limit == null || limit.isZero() || limit.isNegative() ? null : limit;
-  }
-
-  /** Boot 4 has these under {@code clients}, and Boot 3 under {@code client}. */
-  private static <T> Optional<T> bootsSetting(Environment environment, String name, Class<T> type) {
-    Binder binder = Binder.get(environment);
-    return Optional.ofNullable(binder.bind("spring.http.clients." + name, type).orElse(null))
-        .or(
-            () ->
-                Optional.ofNullable(binder.bind("spring.http.client." + name, type).orElse(null)));
-  }
-
-  /** What a client asks for. Null leaves it open. */
-  record Options(@Nullable Boolean follow, @Nullable Duration readTimeout) {
-    static final Options NONE = new Options(null, null);
-
-    Options or(Options other) {
-      return new Options(
-          follow != null ? follow : other.follow,
-          readTimeout != null ? readTimeout : other.readTimeout);
+  private static void refuseCustomizers(ApplicationContext beans, Class<?> type) {
+    for (String name : beans.getBeanNamesForType(type)) {
+      throw new IllegalStateException(
+          "the %s '%s' would not be used: set spring.http.clients, or give the builder a JDK client with those settings"
+              .formatted(type.getSimpleName(), name));
     }
   }
 
-  /** The two clients for the declared origins, which share their connections. */
-  record Routes(@Nullable HttpClient staying, @Nullable HttpClient following, Options defaults) {
-    /** Null if no origin is declared. */
-    @Nullable HttpClient client(Options options) {
-      return Boolean.TRUE.equals(options.follow()) ? following : staying;
+  /**
+   * Makes request factories or connectors over the guarded clients.
+   *
+   * @param over makes one for a client and its options
+   * @param failing is for a service that has declared no origin
+   */
+  private record Maker<T>(
+      GuardedClients clients,
+      HttpOptions defaults,
+      BiFunction<HttpClient, HttpOptions, T> over,
+      T failing) {
+    T make(HttpOptions own) {
+      HttpOptions options = own.or(defaults);
+      HttpClient client = clients.client(options);
+      return client == null ? failing : over.apply(client, options);
+    }
+
+    T inPlaceOf(@Nullable T given) {
+      if (given == null || given.equals(failing)) {
+        return make(HttpOptions.NONE);
+      }
+      if (field(given, CLIENT) instanceof HttpClient jdk) {
+        return jdk instanceof MeshHttpClient ? given : withGuardedClient(given, jdk);
+      }
+      return make(
+          new HttpOptions(
+              null,
+              timeout(given, "connectTimeout"),
+              timeout(given, "readTimeout"),
+              transportOf(given),
+              null));
+    }
+
+    /** Changed in place, so that it keeps all its other settings. */
+    private T withGuardedClient(T given, HttpClient jdk) {
+      HttpClient guarded = clients.client(HttpOptions.of(jdk).or(defaults));
+      if (guarded == null) {
+        return failing;
+      }
+      var fields = new DirectFieldAccessor(given);
+      fields.setPropertyValue(CLIENT, guarded);
+      if (field(given, "readTimeout") == null) {
+        fields.setPropertyValue("readTimeout", defaults.readTimeout());
+      }
+      return given;
+    }
+
+    private @Nullable Object transportOf(T given) {
+      if (given.getClass() == SimpleClientHttpRequestFactory.class) {
+        return field(given, "proxy");
+      }
+      // Boot 3 itself takes any library that it finds, and gives it the properties' settings.
+      if (!ClassUtils.isPresent(BOOTS_FACTORIES, HttpClientGuards.class.getClassLoader())) {
+        return defaults.transport();
+      }
+      throw new IllegalStateException(
+          "the settings of "
+              + given.getClass().getName()
+              + " would not be used: give them to a JdkClientHttpRequestFactory or a JdkClientHttpConnector, or set spring.http.clients");
     }
   }
 
-  /** What Boot's {@code RestTemplateBuilder} makes its clients with. */
+  /** What Boot's builders make their request factories with. */
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass(value = RestClient.class, name = BOOTS_FACTORIES)
   static class Factories {
     @Bean
-    ClientHttpRequestFactoryBuilder<ClientHttpRequestFactory> pmeshRequestFactories(Routes routes) {
-      return settings ->
-          Blocking.requests(routes, settings == null ? Options.NONE : options(settings));
+    ClientHttpRequestFactoryBuilder<ClientHttpRequestFactory> pmeshRequestFactories(
+        ApplicationContext beans) {
+      refuseCustomizers(beans, ClientHttpRequestFactoryBuilderCustomizer.class);
+      Maker<ClientHttpRequestFactory> maker = Blocking.maker(beans);
+      return settings -> maker.make(BootsHttpSettings.read(settings));
     }
+  }
 
-    private static Options options(HttpClientSettings settings) {
-      HttpRedirects redirects = settings.redirects();
-      return new Options(
-          redirects == null ? null : redirects != HttpRedirects.DONT_FOLLOW,
-          settings.readTimeout());
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(value = WebClient.class, name = BOOTS_CONNECTORS)
+  static class Connectors {
+    @Bean
+    ClientHttpConnectorBuilder<ClientHttpConnector> pmeshConnectors(ApplicationContext beans) {
+      refuseCustomizers(beans, ClientHttpConnectorBuilderCustomizer.class);
+      Maker<ClientHttpConnector> maker = Reactive.maker(beans);
+      return settings -> maker.make(BootsHttpSettings.read(settings));
     }
   }
 
@@ -123,16 +175,17 @@ public final class HttpClientGuards {
     private static final String FACTORY = "requestFactory";
 
     @Bean
-    static BeanPostProcessor pmeshRestClients(ObjectProvider<Routes> routes) {
+    static BeanPostProcessor pmeshRestClients(ApplicationContext beans) {
+      Supplier<Maker<ClientHttpRequestFactory>> maker = Suppliers.memoize(() -> maker(beans));
       return new BeanPostProcessor() {
         // RestTemplate is on its way out of Spring, and still in wide use.
         @SuppressWarnings("removal")
         @Override
         public Object postProcessAfterInitialization(Object bean, String name) {
           if (bean instanceof RestClient.Builder builder) {
-            guard(builder, builder::requestFactory, routes.getObject());
+            guard(builder, builder::requestFactory, maker.get());
           } else if (bean instanceof RestTemplate template) {
-            guard(template, template::setRequestFactory, routes.getObject());
+            guard(template, template::setRequestFactory, maker.get());
           }
           return bean;
         }
@@ -141,51 +194,32 @@ public final class HttpClientGuards {
 
     /** Replaces the factory that connects. Wrappers around it, as for buffering, stay. */
     private static void guard(
-        Object holder, Consumer<ClientHttpRequestFactory> replace, Routes routes) {
+        Object holder,
+        Consumer<ClientHttpRequestFactory> replace,
+        Maker<ClientHttpRequestFactory> maker) {
       Object factory = field(holder, FACTORY);
       if (factory instanceof AbstractClientHttpRequestFactoryWrapper wrapper) {
         guard(
             wrapper,
             guarded -> new DirectFieldAccessor(wrapper).setPropertyValue(FACTORY, guarded),
-            routes);
+            maker);
       } else {
-        replace.accept(requests(routes, factory == null ? Options.NONE : options(factory)));
+        replace.accept(maker.inPlaceOf((ClientHttpRequestFactory) factory));
       }
     }
 
-    private static @Nullable Object field(Object holder, String name) {
-      var fields = new DirectFieldAccessor(holder);
-      return fields.isReadableProperty(name) ? fields.getPropertyValue(name) : null;
-    }
-
-    /** Spring's factories keep these in fields of the same names, and have no getters. */
-    private static Options options(Object factory) {
-      Duration readTimeout = timeout(factory, "readTimeout");
-      if (field(factory, "httpClient") instanceof HttpClient jdk) {
-        return new Options(jdk.followRedirects() != HttpClient.Redirect.NEVER, readTimeout);
-      }
-      return new Options(null, readTimeout);
-    }
-
-    private static @Nullable Duration timeout(Object factory, String name) {
-      Object limit = field(factory, name);
-      if (limit instanceof Number millis) {
-        return positive(Duration.ofMillis(millis.longValue()));
-      }
-      return limit instanceof Duration duration ? duration : null;
-    }
-
-    private static ClientHttpRequestFactory requests(Routes routes, Options own) {
-      Options options = own.or(routes.defaults());
-      HttpClient client = routes.client(options);
-      if (client != null) {
-        var factory = new JdkClientHttpRequestFactory(client);
-        Optional.ofNullable(options.readTimeout()).ifPresent(factory::setReadTimeout);
-        return factory;
-      }
-      return (uri, method) -> {
-        throw new IllegalStateException(NO_ROUTES);
-      };
+    private static Maker<ClientHttpRequestFactory> maker(ApplicationContext beans) {
+      return new Maker<>(
+          beans.getBean(GuardedClients.class),
+          defaults(beans, "client"),
+          (client, options) -> {
+            var factory = new JdkClientHttpRequestFactory(client);
+            Optional.ofNullable(options.readTimeout()).ifPresent(factory::setReadTimeout);
+            return factory;
+          },
+          (uri, method) -> {
+            throw new IllegalStateException(GuardedClients.NO_ROUTES);
+          });
     }
   }
 
@@ -193,26 +227,31 @@ public final class HttpClientGuards {
   @ConditionalOnClass(WebClient.class)
   static class Reactive {
     @Bean
-    static BeanPostProcessor pmeshWebClients(ObjectProvider<Routes> routes) {
+    static BeanPostProcessor pmeshWebClients(ApplicationContext beans) {
+      Supplier<Maker<ClientHttpConnector>> maker = Suppliers.memoize(() -> maker(beans));
       return new BeanPostProcessor() {
         @Override
         public Object postProcessAfterInitialization(Object bean, String name) {
           if (bean instanceof WebClient.Builder builder) {
-            builder.clientConnector(connector(routes.getObject()));
+            builder.clientConnector(
+                maker.get().inPlaceOf((ClientHttpConnector) field(builder, "connector")));
           }
           return bean;
         }
       };
     }
 
-    private static ClientHttpConnector connector(Routes routes) {
-      HttpClient client = routes.client(routes.defaults());
-      if (client == null) {
-        return (method, uri, request) -> Mono.error(new IllegalStateException(NO_ROUTES));
-      }
-      var connector = new JdkClientHttpConnector(client);
-      Optional.ofNullable(routes.defaults().readTimeout()).ifPresent(connector::setReadTimeout);
-      return connector;
+    private static Maker<ClientHttpConnector> maker(ApplicationContext beans) {
+      return new Maker<>(
+          beans.getBean(GuardedClients.class),
+          defaults(beans, "reactiveclient"),
+          (client, options) -> {
+            var connector = new JdkClientHttpConnector(client);
+            Optional.ofNullable(options.readTimeout()).ifPresent(connector::setReadTimeout);
+            return connector;
+          },
+          (method, uri, request) ->
+              Mono.error(new IllegalStateException(GuardedClients.NO_ROUTES)));
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.pmesh.spring;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.core.env.Environment;
@@ -29,5 +30,13 @@ record Settings(
           "pmesh." + name + " is not set: set it, or start the service with 'pmesh run'");
     }
     return value;
+  }
+
+  /** Stops the start if one of Boot's properties has a value that would not take effect. */
+  static void refuse(Environment environment, String name, Predicate<String> works, String cure) {
+    String value = Binder.get(environment).bind(name, String.class).orElse(null);
+    if (value != null && !works.test(value)) {
+      throw new IllegalStateException(name + " would not be used: " + cure);
+    }
   }
 }

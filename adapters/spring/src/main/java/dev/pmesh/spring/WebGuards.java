@@ -1,5 +1,6 @@
 package dev.pmesh.spring;
 
+import com.google.common.base.Preconditions;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.http.MeshFilter;
 import jakarta.servlet.DispatcherType;
@@ -74,16 +75,24 @@ public final class WebGuards {
     @Bean
     WebServerFactoryCustomizer<ConfigurableWebServerFactory> pmeshTls(
         ServerCertificate certificate, Environment environment) {
-      if (Binder.get(environment).bind("server.ssl", Ssl.class).isBound()) {
-        return server -> {};
+      Ssl own = Binder.get(environment).bind("server.ssl", Ssl.class).orElse(null);
+      boolean atEdge = Settings.of(environment).edge() != null;
+      if (own != null) {
+        return server ->
+            Preconditions.checkState(
+                atEdge || asksForCertificates(own),
+                "under these server.ssl properties no caller could show its certificate: leave server.ssl.enabled on and set server.ssl.client-auth=need, or set pmesh.edge");
       }
       Ssl ssl = Ssl.forBundle(ServerCertificate.BUNDLE);
-      ssl.setClientAuth(
-          Settings.of(environment).edge() == null ? Ssl.ClientAuth.NEED : Ssl.ClientAuth.WANT);
+      ssl.setClientAuth(atEdge ? Ssl.ClientAuth.WANT : Ssl.ClientAuth.NEED);
       return server -> {
         server.setSslBundles(certificate.bundles());
         server.setSsl(ssl);
       };
+    }
+
+    private static boolean asksForCertificates(Ssl ssl) {
+      return ssl.isEnabled() && Ssl.ClientAuth.map(ssl.getClientAuth(), false, true, true);
     }
   }
 

@@ -7,15 +7,20 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.pki.Authority;
 import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.testkit.TestMesh;
+import dev.pmesh.testkit.WebServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,9 +28,11 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.builder.SpringApplicationBuilder;
+import org.springframework.boot.http.client.FilteredHostException;
 import org.springframework.boot.http.client.HttpRedirects;
 import org.springframework.boot.http.client.InetAddressFilter;
 import org.springframework.boot.restclient.RestTemplateBuilder;
@@ -38,6 +45,7 @@ import org.springframework.http.client.SimpleClientHttpRequestFactory;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.client.RestTemplate;
+import org.springframework.web.reactive.function.client.WebClient;
 
 /** The settings that one template has of its own. */
 @SuppressWarnings("removal") // Of RestTemplate.
@@ -164,20 +172,16 @@ class TemplatesTest {
             List.of(
                 caller.getBean("quickToConnect", RestTemplate.class),
                 caller.getBean("builtQuickToConnect", RestTemplate.class));
-        ExpectedFailure.of(
-            "spring-client-settings-ignored",
-            () -> {
-              for (RestTemplate own : templates) {
-                assertThatThrownBy(() -> own.getForObject(url, String.class))
-                    .hasCauseInstanceOf(HttpConnectTimeoutException.class);
-              }
-            });
+        for (RestTemplate own : templates) {
+          assertThatThrownBy(() -> own.getForObject(url, String.class))
+              .hasCauseInstanceOf(HttpConnectTimeoutException.class);
+        }
       }
     }
   }
 
   @Test
-  void manyTemplatesShareTwoClients() {
+  void manyTemplatesShareOneSetOfClients() {
     List<Object> clients = new ArrayList<>();
     for (int i = 1; i <= 20; i++) {
       RestTemplate template =
@@ -185,9 +189,10 @@ class TemplatesTest {
               .connectTimeout(Duration.ofSeconds(i))
               .redirects(i % 2 == 0 ? HttpRedirects.FOLLOW : HttpRedirects.DONT_FOLLOW)
               .build();
-      clients.add(new DirectFieldAccessor(template).getPropertyValue("requestFactory.httpClient"));
+      clients.add(
+          new DirectFieldAccessor(template).getPropertyValue("requestFactory.httpClient.settings"));
     }
-    assertThat(clients.stream().distinct()).hasSize(2).hasOnlyElementsOfType(HttpClient.class);
+    assertThat(clients.stream().distinct()).hasSize(1).hasOnlyElementsOfType(HttpClient.class);
   }
 
   @Test
@@ -219,9 +224,39 @@ class TemplatesTest {
               ads.getBean("staying", RestTemplate.class)
                   .getForObject(profiles + "/name", String.class))
           .isEqualTo("Ann");
-      ExpectedFailure.of(
-          "spring-client-settings-ignored",
-          () -> assertThatThrownBy(() -> fenced.getForObject(profiles + "/name", String.class)));
+      assertThatThrownBy(() -> fenced.getForObject(profiles + "/name", String.class))
+          .isInstanceOf(FilteredHostException.class);
+    }
+  }
+
+  @Test
+  void anSslBundleIsUsedForAServerOutsideTheMesh(@TempDir Path dir) throws Exception {
+    Credentials partner =
+        Authority.open(dir.resolve("authority"))
+            .issue(new Identity(Role.PLAIN, "partner"), dir.resolve("partner"), "127.0.0.1");
+    try (var server =
+        new WebServer(dir, partner, none -> {}, (in, out) -> out.getWriter().print("hello"))) {
+      URI uri = server.uri("/");
+      ApplicationContext caller =
+          start(
+              "ads",
+              "spring.main.web-application-type=none",
+              "pmesh.outside.visitors=" + uri,
+              "spring.ssl.bundle.pem.partner.truststore.certificate=file:" + partner.caFile(),
+              "spring.http.clients.ssl.bundle=partner");
+      try (Scope request = mesh.enforcer("ads").enter("job")) {
+        assertThat(caller.getBean("staying", RestTemplate.class).getForObject(uri, String.class))
+            .isEqualTo("hello");
+        WebClient reactive = caller.getBean(WebClient.Builder.class).build();
+        assertThat(reactive.get().uri(uri).retrieve().bodyToMono(String.class).block())
+            .isEqualTo("hello");
+        assertThatThrownBy(
+                () ->
+                    caller
+                        .getBean("stayingOnTheJdk", RestTemplate.class)
+                        .getForObject(uri, String.class))
+            .hasStackTraceContaining("SSLHandshakeException");
+      }
     }
   }
 }
