@@ -17,16 +17,18 @@ public final class Custody {
   /** One task object that always waits somewhere would gather them without end. */
   private static final int MAX_SPONSORS = 256;
 
-  private final @Nullable Zone zone;
-  private final Label unzoned;
+  final @Nullable Zone zone;
 
-  private final @Nullable Errand errand;
+  /** The label of what the code has been given without a zone. */
+  final Label unzoned;
+
+  final @Nullable Errand errand;
 
   /** Those that the work raises while it has no zone. */
-  private final List<Sponsor> sponsors;
+  final List<Sponsor> sponsors;
 
   /** See {@link #ofPast}. Work that such code hands on may have captured its variables. */
-  private final Label past;
+  final Label past;
 
   private Custody(@Nullable Zone zone, Label unzoned) {
     this(zone, unzoned, null, List.of());
@@ -51,17 +53,78 @@ public final class Custody {
   }
 
   public static Custody current() {
-    Zone zone = Scope.boundZone();
-    if (zone == null) {
-      return of(Scope.unzonedLabel(), Scope.sponsors()).after(Scope.pastLabel());
-    }
-    Sponsor own = new Sponsor(zone, zone.isOver() || Scope.hasInheritedZone());
-    return new Custody(zone, Label.PUBLIC, null, List.of(own));
+    return ofThisThread(Scope.boundZone());
   }
 
   /** As {@link #current}, where the thread reads no data. See {@link #wasConsulted}. */
   public static Custody peek() {
-    return Scope.unnoticed(Custody::current);
+    return ofThisThread(peekZone());
+  }
+
+  private static Custody ofThisThread(@Nullable Zone zone) {
+    Strand strand = Strand.current();
+    if (zone == null) {
+      return of(Scope.unzonedLabel(strand), Scope.sponsors(strand)).after(Scope.pastLabel(strand));
+    }
+    Sponsor own = new Sponsor(zone, zone.isOver() || Scope.hasInheritedZone(strand));
+    return new Custody(zone, Label.PUBLIC, null, List.of(own));
+  }
+
+  /** The zone of {@link #peek}. */
+  public static @Nullable Zone peekZone() {
+    return Scope.zoneOf(Strand.current());
+  }
+
+  /** The label of {@link #peek}. */
+  public static Label held() {
+    Strand strand = Strand.current();
+    Zone zone = Scope.zoneOf(strand);
+    return zone == null ? Scope.unzonedLabel(strand) : zone.label();
+  }
+
+  /** A count that changes whenever this thread's work is offered a label, even one that it has. */
+  public static long reads() {
+    Strand strand = Strand.current();
+    Zone zone = Scope.zoneOf(strand);
+    return (long) strand.reads + (zone == null ? 0 : zone.reads());
+  }
+
+  /** The part of {@link #reads} that all threads of a zone share. */
+  public static long readsOf(Zone zone) {
+    return zone.reads();
+  }
+
+  /** Has this thread hold a label in no zone, until the next call. Gives the one lent before. */
+  public static Label lend(Label label) {
+    Strand strand = Strand.current();
+    Label before = strand.lent;
+    strand.lent = label;
+    return before;
+  }
+
+  Custody in(Zone next) {
+    return new Custody(next, unzoned, errand, sponsors, past);
+  }
+
+  Custody outOfZone() {
+    return zone == null
+        ? this
+        : new Custody(null, unzoned.join(zone.label()), errand, sponsors, past);
+  }
+
+  Custody given(Label more) {
+    return unzoned.covers(more)
+        ? this
+        : new Custody(zone, unzoned.join(more), errand, sponsors, past);
+  }
+
+  /** See {@link Zones#detach}. */
+  Custody detached() {
+    List<Sponsor> raised =
+        sponsors.stream()
+            .map(one -> new Sponsor(one.zone().detached(), one.outlastsRequest()))
+            .toList();
+    return new Custody(zone == null ? null : zone.detached(), unzoned, null, raised, past);
   }
 
   private Custody after(Label more) {
@@ -90,8 +153,8 @@ public final class Custody {
     return NONE.after(label().join(past));
   }
 
-  static Custody of(Zone zone) {
-    return new Custody(zone, Label.PUBLIC);
+  static Custody of(@Nullable Zone zone, @Nullable Errand errand) {
+    return new Custody(zone, Label.PUBLIC, errand, List.of());
   }
 
   /** Code in no zone that holds data with this label. */
@@ -99,7 +162,7 @@ public final class Custody {
     return Label.PUBLIC.covers(label) ? NONE : new Custody(null, label);
   }
 
-  /** For a task that is to run once. An adapter may wait until its scope has been closed. */
+  /** For a task. An adapter may wait until its scope has been closed. */
   public Custody forTask(Object task) {
     Errand begun = Errand.begin(served(), task);
     return begun == null ? this : new Custody(zone, unzoned, begun, sponsors, past);
@@ -112,13 +175,13 @@ public final class Custody {
   /** Whoever waits for this thread's work and its tasks, whether or not the work has a zone. */
   public static @Nullable Object owner() {
     Zone zone = Scope.boundZone();
-    Zone served = zone == null ? Sponsor.awaiting(Scope.sponsors()) : zone;
+    Zone served = zone == null ? Sponsor.awaiting(Scope.sponsors(Strand.current())) : zone;
     return served == null ? null : served.owner();
   }
 
-  /** For a task that will not be resumed after all, so that no adapter waits for it. */
-  public void dropTask() {
-    Errand.end(errand);
+  /** What an adapter waits for, if this is {@linkplain #forTask for a task}. */
+  public @Nullable Errand errand() {
+    return errand;
   }
 
   public boolean hasZone() {
@@ -161,12 +224,12 @@ public final class Custody {
 
   /** For work on data with the given label, apart from any request. It has a zone if this has. */
   public Custody apart(Label label, String origin) {
-    return zone == null ? of(label) : of(zone.gate().open(label, origin, null));
+    return zone == null ? of(label) : of(zone.gate().open(label, origin, null), null);
   }
 
   /** Binds it to this thread in place of the thread's own, until the scope is closed. */
   public Scope resume(Tenure tenure) {
-    return Scope.resume(zone, unzoned, tenure, sponsors).after(past).running(errand);
+    return new Scope(this, tenure, Scope.Opener.WRAPPER);
   }
 
   /** Whether this thread has the zone already, and for good. */
@@ -186,7 +249,7 @@ public final class Custody {
   /** Gives it to a thread that is about to start. */
   public void bequeath(Thread thread, Tenure tenure) {
     Errand begun = Errand.beginThread(served(), thread, zone != null && tenure == Tenure.REQUEST);
-    Scope.bequeath(thread, zone, unzoned, past, tenure, sponsors, begun);
+    Strand.of(new Custody(zone, unzoned, begun, sponsors, past), tenure).bequeathTo(thread);
   }
 
   /**
@@ -195,7 +258,9 @@ public final class Custody {
    */
   public static Label ofResults() {
     Zone zone = Scope.boundZone();
-    return (zone == null ? Scope.unzonedLabel() : zone.label()).join(Scope.visitedLabel());
+    Strand strand = Strand.current();
+    return (zone == null ? Scope.unzonedLabel(strand) : zone.label())
+        .join(Scope.visitedLabel(strand));
   }
 
   /**
@@ -203,7 +268,7 @@ public final class Custody {
    * left and values that it took. It raises no later zone.
    */
   public static Label ofPast() {
-    return Scope.pastLabel();
+    return Scope.pastLabel(Strand.current());
   }
 
   /** For work that runs long after this code, apart from any request: its label and its past. */
@@ -269,7 +334,7 @@ public final class Custody {
 
   /** Whether this thread has a zone only because the agent carried it here. */
   public static boolean isInherited() {
-    return Scope.hasInheritedZone();
+    return Scope.hasInheritedZone(Strand.current());
   }
 
   /** Leaves this thread with the label of its inherited zone, and without the zone. */

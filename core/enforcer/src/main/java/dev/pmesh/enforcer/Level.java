@@ -23,6 +23,15 @@ public final class Level {
     return zone == null ? null : zone.level();
   }
 
+  public static Level of(Zone zone) {
+    return zone.level();
+  }
+
+  /** That of the outermost zone around it. */
+  public Level request() {
+    return outer == null ? this : outer.request();
+  }
+
   /** With that of the zones around it. */
   public Label label() {
     return outer == null ? label : label.join(outer.label());

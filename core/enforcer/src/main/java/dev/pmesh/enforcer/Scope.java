@@ -1,14 +1,11 @@
 package dev.pmesh.enforcer;
 
-import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
 import dev.pmesh.policy.Label;
 import io.grpc.Context;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,22 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Scope implements AutoCloseable {
   private static final Context.Key<Zone> KEY = Context.key("pmesh-zone");
-  private static final ThreadLocal<@Nullable Scope> INNERMOST =
-      ThreadLocal.withInitial(Scope::inheritance);
-
-  /** For threads that have been started and have not yet asked for their zone. */
-  private static final Map<Thread, Bequest> BEQUESTS = new MapMaker().weakKeys().makeMap();
-
-  /** For a thread outside any task: the label of the zones it has left and the values it took. */
-  private static final ThreadLocal<Label> PAST = ThreadLocal.withInitial(() -> Label.PUBLIC);
-
-  private record Bequest(
-      @Nullable Zone zone,
-      Label unzoned,
-      Label past,
-      Tenure tenure,
-      List<Sponsor> sponsors,
-      @Nullable Errand errand) {}
 
   /** Who opened a scope, and so whether it can have been left behind by mistake. */
   enum Opener {
@@ -52,66 +33,81 @@ public final class Scope implements AutoCloseable {
 
   private final Opener opener;
   private final int endsBefore;
-  private final Thread thread = Thread.currentThread();
+  private final Strand strand;
   private final @Nullable Scope enclosing;
   private final Context context;
-  private final Context previous;
 
-  /** The given zone, until an entry under this scope puts one of its own in its place. */
-  private @Nullable Zone zone;
+  /** Null for the outermost scope of a new strand, which leaves the context alone. */
+  private final @Nullable Context previous;
 
-  private Tenure tenure = Tenure.CALLBACK;
+  private final Tenure tenure;
 
-  /** The label of what the code under this scope has been given without a zone. */
-  private Label unzoned = Label.PUBLIC;
+  /** An entry under this scope may put a zone of its own in place of the given one. */
+  private Custody held;
 
   /** The label of the zones that it has been in and left, which its result may come from. */
   private Label visited = Label.PUBLIC;
 
-  /** The past of the code that handed this work on. */
-  private Label past = Label.PUBLIC;
-
-  private List<Sponsor> sponsors = List.of();
-  private @Nullable Errand errand;
   private boolean kept;
   private boolean consulted;
   private boolean closed;
 
-  /** The outermost scope of a new thread. It leaves alone the context, which may be in use. */
-  private Scope(Bequest bequest) {
+  Scope(Strand strand, Custody held, Tenure tenure) {
+    this.strand = strand;
+    this.held = held;
+    this.tenure = tenure;
     this.given = null;
-    this.zone = bequest.zone;
     this.opener = Opener.WRAPPER;
     this.endsBefore = 0;
     this.enclosing = null;
     this.context = Context.ROOT;
-    this.previous = Context.ROOT;
-    this.tenure = bequest.tenure;
-    this.unzoned = bequest.unzoned;
-    this.past = bequest.past;
-    this.sponsors = bequest.sponsors;
-    this.errand = bequest.errand;
+    this.previous = null;
   }
 
   Scope(@Nullable Zone zone, Opener opener) {
-    this.enclosing = INNERMOST.get();
-    if (zone != null && opener != Opener.WRAPPER && enclosing != null) {
-      zone.join(enclosing.unzoned, Zone.ANOTHER_REQUEST);
+    this(Custody.of(zone, null), Tenure.CALLBACK, opener);
+  }
+
+  Scope(Custody held, Tenure tenure, Opener opener) {
+    this.strand = Strand.current();
+    this.enclosing = strand.innermost;
+    Zone zone = held.zone;
+    if (zone != null && opener != Opener.WRAPPER) {
+      zone.join(bare(strand), Zone.ANOTHER_REQUEST);
     }
+    this.held = held;
+    this.tenure = tenure;
     this.given = zone;
-    this.zone = zone;
     this.opener = opener;
     this.endsBefore = zone == null ? 0 : zone.ends();
-    // Contexts would chain up without end if each callback that starts a call made a new one.
-    Context current = Context.current();
-    this.context = KEY.get(current) == zone ? current : current.withValue(KEY, zone);
+    this.context = contextWith(zone);
     this.previous = context.attach();
-    INNERMOST.set(this);
+    strand.innermost = this;
+    Errand.start(held.errand);
+  }
+
+  /** Contexts would chain up without end if each callback that starts a call made a new one. */
+  private static Context contextWith(@Nullable Zone zone) {
+    Context current = Context.current();
+    return KEY.get(current) == zone ? current : current.withValue(KEY, zone);
+  }
+
+  Context contextToResume() {
+    return previous == null ? contextWith(null) : context;
   }
 
   /** This thread's zone. A context that was captured in a request gives none once that is over. */
   static @Nullable Zone boundZone() {
-    Scope scope = INNERMOST.get();
+    Strand strand = Strand.current();
+    if (strand.innermost != null) {
+      strand.innermost.consulted = true;
+    }
+    return zoneOf(strand);
+  }
+
+  /** For a look that reads no data, and so should not show in {@link #wasConsulted}. */
+  static @Nullable Zone zoneOf(Strand strand) {
+    Scope scope = strand.innermost;
     Zone own = scope == null ? null : scope.unlessLeftBehind();
     Zone carried = carriedOver(scope);
     if (carried == null || carried == own) {
@@ -123,145 +119,95 @@ public final class Scope implements AutoCloseable {
     if (carried.isOver()) {
       return null;
     }
-    if (scope != null) {
-      carried.join(scope.unzoned, Zone.ANOTHER_REQUEST);
-    }
+    carried.join(bare(strand), Zone.ANOTHER_REQUEST);
     return carried;
   }
 
-  /** For a look that reads no data, and so should not show in {@link #wasConsulted}. */
-  static <T> T unnoticed(Supplier<T> look) {
-    Scope scope = INNERMOST.get();
-    boolean before = scope != null && scope.consulted;
-    T seen = look.get();
-    if (scope != null) {
-      scope.consulted = before;
-    }
-    return seen;
-  }
-
-  static Scope resume(@Nullable Zone zone, Label unzoned, Tenure tenure, List<Sponsor> sponsors) {
-    Scope scope = new Scope(zone, Opener.WRAPPER);
-    scope.unzoned = unzoned;
-    scope.tenure = tenure;
-    scope.sponsors = sponsors;
-    return scope;
-  }
-
-  Scope after(Label past) {
-    this.past = past;
-    return this;
-  }
-
-  /** Has closing this scope end an errand. */
-  Scope running(@Nullable Errand errand) {
-    this.errand = errand;
-    Errand.start(errand);
-    return this;
-  }
-
-  static void bequeath(
-      Thread thread,
-      @Nullable Zone zone,
-      Label unzoned,
-      Label past,
-      Tenure tenure,
-      List<Sponsor> sponsors,
-      @Nullable Errand errand) {
-    BEQUESTS.put(thread, new Bequest(zone, unzoned, past, tenure, sponsors, errand));
-  }
-
-  private static @Nullable Scope inheritance() {
-    Bequest bequest = BEQUESTS.isEmpty() ? null : BEQUESTS.remove(Thread.currentThread());
-    return bequest == null ? null : new Scope(bequest);
-  }
-
   static boolean isBoundForGood(Zone zone) {
-    Scope scope = INNERMOST.get();
+    Scope scope = Strand.current().innermost;
     return scope != null
-        && scope.zone == zone
+        && scope.held.zone == zone
         && scope.tenure == Tenure.CALLBACK
         && boundZone() == zone;
   }
 
-  static boolean hasInheritedZone() {
-    Scope scope = INNERMOST.get();
-    return scope != null && scope.tenure != Tenure.CALLBACK && scope.zone != null;
+  static boolean hasInheritedZone(Strand strand) {
+    Scope scope = strand.innermost;
+    return scope != null && scope.tenure != Tenure.CALLBACK && scope.held.zone != null;
   }
 
   static void dropInheritedZone() {
-    Scope scope = INNERMOST.get();
+    Scope scope = Strand.current().innermost;
     if (scope != null) {
-      scope.dropZone();
+      scope.held = scope.held.outOfZone();
     }
   }
 
-  private void dropZone() {
-    if (zone != null) {
-      unzoned = unzoned.join(zone.label());
-      zone = null;
-    }
+  /** The label of what the code has been given without a zone. */
+  private static Label bare(Strand strand) {
+    Scope scope = strand.innermost;
+    return scope == null ? strand.lent : scope.held.unzoned.join(strand.lent);
   }
 
   /** For a thread in no zone: the label of what its task has been given. */
-  static Label unzonedLabel() {
-    Scope scope = INNERMOST.get();
-    Zone stale = carriedOver(scope);
-    Label label = scope == null ? Label.PUBLIC : scope.unzoned;
-    return stale == null ? label : label.join(stale.label());
+  static Label unzonedLabel(Strand strand) {
+    Zone stale = carriedOver(strand.innermost);
+    return stale == null ? bare(strand) : bare(strand).join(stale.label());
   }
 
-  static Label visitedLabel() {
-    Scope scope = INNERMOST.get();
+  static Label visitedLabel(Strand strand) {
+    Scope scope = strand.innermost;
     return scope == null ? Label.PUBLIC : scope.visited;
   }
 
-  static List<Sponsor> sponsors() {
-    Scope scope = INNERMOST.get();
-    return scope == null ? List.of() : scope.sponsors;
+  static List<Sponsor> sponsors(Strand strand) {
+    Scope scope = strand.innermost;
+    return scope == null ? List.of() : scope.held.sponsors;
   }
 
   static boolean coversUnzoned(Label label) {
-    for (Sponsor sponsor : sponsors()) {
+    Strand strand = Strand.current();
+    strand.offer(label);
+    for (Sponsor sponsor : sponsors(strand)) {
       if (sponsor.lacks(label)) {
         return false;
       }
     }
-    return unzonedLabel().covers(label);
+    return unzonedLabel(strand).covers(label);
   }
 
   static boolean gainUnzoned(Label label, String origin) {
-    Scope scope = INNERMOST.get();
-    if (scope != null) {
-      scope.unzoned = scope.unzoned.join(label);
-      for (Sponsor sponsor : scope.sponsors) {
-        if (sponsor.lacks(label)) {
-          sponsor.zone().join(label, origin);
-        }
-      }
-    } else {
-      PAST.set(PAST.get().join(label));
+    Strand strand = Strand.current();
+    strand.offer(label);
+    Scope scope = strand.innermost;
+    if (scope == null) {
+      strand.past = strand.past.join(label);
+      return false;
     }
-    return scope != null;
+    scope.held = scope.held.given(label);
+    for (Sponsor sponsor : scope.held.sponsors) {
+      if (sponsor.lacks(label)) {
+        sponsor.zone().join(label, origin);
+      }
+    }
+    return true;
   }
 
   /** Gives a thread that runs no task a scope for the rest of its life. */
   static void keepOnThread(Label label) {
-    resume(null, label, Tenure.CALLBACK, List.of()).kept = true;
+    Custody.of(label).resume(Tenure.CALLBACK).kept = true;
   }
 
   static void forgetKept() {
-    Scope scope = INNERMOST.get();
-    if (scope != null && scope.kept) {
-      scope.close();
-    }
-    PAST.remove();
+    leaveKept();
+    Strand.current().past = Label.PUBLIC;
   }
 
   static void leaveKept() {
-    Scope scope = INNERMOST.get();
+    Strand strand = Strand.current();
+    Scope scope = strand.innermost;
     if (scope != null && scope.kept) {
-      PAST.set(pastLabel().join(scope.unzoned));
+      strand.past = pastLabel(strand).join(scope.held.unzoned);
       scope.close();
     }
   }
@@ -269,22 +215,19 @@ public final class Scope implements AutoCloseable {
   /** For an enforcer that has closed. While another guards the process, the past still counts. */
   static void forgetPast() {
     if (!JavaAgent.get().isGuarding()) {
-      PAST.remove();
+      Strand.current().past = Label.PUBLIC;
     }
   }
 
-  static Label pastLabel() {
-    Scope scope = INNERMOST.get();
-    return scope == null || scope.kept
-        ? PAST.get().join(visitedLabel())
-        : scope.visited.join(scope.past);
+  static Label pastLabel(Strand strand) {
+    Scope scope = strand.innermost;
+    return visitedLabel(strand).join(scope == null || scope.kept ? strand.past : scope.held.past);
   }
 
   /** Says that the code around this scope gets a result from it. */
   void yieldsResult() {
     if (enclosing != null) {
-      enclosing.visited =
-          enclosing.visited.join(visited).join(zone == null ? unzoned : zone.label());
+      enclosing.visited = enclosing.visited.join(visited).join(held.label());
     }
   }
 
@@ -299,12 +242,12 @@ public final class Scope implements AutoCloseable {
   }
 
   private @Nullable Zone unlessLeftBehind() {
-    consulted = true;
-    if (tenure == Tenure.REQUEST && zone != null && zone.isOver() && !Errand.keepsZone(errand)) {
-      dropZone();
+    Zone zone = held.zone;
+    if (tenure == Tenure.REQUEST && zone != null && zone.isOver() && held.errand == null) {
+      held = held.outOfZone();
     }
     boolean ended = given != null && opener != Opener.WRAPPER && given.ends() != endsBefore;
-    return ended || closed ? null : zone;
+    return ended || closed ? null : held.zone;
   }
 
   /**
@@ -312,7 +255,7 @@ public final class Scope implements AutoCloseable {
    * its data, and gets the result of what it calls, so it stays in that zone.
    */
   static Scope enter(Zone fresh, String route) {
-    Scope scope = INNERMOST.get();
+    Scope scope = Strand.current().innermost;
     Zone outer = boundZone();
     if (outer == null) {
       Zone stale = carriedOver(scope);
@@ -327,11 +270,11 @@ public final class Scope implements AutoCloseable {
       JavaAgent.get().entered(fresh);
       return entry;
     }
-    if (scope != null && outer == scope.zone && outer.isOver()) {
+    if (scope != null && outer == scope.held.zone && outer.isOver()) {
       // Tasks that one finished request left, such as jobs set up at start, do not raise each
       // other.
       outer = outer.successor();
-      scope.zone = outer;
+      scope.held = scope.held.in(outer);
     }
     outer.join(fresh.label(), route);
     return new Scope(outer, Opener.WRAPPER);
@@ -339,6 +282,7 @@ public final class Scope implements AutoCloseable {
 
   /** The zone that this scope binds. */
   public Zone zone() {
+    Zone zone = held.zone;
     if (zone == null) {
       throw new RefusedException(RefusedException.Reason.NO_ZONE);
     }
@@ -347,25 +291,27 @@ public final class Scope implements AutoCloseable {
 
   @Override
   public void close() {
-    if (thread != Thread.currentThread()) {
+    if (strand != Strand.current()) {
       // The opening thread still has the binding, and must not lend it to its next task.
       zone().end();
-      throw new IllegalStateException("a scope of " + thread + " was closed on another thread");
+      throw new IllegalStateException("a scope was closed on another thread");
     }
     if (closed) {
       return;
     }
     closed = true;
-    Errand.end(errand);
+    Errand.stop(held.errand);
     if (opener == Opener.ENTRY) {
       zone().markOver();
     }
-    if (opener != Opener.WRAPPER && enclosing != null && enclosing.zone == null) {
+    if (opener != Opener.WRAPPER && enclosing == null) {
+      strand.past = strand.past.join(held.label());
+    } else if (opener != Opener.WRAPPER && enclosing != null && enclosing.held.zone == null) {
       yieldsResult();
-    } else if (opener != Opener.WRAPPER && enclosing == null && zone != null) {
-      PAST.set(PAST.get().join(zone.label()));
     }
-    INNERMOST.set(enclosing);
-    context.detach(previous);
+    strand.innermost = enclosing;
+    if (previous != null) {
+      context.detach(previous);
+    }
   }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Zone {
   static final String ANOTHER_REQUEST = "another request";
   private static final int MAX_TRAIL = 32;
+  private static final Object NOBODY = new Object();
 
   private final Gate gate;
   private final @Nullable Zone outer;
@@ -36,6 +37,12 @@ public final class Zone {
 
   /** The label that a declassifier was given, if it made this zone. */
   private Label released = Label.PUBLIC;
+
+  /** The floor of the process, as it was last taken in. */
+  private volatile Label floor = Label.PUBLIC;
+
+  /** See {@link Custody#reads}. Threads that race may lose a count, but it changes all the same. */
+  private int reads;
 
   private volatile @Nullable Object owner;
   private volatile @Nullable Target caller;
@@ -75,11 +82,25 @@ public final class Zone {
     return Optional.ofNullable(Scope.boundZone());
   }
 
+  @SuppressWarnings("ReferenceEquality") // The floor is replaced only when it rises.
   public Label label() {
     if (followed != null) {
       catchUp();
     }
+    Label now = gate.floor();
+    if (now != floor) {
+      takeIn(now);
+    }
     return last.label;
+  }
+
+  /** What a declassifier around this zone was given stays released. */
+  private void takeIn(Label now) {
+    Label given = released();
+    join(
+        Label.joinAll(now.parts().stream().filter(part -> !given.covers(part)).toList()),
+        "this process");
+    floor = now;
   }
 
   private synchronized void catchUp() {
@@ -107,6 +128,7 @@ public final class Zone {
    * @param origin the read or call that brought the data, for the audit; never the data itself
    */
   public void join(Label label, String origin) {
+    offer(label);
     if (!last.label.covers(label)) {
       raise(label, origin);
     }
@@ -117,7 +139,20 @@ public final class Zone {
 
   /** Whether {@link #join} would change nothing. */
   boolean coversForAll(Label label) {
+    offer(label);
     return guest == null && last.label.covers(label);
+  }
+
+  private void offer(Label label) {
+    if (outer != null) {
+      outer.offer(label);
+    } else if (!Label.PUBLIC.covers(label)) {
+      reads++;
+    }
+  }
+
+  int reads() {
+    return outer == null ? reads : outer.reads();
   }
 
   private synchronized void raise(Label joined, String origin) {
@@ -188,7 +223,7 @@ public final class Zone {
    * thread completes in no zone, which would leave it without a label.
    */
   public <T> CompletableFuture<T> adopt(CompletionStage<T> stage) {
-    return JavaAgent.get().adopt(stage, Custody.of(this));
+    return JavaAgent.get().adopt(stage, Custody.of(this, null));
   }
 
   /**
@@ -221,7 +256,12 @@ public final class Zone {
     }
   }
 
-  synchronized Level level() {
+  Level level() {
+    Level shown = level;
+    return shown == null ? firstLevel() : shown;
+  }
+
+  private synchronized Level firstLevel() {
     Level shown = level;
     if (shown == null) {
       shown = new Level(label(), outer == null || succeeds ? null : outer.level());
@@ -249,6 +289,14 @@ public final class Zone {
     both.opened = true;
     both.guest = other;
     return both;
+  }
+
+  /** A zone that rises with this one and raises it, and whose tasks nobody waits for. */
+  Zone detached() {
+    Zone same = followedBy(this::subZone);
+    same.opened = true;
+    same.owner = NOBODY;
+    return same;
   }
 
   /** A live zone that has this finished one's label from now on, and does not raise it. */

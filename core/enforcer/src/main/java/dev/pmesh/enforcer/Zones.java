@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer;
 
 import dev.pmesh.enforcer.internal.carry.Errand;
+import dev.pmesh.policy.Label;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,6 +43,23 @@ public final class Zones {
     return CompletableFuture.supplyAsync(task, executor);
   }
 
+  /**
+   * Runs work now, with this thread's label. No Kafka input waits for the tasks and threads that it
+   * starts, so they may outlive the input, and are lost if the process ends.
+   */
+  public static void detach(Runnable work) {
+    Label read = Label.PUBLIC;
+    try (Scope scope = Custody.current().detached().resume(Custody.Tenure.CALLBACK)) {
+      try {
+        work.run();
+      } finally {
+        read = Custody.ofResults();
+      }
+    } finally {
+      Custody.gainOrKeep(read, "detached work");
+    }
+  }
+
   static void execute(Executor executor, Runnable task) {
     Zone zone = Scope.boundZone();
     Errand errand = Errand.begin(zone, task);
@@ -59,7 +77,7 @@ public final class Zones {
 
   static Runnable bind(@Nullable Zone zone, Runnable task, @Nullable Errand errand) {
     return () -> {
-      try (Scope scope = new Scope(zone, Scope.Opener.WRAPPER).running(errand)) {
+      try (Scope scope = Custody.of(zone, errand).resume(Custody.Tenure.CALLBACK)) {
         try {
           task.run();
         } catch (RuntimeException | Error failure) {
@@ -76,7 +94,7 @@ public final class Zones {
 
   static <T> Callable<T> bind(@Nullable Zone zone, Callable<T> task, @Nullable Errand errand) {
     return () -> {
-      try (Scope scope = new Scope(zone, Scope.Opener.WRAPPER).running(errand)) {
+      try (Scope scope = Custody.of(zone, errand).resume(Custody.Tenure.CALLBACK)) {
         try {
           return task.call();
         } finally {

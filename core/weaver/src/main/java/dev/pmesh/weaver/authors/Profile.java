@@ -102,6 +102,17 @@ public final class Profile {
     return profile.author();
   }
 
+  /** The task itself, or the one inside it if it is an adapter. */
+  public static Object innermost(Object task) {
+    for (Field field : of(task.getClass()).held) {
+      Object inner = read(field, task);
+      if (inner != null) {
+        return innermost(inner);
+      }
+    }
+    return task;
+  }
+
   private static Field[] taskFields(Class<?> type) {
     List<Field> fields = new ArrayList<>();
     boolean isStage = CompletableFuture.AsynchronousCompletionTask.class.isAssignableFrom(type);

@@ -32,6 +32,8 @@ public abstract class Callback {
 
   private volatile @Nullable Errand untilCalled;
 
+  private volatile @Nullable Errand queued;
+
   /** For a run that needs no scope. It is a task all the same, as its exception reaches nobody. */
   private @Nullable Errand inPlace;
 
@@ -79,6 +81,16 @@ public abstract class Callback {
   final Callback awaited() {
     untilCalled = Errand.beginCallback(this, madeNanos);
     return this;
+  }
+
+  /** For one that waits in a pool, which may throw it away. */
+  final @Nullable Errand queuedFor(Object stage) {
+    Errand errand = queued == null ? custody.forTask(stage).errand() : queued;
+    if (errand != null) {
+      errand.nameAfter(action);
+      queued = errand;
+    }
+    return errand;
   }
 
   /** Guava only logs that an executor has turned a listener down, so that has to end the wait. */

@@ -278,7 +278,7 @@ public final class Futures implements Weaving {
       }
       // An ExecutionSequencer casts its task, and may run it straight after another request's.
       if (listener.getClass().getName().equals(Pools.GUAVA_TASK)) {
-        Ticket.attach(listener, false);
+        Ticket.attach(executor, listener);
         return new Object[] {listener, executor};
       }
       if (executor instanceof ThreadPoolExecutor && Pools.isKnownByItsClass(listener)) {

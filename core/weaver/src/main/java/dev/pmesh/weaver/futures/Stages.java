@@ -16,6 +16,7 @@ import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.marks.MarkTable;
 import dev.pmesh.weaver.marks.MarkedFuture;
 import dev.pmesh.weaver.pools.Ticket;
+import dev.pmesh.weaver.runtime.Members;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.util.List;
@@ -29,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 @AutoService(Weaving.class)
 public final class Stages implements Weaving {
   static final String FUTURE = "java.util.concurrent.CompletableFuture";
-  public static final String MINIMAL = FUTURE + "$MinimalStage";
+  private static final String MINIMAL = FUTURE + "$MinimalStage";
+
+  private static final Members DEPENDENT = new Members("dep");
+  private static final Members ACTION = new Members("fn");
 
   @Override
   public void declare(Weaver weaver) {
@@ -83,6 +87,23 @@ public final class Stages implements Weaving {
     return adopted;
   }
 
+  private static void await(Object stage, Callback callback) {
+    Errand errand = Errand.beginStage(stage);
+    if (errand != null) {
+      errand.nameAfter(callback.action);
+    }
+  }
+
+  /** The errand of a stage's run on a pool, if the task is one and an adapter waits for it. */
+  public static @Nullable Errand errandOf(@Nullable Object task) {
+    return task instanceof CompletableFuture.AsynchronousCompletionTask
+            && task.getClass().getName().startsWith(FUTURE)
+            && ACTION.of(task) instanceof Callback callback
+            && DEPENDENT.of(task) instanceof CompletableFuture<?> stage
+        ? callback.queuedFor(stage)
+        : null;
+  }
+
   private static Callback alsoAfter(Callback callback, CompletionStage<?> other) {
     callback.outcome().follow(Mark.of(other.toCompletableFuture()));
     return callback;
@@ -95,7 +116,7 @@ public final class Stages implements Weaving {
       if (callback instanceof Callback wrapped) {
         Mark.assign(dependent, wrapped.outcome());
         // The stage ends whether or not its callback is called.
-        Errand.beginStage(dependent);
+        await(dependent, wrapped);
       }
     }
   }
@@ -182,8 +203,8 @@ public final class Stages implements Weaving {
 
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.Enter @Nullable Object callback, @Advice.This Object future) {
-      if (callback instanceof Callback) {
-        Errand.beginStage(future);
+      if (callback instanceof Callback wrapped) {
+        await(future, wrapped);
       }
     }
   }

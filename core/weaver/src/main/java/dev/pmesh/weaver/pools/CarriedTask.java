@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 public record CarriedTask(Runnable task, Ticket ticket) implements Runnable {
   public static final String ORIGIN = "the text of a task";
 
-  static @Nullable Runnable wrap(@Nullable Runnable task) {
+  static @Nullable Runnable wrap(@Nullable Object pool, @Nullable Runnable task) {
     Ticket ticket = task == null ? null : Ticket.issue(task, false);
-    return task == null || ticket == null ? task : new CarriedTask(task, ticket.handedOn(task));
+    return task == null || ticket == null
+        ? task
+        : new CarriedTask(task, ticket.handedTo(pool, task));
   }
 
   static Runnable unwrap(Runnable queued) {

@@ -7,24 +7,32 @@ import static net.bytebuddy.matcher.ElementMatchers.isStatic;
 import static net.bytebuddy.matcher.ElementMatchers.nameMatches;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.not;
+import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import com.google.auto.service.AutoService;
+import com.google.common.collect.MapMaker;
 import com.google.common.reflect.TypeToken;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Profile;
 import dev.pmesh.weaver.futures.Futures;
 import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.runtime.Kind;
+import dev.pmesh.weaver.runtime.Members;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
 import net.bytebuddy.asm.Advice;
@@ -43,11 +51,30 @@ public final class OtherExecutors implements Weaving {
   private static final List<String> WRAPPERS =
       List.of("com.google.common.", "org.springframework.");
 
+  private static final String THREAD_PER_TASK =
+      "reactor.core.scheduler.BoundedElasticThreadPerTaskScheduler";
+
   /**
    * A task of {@code boundedElastic} on virtual threads, which has no pool of the JDK's under it.
    */
-  private static final String REACTORS_TASK =
-      "reactor.core.scheduler.BoundedElasticThreadPerTaskScheduler$SchedulerTask";
+  private static final String REACTORS_TASK = THREAD_PER_TASK + "$SchedulerTask";
+
+  /** The awaited tasks whose handle is a number, as Vert.x's is, by their executor and that. */
+  private static final Map<Object, Errand> TIMERS = new MapMaker().weakValues().makeMap();
+
+  /** How the handle that a library gives for a task tells that it was cancelled. */
+  private static final ClassValue<Optional<Members>> CANCELLED =
+      new ClassValue<>() {
+        @Override
+        protected Optional<Members> computeValue(Class<?> handle) {
+          return Arrays.stream(handle.getMethods())
+              .filter(method -> !method.isDefault() && method.trySetAccessible())
+              .map(Method::getName)
+              .filter(name -> name.equals("isCancelled") || name.equals("isDisposed"))
+              .findFirst()
+              .map(Members::new);
+        }
+      };
 
   private static final ClassValue<Class<?>[]> FACES =
       new ClassValue<>() {
@@ -80,11 +107,21 @@ public final class OtherExecutors implements Weaving {
             name -> Author.isOursOrPlumbing(name) || WRAPPERS.stream().anyMatch(name::startsWith),
             Pattern.compile(HANDS_IN).asMatchPredicate());
     weaver.advise(kind, isPublic().and(not(isStatic())).and(nameMatches(HANDS_IN)), HandIn.class);
+    weaver.advise(
+        kind, isPublic().and(not(isStatic())).and(named("shutdownNow")), Closings.Stop.class);
+    weaver.advise(
+        kind,
+        not(isStatic()).and(named("cancelTimer")).and(takesArguments(long.class)),
+        CancelTimer.class);
     // Behind the executor of the gRPC adapter's event loop.
     weaver.advise(
         "io.grpc.netty.shaded.io.netty.util.concurrent.AbstractEventExecutorGroup",
         nameMatches(HANDS_IN),
         HandIn.class);
+    weaver.advise(
+        THREAD_PER_TASK + "$SequentialThreadPerTaskExecutor",
+        named("shutdown"),
+        Closings.Stop.class);
     weaver.advise(REACTORS_TASK, isConstructor(), ScheduleInReactor.class);
     weaver.advise(REACTORS_TASK, named("run"), Pools.Run.class);
     weaver.advise(REACTORS_TASK, named("dispose"), DisposeInReactor.class);
@@ -96,10 +133,14 @@ public final class OtherExecutors implements Weaving {
    */
   static final class ScheduleInReactor {
     @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.This Object task, @Advice.FieldValue("fixedRatePeriod") long period) {
+    static void exit(
+        @Advice.This Object task,
+        @Advice.FieldValue("holder") Object executor,
+        @Advice.FieldValue("fixedRatePeriod") long period) {
       boolean periodic = period >= 0;
       Custody custody = periodic ? Custody.current().withoutZone() : Custody.current();
-      Mark.of(task).enqueue(new Ticket(custody, periodic, 1).handedOn(task));
+      Ticket ticket = new Ticket(custody, periodic, 1);
+      Mark.of(task).enqueue(periodic ? ticket : ticket.handedTo(executor, task));
     }
   }
 
@@ -107,7 +148,17 @@ public final class OtherExecutors implements Weaving {
   static final class DisposeInReactor {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This Object task) {
-      Ticket.giveUp(task);
+      Ticket.withErrand(task, Errand::callOff);
+    }
+  }
+
+  static final class CancelTimer {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Object executor, @Advice.Argument(0) long id) {
+      Errand errand = TIMERS.remove(List.of(System.identityHashCode(executor), id));
+      if (errand != null) {
+        errand.callOff();
+      }
     }
   }
 
@@ -129,16 +180,44 @@ public final class OtherExecutors implements Weaving {
         if (task instanceof FutureTask) {
           Mark mark = Mark.find(task);
           if (mark == null || mark.ticket() == null) {
-            Ticket.attach(task, false);
+            Ticket.attach(executor, task);
           }
         } else if (isATask(task, i == 0 ? parameters : "")) {
           Class<?> type = task.getClass();
           Carrier carrier =
-              new Carrier(task, new Ticket(Custody.current(), periodic, 1).handedOn(task));
+              new Carrier(
+                  task, new Ticket(Custody.current(), periodic, 1).handedTo(executor, task));
           arguments[i] = Proxy.newProxyInstance(type.getClassLoader(), FACES.get(type), carrier);
         }
       }
       return arguments;
+    }
+
+    /** Only a run would end the wait for a task that the library turns down or cancels. */
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(
+        @Advice.This Object executor,
+        @Advice.Enter @Nullable Object[] arguments,
+        @Advice.Return(typing = DYNAMIC) @Nullable Object handle,
+        @Advice.Thrown @Nullable Throwable rejection) {
+      for (Object task : arguments) {
+        Errand errand = Carrier.errandOf(task);
+        if (errand == null) {
+          continue;
+        }
+        if (rejection != null && executor instanceof ExecutorService pool && pool.isShutdown()) {
+          errand.drop();
+        } else if (rejection != null) {
+          errand.callOff();
+        } else if (handle instanceof Long id) {
+          TIMERS.put(List.of(System.identityHashCode(executor), id), errand);
+        } else if (handle != null) {
+          CANCELLED
+              .get(handle.getClass())
+              .ifPresent(
+                  cancelled -> errand.callOffWhen(() -> Boolean.TRUE.equals(cancelled.of(handle))));
+        }
+      }
     }
 
     /** One that the library can know only by its interfaces. */
@@ -154,6 +233,12 @@ public final class OtherExecutors implements Weaving {
   }
 
   private record Carrier(Object task, Ticket ticket) implements InvocationHandler {
+    static @Nullable Errand errandOf(@Nullable Object task) {
+      return task instanceof Proxy && Proxy.getInvocationHandler(task) instanceof Carrier carrier
+          ? carrier.ticket.custody().errand()
+          : null;
+    }
+
     @Override
     public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments)
         throws Throwable {

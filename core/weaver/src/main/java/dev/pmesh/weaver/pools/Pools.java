@@ -6,8 +6,10 @@ import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Profile;
+import dev.pmesh.weaver.futures.Stages;
 import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.runtime.OpensScope;
 import dev.pmesh.weaver.runtime.Weaver;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.TimerTask;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingDeque;
@@ -26,6 +29,7 @@ import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.RunnableScheduledFuture;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import net.bytebuddy.asm.Advice;
 import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs each task of the JDK's pools and timers under the custody of the code that handed it in. */
 @AutoService(Weaving.class)
 public final class Pools implements Weaving {
-  private static final String POOL = "java.util.concurrent.ThreadPoolExecutor";
+  static final String POOL = "java.util.concurrent.ThreadPoolExecutor";
+  static final String SCHEDULER = "java.util.concurrent.ScheduledThreadPoolExecutor";
   public static final String GUAVA_TASK =
       "com.google.common.util.concurrent.TrustedListenableFutureTask";
   private static final String FORK_JOIN = "java.util.concurrent.ForkJoin";
@@ -47,8 +52,7 @@ public final class Pools implements Weaving {
     weaver.advise(POOL, named("drainQueue"), Drain.class);
     weaver.advise(POOL, named("getTask"), NextTask.class);
     weaver.advise(POOL + "$Worker", named("run"), FirstTask.class);
-    weaver.advise(
-        "java.util.concurrent.ScheduledThreadPoolExecutor", named("delayedExecute"), Delay.class);
+    weaver.advise(SCHEDULER, named("delayedExecute"), Delay.class);
     weaver.advise("java.util.concurrent.FutureTask", namedOneOf("run", "runAndReset"), Run.class);
     weaver.advise(
         "com.google.common.util.concurrent.SequentialExecutor", named("execute"), Wrap.class);
@@ -114,23 +118,26 @@ public final class Pools implements Weaving {
         @Advice.FieldValue("workQueue") BlockingQueue<Runnable> queue,
         @Advice.Argument(0) @Nullable Runnable task) {
       if (task == null || Author.of(task.getClass()) == Author.PLUMBING) {
+        Closings.handedTo(pool, Stages.errandOf(task));
         return task;
       }
       boolean unseen =
           BLIND_QUEUES.contains(queue.getClass()) && !LOOKS_AT_TASKS.get(pool.getClass());
       if (task instanceof Future || !(unseen || IS_BARE_LAMBDA.get(task.getClass()))) {
-        Ticket.attach(task, false);
+        Ticket.attach(pool, task);
         return task;
       }
-      return isKnownByItsClass(task) && attachIfFirst(task) ? task : CarriedTask.wrap(task);
+      return isKnownByItsClass(task) && attachIfFirst(pool, task)
+          ? task
+          : CarriedTask.wrap(pool, task);
     }
 
-    private static boolean attachIfFirst(Runnable task) {
+    private static boolean attachIfFirst(Object pool, Runnable task) {
       Mark mark = Mark.of(task);
       synchronized (mark) {
         boolean first = mark.ticket() == null;
         if (first) {
-          Ticket.attach(task, false);
+          Ticket.attach(pool, task);
         }
         return first;
       }
@@ -141,7 +148,7 @@ public final class Pools implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(0))
     static @Nullable Runnable enter(@Advice.Argument(0) @Nullable Runnable task) {
-      return CarriedTask.wrap(task);
+      return CarriedTask.wrap(null, task);
     }
   }
 
@@ -161,10 +168,12 @@ public final class Pools implements Weaving {
         @Advice.Enter Runnable task,
         @Advice.This ThreadPoolExecutor pool,
         @Advice.Thrown @Nullable Throwable thrown) {
-      boolean stock =
-          pool.getRejectedExecutionHandler().getClass().getNestHost() == ThreadPoolExecutor.class;
-      if (stock || thrown != null) {
-        Ticket.giveUp(task);
+      Class<?> handler = pool.getRejectedExecutionHandler().getClass();
+      boolean stock = handler.getNestHost() == ThreadPoolExecutor.class;
+      if (pool.isShutdown() || handler == ThreadPoolExecutor.DiscardPolicy.class) {
+        Ticket.withErrand(task, Errand::drop);
+      } else if (stock || thrown != null) {
+        Ticket.withErrand(task, Errand::callOff);
       }
       if (stock) {
         Ticket unused = Ticket.detach(task);
@@ -189,9 +198,13 @@ public final class Pools implements Weaving {
     }
 
     @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.Enter @Nullable Runnable task, @Advice.Return boolean removed) {
-      if (removed && task instanceof CarriedTask carried) {
-        carried.ticket().custody().dropTask();
+    static void exit(
+        @Advice.This ThreadPoolExecutor pool,
+        @Advice.Enter @Nullable Runnable task,
+        @Advice.Return boolean removed) {
+      if (removed) {
+        // A pool that closes as a task comes in takes it out again.
+        Ticket.withErrand(task, pool.isShutdown() ? Errand::drop : Errand::callOff);
       }
     }
   }
@@ -200,7 +213,7 @@ public final class Pools implements Weaving {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This Object task, @Advice.Return boolean stopped) {
       if (stopped) {
-        Ticket.giveUp(task);
+        Ticket.withErrand(task, Errand::callOff);
       }
     }
   }
@@ -238,8 +251,13 @@ public final class Pools implements Weaving {
 
   static final class Delay {
     @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.Argument(0) RunnableScheduledFuture<?> task) {
-      Ticket.attach(task, task.isPeriodic());
+    static void enter(
+        @Advice.This Object pool, @Advice.Argument(0) RunnableScheduledFuture<?> task) {
+      if (task.isPeriodic() || task.getDelay(TimeUnit.NANOSECONDS) > 0) {
+        Ticket.attachForLater(pool, task, task.isPeriodic());
+      } else {
+        Ticket.attach(pool, task);
+      }
     }
   }
 
@@ -253,35 +271,49 @@ public final class Pools implements Weaving {
   static final class Fork {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This Object task) {
-      Ticket.attach(task, false);
+      Ticket.attach(ForkJoinTask.getPool(), task);
     }
   }
 
   static final class Submit {
     @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.Argument(0) @Nullable Object task) {
-      Ticket.attach(task, false);
+    static void enter(@Advice.This Object pool, @Advice.Argument(0) @Nullable Object task) {
+      Ticket.attach(pool, task);
     }
   }
 
   static final class PoolSubmit {
     @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.Argument(1) @Nullable Object task) {
-      Ticket.attach(task, false);
+    static void enter(@Advice.This Object pool, @Advice.Argument(1) @Nullable Object task) {
+      Ticket.attach(pool, task);
     }
   }
 
   static final class DelayInForkJoin {
     @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.This Object task, @Advice.FieldValue("nextDelay") long period) {
-      Ticket.attach(task, period != 0);
+    static void exit(
+        @Advice.This Object task,
+        @Advice.FieldValue("pool") Object pool,
+        @Advice.FieldValue("nextDelay") long period) {
+      Ticket.attachForLater(pool, task, period != 0);
     }
   }
 
   static final class AddToTimer {
     @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.Argument(0) @Nullable Object task, @Advice.Argument(2) long period) {
-      Ticket.attach(task, period != 0);
+    static void enter(
+        @Advice.This Object pool,
+        @Advice.Argument(0) @Nullable Object task,
+        @Advice.Argument(2) long period) {
+      Ticket.attachForLater(pool, task, period != 0);
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(
+        @Advice.Argument(0) @Nullable Object task, @Advice.Thrown @Nullable Throwable closed) {
+      if (closed != null) {
+        Ticket.withErrand(task, Errand::drop);
+      }
     }
   }
 

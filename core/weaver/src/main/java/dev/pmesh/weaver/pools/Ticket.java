@@ -3,11 +3,14 @@ package dev.pmesh.weaver.pools;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Profile;
+import dev.pmesh.weaver.futures.Stages;
 import dev.pmesh.weaver.marks.Mark;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +40,21 @@ public record Ticket(Custody custody, boolean periodic, int waiting, @Nullable T
   }
 
   /** Issues a ticket, and keeps it with the task for {@link #redeem}. */
-  public static void attach(@Nullable Object task, boolean periodic) {
+  public static void attach(@Nullable Object pool, @Nullable Object task) {
+    Ticket ticket = task == null ? null : issue(task, false);
+    if (task != null && ticket != null) {
+      Mark.of(task).enqueue(ticket.handedTo(pool, task));
+    } else {
+      Closings.handedTo(pool, Stages.errandOf(task));
+    }
+  }
+
+  /** As {@link #attach}. Nobody waits for what a library puts off, which is its housekeeping. */
+  static void attachForLater(Object pool, @Nullable Object task, boolean periodic) {
     Ticket ticket = task == null ? null : issue(task, periodic);
     if (task != null && ticket != null) {
-      Mark.of(task).enqueue(ticket.handedOn(task));
+      boolean awaited = Profile.authorOfTask(task) == Author.APPLICATION;
+      Mark.of(task).enqueue(awaited ? ticket.handedTo(pool, task) : ticket);
     }
   }
 
@@ -50,15 +64,28 @@ public record Ticket(Custody custody, boolean periodic, int waiting, @Nullable T
     return mark == null ? null : mark.dequeue();
   }
 
-  /** Ends the wait for a task that was turned down or cancelled. */
-  static void giveUp(Object task) {
-    Mark mark = Mark.find(task);
-    Ticket ticket = mark == null ? null : mark.ticket();
-    if (ticket != null && ticket.turns != null) {
-      ticket.turns.giveUp();
-    } else if (ticket != null) {
-      ticket.custody.dropTask();
+  /**
+   * Tells of a queued task, if an adapter waits for it. Of several runs, it is this thread's last.
+   */
+  static void withErrand(@Nullable Object queued, Consumer<Errand> news) {
+    Ticket ticket = queued == null ? null : of(queued);
+    Errand errand;
+    if (ticket == null) {
+      errand = Stages.errandOf(queued);
+    } else {
+      errand = ticket.turns == null ? ticket.custody.errand() : ticket.turns.withdraw();
     }
+    if (errand != null) {
+      news.accept(errand);
+    }
+  }
+
+  private static @Nullable Ticket of(Object queued) {
+    if (queued instanceof CarriedTask carried) {
+      return carried.ticket();
+    }
+    Mark mark = Mark.find(queued);
+    return mark == null ? null : mark.ticket();
   }
 
   /** The scope for a task that starts on this thread, if it has a ticket. */
@@ -69,19 +96,23 @@ public record Ticket(Custody custody, boolean periodic, int waiting, @Nullable T
 
   /** The label of what a task that waits in a pool may have captured. */
   public static Label labelOf(Runnable queued) {
-    Mark mark = Mark.find(queued);
-    Ticket ticket =
-        queued instanceof CarriedTask carried
-            ? carried.ticket()
-            : mark == null ? null : mark.ticket();
+    Ticket ticket = of(queued);
     return ticket == null ? Label.PUBLIC : ticket.custody.label();
   }
 
   /** For a task that is in a pool's hands, and so will run. A callback may never be called. */
-  Ticket handedOn(Object task) {
-    Custody counted =
-        periodic || Author.isIn(task.getClass(), RELAYS) ? custody : custody.forTask(task);
-    return counted == custody ? this : new Ticket(counted, false, waiting);
+  Ticket handedTo(@Nullable Object pool, Object task) {
+    Custody counted = Author.isIn(task.getClass(), RELAYS) ? custody : custody.forTask(task);
+    Errand errand = counted.errand();
+    if (errand == null) {
+      return this;
+    }
+    errand.nameAfter(Profile.innermost(task));
+    if (periodic) {
+      errand.repeat();
+    }
+    Closings.handedTo(pool, errand);
+    return new Ticket(counted, periodic, waiting);
   }
 
   Scope open() {

@@ -1,6 +1,7 @@
 package dev.pmesh.weaver.pools;
 
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.internal.carry.Errand;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -37,16 +38,16 @@ final class Turns {
     return due ? awaited.remove().custody : null;
   }
 
-  /** Ends the wait for the last run that this thread's work has handed in. */
-  synchronized void giveUp() {
+  /** Takes out the last run that this thread's work has handed in. */
+  synchronized @Nullable Errand withdraw() {
     Object owner = Custody.owner();
     for (Iterator<Turn> turns = awaited.descendingIterator(); owner != null && turns.hasNext(); ) {
       Custody own = turns.next().custody;
       if (own.awaitedBy() == owner) {
-        own.dropTask();
         turns.remove();
-        return;
+        return own.errand();
       }
     }
+    return null;
   }
 }

@@ -79,6 +79,9 @@ public final class Installer {
       throw new IllegalStateException(transformer.failure() == null ? e : transformer.failure());
     }
     parts.forEach(Weaving::woven);
+    for (Weaving part : parts) {
+      part.install(instrumentation);
+    }
   }
 
   /** Looks again, for classes that other threads were loading when the transformer was added. */

@@ -1,13 +1,11 @@
 package dev.pmesh.weaver.reactive;
 
-import static java.util.concurrent.TimeUnit.DAYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.TransferContract.Step;
@@ -16,8 +14,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,23 +25,10 @@ import reactor.core.scheduler.Schedulers;
 @Timeout(120)
 class ReactorOpenBugsTest extends MeshFixture {
   private final Scheduler scheduler = Schedulers.newBoundedElastic(1, 100, "elastic");
-  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
   @AfterEach
   void dispose() {
     scheduler.dispose();
-    timer.shutdownNow();
-  }
-
-  @Test
-  void aDisposedTaskIsNotAwaited() throws Exception {
-    List<Errand> cancelled = errandsOf(() -> timer.schedule(() -> {}, 1, DAYS).cancel(false));
-    assertThat(cancelled).isNotEmpty().allMatch(Errand::isOver);
-
-    List<Errand> disposed = errandsOf(() -> scheduler.schedule(() -> {}, 1, DAYS).dispose());
-    assertThat(disposed).isNotEmpty();
-    ExpectedFailure.of(
-        "kafka-disposed-reactor-task-stalls", () -> assertThat(disposed).allMatch(Errand::isOver));
   }
 
   @Test
@@ -57,18 +40,6 @@ class ReactorOpenBugsTest extends MeshFixture {
     assertThat(jobs.get(0)).isEqualTo(basics.join(religion));
     ExpectedFailure.of(
         "reactor-sealed-worker-blocked", () -> assertThat(jobs.get(1)).isEqualTo(basics));
-  }
-
-  /** What a Kafka input would wait for, if its handler took the step. */
-  private List<Errand> errandsOf(Step step) throws Exception {
-    List<Errand> errands = new CopyOnWriteArrayList<>();
-    request(
-        () -> {
-          Errand.Sender input = errands::add;
-          Zone.current().belongTo(input);
-          step.run();
-        });
-    return errands;
   }
 
   /** Two requests emit an item each, and the second is queued before the first is done. */

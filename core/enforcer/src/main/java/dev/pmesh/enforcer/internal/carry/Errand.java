@@ -8,10 +8,11 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A task that a zone has handed on to run once, for an adapter whose work includes such tasks. */
+/** A task that a zone has handed on, for an adapter whose work includes such tasks. */
 public final class Errand {
   /** What a zone {@linkplain Zone#belongTo belongs to}, if that wants to know of its tasks. */
   public interface Sender {
@@ -43,15 +44,28 @@ public final class Errand {
   private volatile long endedNanos;
   private volatile long zoneUntilNanos = System.nanoTime();
 
+  private volatile boolean repeats;
+  private volatile boolean dropped;
+
+  /** Whether it will not begin, or not again. */
+  private volatile BooleanSupplier calledOff = () -> false;
+
+  private volatile Class<?> kind;
+
+  private final Sender sender;
   private final @Nullable Thread thread;
   private final boolean needsItsRequest;
   private final long bornNanos;
 
   private Errand(
+      Sender sender,
+      Object task,
       @Nullable Future<?> result,
       @Nullable Thread thread,
       boolean needsItsRequest,
       long bornNanos) {
+    this.sender = sender;
+    this.kind = task.getClass();
     this.bornNanos = bornNanos;
     this.result = result;
     this.thread = thread;
@@ -69,8 +83,8 @@ public final class Errand {
   }
 
   /** For a stage that this thread has made, in a zone or not. It is over when it is done. */
-  public static void beginStage(Object stage) {
-    Errand unused = beginFor(Custody.owner(), stage, System.nanoTime());
+  public static @Nullable Errand beginStage(Object stage) {
+    return beginFor(Custody.owner(), stage, System.nanoTime());
   }
 
   /** For a callback that this thread adds to a future or runs, and which has to end it. */
@@ -82,7 +96,7 @@ public final class Errand {
     if (!(owner instanceof Sender sender)) {
       return null;
     }
-    Errand errand = new Errand(resultOf(task), null, false, born);
+    Errand errand = new Errand(sender, task, resultOf(task), null, false, born);
     sender.sentOn(errand);
     return errand;
   }
@@ -101,7 +115,7 @@ public final class Errand {
     if (zone == null || !(zone.owner() instanceof Sender sender)) {
       return null;
     }
-    Errand errand = new Errand(null, thread, needsItsRequest, System.nanoTime());
+    Errand errand = new Errand(sender, thread, null, thread, needsItsRequest, System.nanoTime());
     sender.sentOn(errand);
     return errand;
   }
@@ -109,10 +123,6 @@ public final class Errand {
   /** For a thread that is waited for: it keeps its zone so long, though its request may be over. */
   public void keepZoneFor(Duration wait) {
     zoneUntilNanos = System.nanoTime() + wait.toNanos();
-  }
-
-  public static boolean keepsZone(@Nullable Errand errand) {
-    return errand != null && errand.zoneUntilNanos - System.nanoTime() > 0;
   }
 
   /** Whether it loses its zone, and can send no more, once the request is over. */
@@ -125,6 +135,62 @@ public final class Errand {
     if (errand != null) {
       errand.runner = Thread.currentThread();
     }
+  }
+
+  /** A run is over. */
+  public static void stop(@Nullable Errand errand) {
+    if (errand != null && errand.repeats) {
+      errand.runner = null;
+    } else {
+      end(errand);
+    }
+  }
+
+  /** Has it last until it is called off, however often it runs. */
+  public void repeat() {
+    repeats = true;
+  }
+
+  /** It will not begin, or not again, and its sender knows that. */
+  public void callOff() {
+    calledOff = () -> true;
+  }
+
+  /** As {@link #callOff}, for a library that tells so only when it is asked. */
+  public void callOffWhen(BooleanSupplier cancelled) {
+    BooleanSupplier before = calledOff;
+    calledOff = () -> before.getAsBoolean() || cancelled.getAsBoolean();
+  }
+
+  /** Its pool throws it away or interrupts it, and so its work may never be done. */
+  public void drop() {
+    if (!calledOff.getAsBoolean() && !isOver()) {
+      dropped = true;
+    }
+  }
+
+  /** This thread closes its pool. The sender's own work may do so, as it may cancel the task. */
+  public void abandon() {
+    if (Custody.owner() == sender) {
+      callOff();
+    } else {
+      drop();
+    }
+  }
+
+  /** Read it after {@link #isOver}, since it is true first. */
+  public boolean wasDropped() {
+    return dropped;
+  }
+
+  /** For a task that only runs another. */
+  public void nameAfter(Object inner) {
+    kind = inner.getClass();
+  }
+
+  /** The task's class or the thread's name, for the message of an error. */
+  public String name() {
+    return thread == null ? kind.getName() : "the thread " + thread.getName();
   }
 
   public static void end(@Nullable Errand errand) {
@@ -185,13 +251,14 @@ public final class Errand {
         && runner == null;
   }
 
-  /** Whether the task has run, or was cancelled. One that is merely dropped is never over. */
+  /** Whether the task has run, or was cancelled or dropped and is not running. */
   public boolean isOver() {
     Future<?> known = result;
     // A task that throws can take its pool's or timer's thread with it, and nobody ends it then.
     Thread own = thread == null ? runner : thread;
     return ended
         || (own != null && own.getState() == Thread.State.TERMINATED)
-        || (known != null && known.isDone() && runner == null);
+        || ((dropped || calledOff.getAsBoolean() || (known != null && known.isDone()))
+            && runner == null);
   }
 }
