@@ -6,6 +6,7 @@ import dev.pmesh.jdbc.internal.store.Control;
 import dev.pmesh.jdbc.internal.store.HighWater;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.RestoreToken;
+import dev.pmesh.jdbc.internal.store.Standing;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.sql.Connection;
@@ -26,6 +27,15 @@ public final class Vouching {
   /** Whether a guard has found that the database crashed with no witness. */
   public static boolean isDue(Connection operator) throws SQLException {
     return HighWater.isInDoubt(Access.on(operator));
+  }
+
+  /** Whether guards wait for an operator's word, or will once they have looked. */
+  public static boolean isDue(Connection operator, Registry registry) throws SQLException {
+    Access access = Access.on(operator);
+    var token =
+        new RestoreToken(
+            new Control(registry, () -> Policy.EMPTY), Installation.read(access).name());
+    return token.standing(access, List.of()) != Standing.SOUND;
   }
 
   /**

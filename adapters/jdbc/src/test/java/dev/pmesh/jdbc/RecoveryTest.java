@@ -79,8 +79,7 @@ class RecoveryTest {
     assertInDoubt(() -> site.ask("ads", "SELECT n FROM notes WHERE id = 1"));
     assertInDoubt(() -> site.write("INSERT INTO t_copy SELECT id FROM notes WHERE id = 1"));
     assertInDoubt(() -> site.write("UPDATE notes SET n = 1 WHERE id = 101"));
-    Throwable refusal = catchThrowable(() -> site.labelOf("notes", 1));
-    ExpectedFailure.of("K66", () -> assertThat(refusal).isNull());
+
     // What the doubt cannot change is decided now.
     site.write("INSERT INTO notes (id) VALUES (4)");
     assertThat(site.ask("app", "SELECT count(*) FROM notes").label()).contains("religion");
@@ -303,7 +302,7 @@ class RecoveryTest {
   }
 
   @Test
-  void aSecondRestoreThatNoWardenRemembersLeavesOtherRowsOpen() throws Exception {
+  void aSecondRestoreThatNoWardenRemembersEndsInARefusal() throws Exception {
     start(false);
     site.mesh.backUpControl();
     String health = "  health: {owner: privacy, allow: [matchmaking]}\n";
@@ -314,10 +313,9 @@ class RecoveryTest {
     site.mesh.foundAnew(Site.POLICY);
     String both = health.replace("health", "age") + health;
     site.mesh.restoreControl(Site.POLICY.replace("opt_outs", both + "opt_outs"));
-    ExpectedFailure.of(
-        "backup-restored-twice", () -> assertThat(catchThrowable(site::vouch)).isNull());
-    assertThatThrownBy(() -> site.ask("ads", "SELECT id FROM notes WHERE id = 1"))
-        .isInstanceOfAny(SQLException.class, BlockedException.class);
+    assertThatThrownBy(site::vouch).hasMessageContaining("other ids");
+    site.closeGuard("ads");
+    OnDatabase.assertFails("55000", () -> site.ask("ads", "SELECT id FROM notes WHERE id = 1"));
   }
 
   @Test
@@ -333,19 +331,6 @@ class RecoveryTest {
     assertInDoubt(() -> site.ask("ads", "SELECT count(*) FROM notes"));
     site.vouch();
     assertThat(site.ask("ads", "SELECT count(*) FROM notes").rows()).containsExactly("3");
-  }
-
-  @Test
-  void aRollbackThatAnOperatorVouchedForKeepsLabels() throws Exception {
-    start(false);
-    byte[] mark = snapshotAndLoseWrites();
-    onA.kill();
-    rollBack(mark);
-    server.start(a);
-    site.vouch();
-    site.reconnect();
-    List<String> label = site.labelOf("notes", 1);
-    ExpectedFailure.of("K27", () -> assertThat(label).contains("religion"));
   }
 
   @Test

@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,17 +29,26 @@ import picocli.CommandLine.Option;
 @Command(
     name = "vouch",
     description = {
-      "State that this server is the primary, and that its volume was never rolled back.",
-      "Needed after a crash that no standby witnessed, and after a restore of the control plane."
+      "State that this server is the primary, and whether its volume was rolled back.",
+      "Needed after a crash that nothing witnessed, and after a restore of the control plane."
           + " The audit gets a record first."
     })
 public final class VouchCommand implements Subcommand {
-  @Option(
-      names = "--rolled-back",
-      description =
-          "State instead that it was, or may have been. All rows are then read under their table's"
-              + " high-water label.")
-  private boolean rolledBack;
+  /** There is no default, since one claim can leak and the other closes tables. */
+  static final class Claim {
+    @Option(
+        names = "--rolled-back",
+        description =
+            "It was, or may have been. All rows are then read under their table's high-water label.")
+    boolean rolledBack;
+
+    @Option(
+        names = "--not-rolled-back",
+        description = "It has every commit that was confirmed. If that is false, rows can leak.")
+    boolean whole;
+  }
+
+  @ArgGroup private @Nullable Claim claim;
 
   @Mixin private DatabaseOptions database;
   @Mixin private ControlOptions control;
@@ -49,12 +60,16 @@ public final class VouchCommand implements Subcommand {
     List<AuditId> recorded = new ArrayList<>();
     try (AdminClient admin = control.client(credentials);
         Connection operator = database.connect(control)) {
+      Registry registry = new RemoteRegistry(admin.registry());
+      if (claim == null || claim.rolledBack == claim.whole) {
+        return withoutAClaim(Vouching.isDue(operator, registry));
+      }
       List<Cell> cells = admin.cells();
       try (AuditClient audit = new AuditClient(credentials, () -> cells)) {
-        Registry registry = new RemoteRegistry(admin.registry());
+
         String who = credentials.identity().toString();
         Consumer<AuditEvent> record = event -> recorded.add(audit.append(event).join());
-        if (rolledBack) {
+        if (claim.rolledBack) {
           Vouching.admitLoss(operator, registry, admin.policy(), who, record);
         } else {
           Vouching.vouch(operator, registry, admin.policy(), who, record);
@@ -62,8 +77,17 @@ public final class VouchCommand implements Subcommand {
       }
     }
     String id = recorded.get(0).toString();
-    String done = rolledBack ? "Recorded a possible rollback" : "Vouched for the database";
+    String done = claim.rolledBack ? "Recorded a possible rollback" : "Vouched for the database";
     output.result(Map.of("auditId", id), done + " (audit id " + id + ")");
+    return OK;
+  }
+
+  private int withoutAClaim(boolean due) {
+    if (due) {
+      throw new IllegalArgumentException(
+          "say --not-rolled-back if you know that the database lost no commit, or else --rolled-back");
+    }
+    output.result(Map.of("due", false), "Nothing is in doubt, and nothing was recorded");
     return OK;
   }
 }

@@ -57,7 +57,7 @@ class TwoServersTest {
     new Cluster(new Topology(three.format(), three.shape(), two), 0, folder()).close();
     pmesh(0, "up", "--policy", file("policy.yaml", POLICY));
     pmesh(0, "sql", "enrol", "members", "--schema", file("schema.sql", SCHEMA));
-    pmesh(0, "sql", "vouch");
+    pmesh(0, "sql", "vouch", "--not-rolled-back");
     pmesh(0, "down");
 
     Path away = Files.move(data(0), dir.resolve("unmounted"));
@@ -72,7 +72,7 @@ class TwoServersTest {
     Files.delete(data(1).resolve("standby.signal"));
     pmesh(0, "up");
     assertThat(ask(0, "SELECT id FROM notes WHERE pg_is_in_recovery()")).isEqualTo("7");
-    pmesh(0, "sql", "vouch");
+    pmesh(0, "sql", "vouch", "--not-rolled-back");
     await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> pmesh(0, "doctor"));
     ask(1, "ALTER SYSTEM SET synchronous_standby_names = ''; SELECT 1");
     pmesh(0, "down");
