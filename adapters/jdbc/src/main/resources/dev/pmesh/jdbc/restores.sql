@@ -47,34 +47,42 @@ END $$;
 REVOKE ALL ON FUNCTION pmesh.serving FROM PUBLIC;
 GRANT EXECUTE ON FUNCTION pmesh.serving TO pmesh_guard;
 
--- No program can set a file's change time, so a copy of the data folder has another. Without fsync,
--- the same folder proves nothing after a restart. Three copies are known by what their keepers set.
-CREATE OR REPLACE FUNCTION pmesh.place(token_id bigint, token_value uuid)
-RETURNS TABLE (objects text, server text, standby text, standby_clock bigint, name text,
+-- A data folder is known by when it was made or backed up. Without fsync, the same folder proves
+-- nothing after a restart. Three copies are known by what their keepers set. Marks from before
+-- format 3 have the files' change times, which a new mode or owner moves: that name is the alias.
+DROP FUNCTION IF EXISTS pmesh.place;
+CREATE FUNCTION pmesh.place(token_id bigint, token_value uuid)
+RETURNS TABLE (objects text, server text, alias text, standby text, standby_clock bigint, name text,
   started bigint, copied bigint, has_token boolean, unbroken boolean, raised boolean)
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT d.oid || '/' || split_part(pmesh.at(NULL), '/', 2),
     CASE WHEN kept THEN concat_ws('/', 'three copies', current_setting('pmesh.origin'),
       current_setting('pmesh.witnessed'))
-    ELSE concat_ws('/', own_name, CASE WHEN current_setting('fsync') = 'off' THEN up END, made,
-      restored, left(pg_walfile_name(pg_current_wal_lsn()), 8)) END,
+    ELSE concat_ws('/', own_name, unsynced, made, restored, timeline) END,
+    concat_ws('/', own_name, unsynced, pmesh.millis(version.change), pmesh.millis(backup.change),
+      timeline),
     CASE WHEN kept THEN current_setting('pmesh.seats') ELSE waits_for END,
     (SELECT pmesh.millis(min(reply_time)) FROM pg_stat_replication
-      WHERE application_name = waits_for AND waits_for <> ''),
+      WHERE sync_priority > 0 AND waits_for <> ''),
     own_name, CASE WHEN kept THEN current_setting('pmesh.started')::bigint ELSE up END,
     greatest(made, restored),
     EXISTS (SELECT FROM pmesh.tokens WHERE id = token_id AND token = token_value),
     kept OR EXISTS (SELECT FROM pmesh.unbroken WHERE since <= token_id),
     EXISTS (SELECT FROM pmesh.meanings)
-  FROM pg_database d, (SELECT
+  FROM pg_database d, pg_stat_file('PG_VERSION') version,
+    pg_stat_file('backup_label.old', true) backup, LATERAL (SELECT
     CASE WHEN current_setting('pmesh.term', true) <> '' OR current_setting('pmesh.kept', true) = 'on'
       THEN pmesh.serving() > 0 ELSE false END AS kept,
     current_setting('cluster_name') AS own_name,
     pmesh.millis(pg_postmaster_start_time()) AS up,
-    pmesh.millis((pg_stat_file('PG_VERSION')).change) AS made,
-    pmesh.millis((pg_stat_file('backup_label.old', true)).change) AS restored,
+    CASE WHEN current_setting('fsync') = 'off' THEN pmesh.millis(pg_postmaster_start_time()) END
+      AS unsynced,
+    pmesh.millis(version.modification) AS made,
+    pmesh.millis(backup.modification) AS restored,
+    left(pg_walfile_name(pg_current_wal_lsn()), 8) AS timeline,
     CASE WHEN current_setting('synchronous_commit') NOT IN ('off', 'local')
-      THEN btrim(current_setting('synchronous_standby_names'), '"') ELSE '' END AS waits_for) s
+      THEN translate(current_setting('synchronous_standby_names'), E'\n', ' ')
+      ELSE '' END AS waits_for) s
   WHERE datname = current_database() $$;
 
 -- The last checkpoint, if it is one that ended a recovery or a run. A standby first has to make the

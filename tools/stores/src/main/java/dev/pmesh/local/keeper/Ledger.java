@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The file {@code keeper.json}, beside a copy's data.
  *
- * @param folder when the data folder was made, which no copy of it shares
+ * @param folder what tells the data folder from a copy of it
  * @param timelines those that the history accounts for, or null if that is not known
  */
 record Ledger(
@@ -51,6 +51,10 @@ record Ledger(
       throw new IOException(file + " has format " + stored.format + ", which is not known here");
     }
     return stored;
+  }
+
+  Ledger at(String sameFolder) {
+    return new Ledger(format, history, lineage, sameFolder, state, timelines);
   }
 
   Ledger in(State next) {

@@ -6,8 +6,10 @@ import dev.pmesh.local.keeper.Request.Mandate;
 import dev.pmesh.local.keeper.Request.Reign;
 import dev.pmesh.local.keeper.Server.Progress;
 import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.protocol.internal.link.Birthmark;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.Map;
@@ -77,12 +79,18 @@ final class Replica {
     HAS_STANDBY
   }
 
-  Replica(PostgresNode node, Shard shard, Server server, Ledger ledger, Allegiance allegiance) {
+  Replica(PostgresNode node, Shard shard, Server server, Ledger ledger, Allegiance allegiance)
+      throws IOException {
     this.node = node;
     this.shard = shard;
     this.server = server;
     this.ledger = ledger;
     this.allegiance = allegiance;
+    // Ledgers once had the change time, which a new mode or owner moves.
+    if (Files.exists(versionFile())
+        && ledger.folder().equals(Files.getAttribute(versionFile(), "unix:ctime").toString())) {
+      save(ledger.at(folder()));
+    }
   }
 
   /** Takes one step toward being a standby of that primary, or toward being able to vote. */
@@ -418,9 +426,13 @@ final class Replica {
     return Map.of("primary_conninfo", isUsable() ? way : way + " application_name=-rewound");
   }
 
-  /** No program can set a file's change time. */
+  /** No copy of the data folder has the same, and an operator can change it with touch. */
   private String folder() throws IOException {
-    return Files.getAttribute(node.data().resolve("PG_VERSION"), "unix:ctime").toString();
+    return Birthmark.nameFor(versionFile()) + " " + Files.getLastModifiedTime(versionFile());
+  }
+
+  private Path versionFile() {
+    return node.data().resolve("PG_VERSION");
   }
 
   private void save(Ledger next) throws IOException {

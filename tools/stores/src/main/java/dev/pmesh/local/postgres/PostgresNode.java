@@ -15,11 +15,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -273,6 +275,8 @@ public final class PostgresNode {
     replaceData(
         draft -> {
           Programs.run(List.of("cp", "-a", backup.toString(), draft.toString()));
+          // Guards then know it from the servers that the same files have been before.
+          Files.setLastModifiedTime(draft.resolve("PG_VERSION"), FileTime.from(Instant.now()));
           Programs.run(List.of("sync", "-f", draft.toString()));
         });
   }

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
  * @param objects ids that change when a dump is restored
  * @param server its data folder and timeline
  * @param run the server and the time at which it started
- * @param standby the only one that had to confirm each commit, or empty. For three copies, where
- *     their keepers listen.
+ * @param standby the {@link StandbyList} of those that had to confirm each commit. For three
+ *     copies, where their keepers listen.
  * @param standbyMillis that standby's own clock when it was last seen following, or 0
  * @param claim the run that is about to take over, or empty
  * @param former the servers and runs that were replaced, newest first, and the time of the last
@@ -96,15 +96,15 @@ record Mark(
   /** Whether that server or run is known to have been the primary before this one. */
   boolean hasReplaced(Place place) {
     boolean earlierRun =
-        place.server().equals(server)
+        place.isCalled(server)
             && !place.hasToken()
             && place.startMillis() < Long.parseLong(run.substring(run.lastIndexOf('@') + 1));
-    return earlierRun || former.contains(place.server()) || former.contains(place.run());
+    return earlierRun || former.stream().anyMatch(place::isCalled) || former.contains(place.run());
   }
 
   /**
    * Whether that server may be a former primary that the control plane has forgotten. A standby of
-   * this one has the token, and a restored copy has a newer folder.
+   * this one has the token, and a restored copy has been given a newer time.
    */
   boolean mayHaveReplaced(Place place) {
     return !place.hasToken()
@@ -121,7 +121,7 @@ record Mark(
       return former;
     }
     // Copies of one volume differ only in when they started.
-    String replaced = place.server().equals(server) ? run : server;
+    String replaced = place.isCalled(server) ? run : server;
     List<String> all = Stream.concat(Stream.of(replaced), former.stream()).toList();
     Predicate<String> isRun = Pattern.compile(".*@\\d+").asMatchPredicate();
     return Stream.concat(

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A server as it is now. The first five parts are as in {@link Mark}. Three copies with keepers
  * count as one server, whose run lasts through their failovers.
  *
+ * @param alias what older marks call the server
  * @param copiedMillis when its data folder was made
  * @param hasToken whether it has the mark's token
  * @param unbroken whether it has never had to recover since that token
@@ -18,6 +19,7 @@ record Place(
     String run,
     String standby,
     long standbyMillis,
+    String alias,
     String name,
     long startMillis,
     long copiedMillis,
@@ -46,6 +48,7 @@ record Place(
                     row.getString("server") + "@" + row.getString("started"),
                     row.getString("standby"),
                     row.getLong("standby_clock"),
+                    row.getString("alias"),
                     row.getString("name"),
                     row.getLong("started"),
                     row.getLong("copied"),
@@ -62,6 +65,10 @@ record Place(
     return server.startsWith(KEPT);
   }
 
+  boolean isCalled(String marked) {
+    return marked.equals(server) || (!isKept(server) && marked.equals(alias));
+  }
+
   /** Whether it is the marked run, with the marked contents. */
   boolean isStill(Mark mark) {
     return continues(mark) && run.equals(mark.run());
@@ -69,7 +76,7 @@ record Place(
 
   /** Whether the marked run is this one or was shut down, so that nobody can be reading from it. */
   boolean isAlone(Mark mark) {
-    return run.equals(mark.run()) || (continues(mark) && server.equals(mark.server()) && unbroken);
+    return run.equals(mark.run()) || (continues(mark) && isCalled(mark.server()) && unbroken);
   }
 
   /** Whether its keepers have the very ports of the marked run's, which must then be gone. */
@@ -81,7 +88,7 @@ record Place(
     if (!continues(mark)) {
       return Commits.MAY_BE_LOST;
     }
-    if (server.equals(mark.server())) {
+    if (isCalled(mark.server())) {
       return isAlone(mark) ? Commits.COMPLETE : Commits.IN_DOUBT;
     }
     if (isKept(server)) {
@@ -90,10 +97,13 @@ record Place(
           sharesOrigin(mark.server()) || mark.server().contains("/" + copiedMillis + "/");
       return sameData ? Commits.IN_DOUBT : Commits.MAY_BE_LOST;
     }
-    if (!name.equals(mark.standby()) || copiedMillis >= mark.standbyMillis()) {
+    StandbyList standbys = StandbyList.parse(mark.standby());
+    if (!standbys.admits(name) || copiedMillis >= mark.standbyMillis()) {
       return Commits.MAY_BE_LOST;
     }
-    return startMillis < mark.standbyMillis() ? Commits.COMPLETE : Commits.IN_DOUBT;
+    return standbys.requires(name) && startMillis < mark.standbyMillis()
+        ? Commits.COMPLETE
+        : Commits.IN_DOUBT;
   }
 
   /** Whether it was restored for certain, however old the mark is. Failovers since do not count. */
@@ -109,7 +119,7 @@ record Place(
   boolean sharesOrigin(String other) {
     return isKept(server)
         ? other.startsWith(server.substring(0, server.lastIndexOf('/') + 1))
-        : other.equals(server);
+        : isCalled(other);
   }
 
   private boolean continues(Mark mark) {

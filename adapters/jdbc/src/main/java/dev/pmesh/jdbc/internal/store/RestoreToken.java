@@ -213,7 +213,7 @@ public final class RestoreToken {
   private static Commits judge(Access access, Place place, Mark last, Supplier<Witness> witness)
       throws SQLException {
     Commits commits = place.commitsSince(last);
-    boolean crashed = commits == Commits.IN_DOUBT && place.server().equals(last.server());
+    boolean crashed = commits == Commits.IN_DOUBT && place.isCalled(last.server());
     return crashed && witness.get().confirms(access, last) ? Commits.COMPLETE : commits;
   }
 

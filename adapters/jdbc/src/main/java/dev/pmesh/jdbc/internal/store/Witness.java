@@ -26,8 +26,8 @@ record Witness(List<DataSource> standbys) {
   private static final String CHECKPOINT = "SELECT * FROM pmesh.recovery_checkpoint()";
   private static final String RAN_THROUGHOUT =
       """
-      SELECT 1 WHERE current_setting('cluster_name') = ?
-        AND extract(epoch FROM pg_postmaster_start_time()) * 1000 < ?""";
+      SELECT current_setting('cluster_name')
+      WHERE extract(epoch FROM pg_postmaster_start_time()) * 1000 < ?""";
 
   boolean confirms(Access primary, Mark mark) throws SQLException {
     List<String> checkpoint = primary.run(CHECKPOINT);
@@ -37,7 +37,8 @@ record Witness(List<DataSource> standbys) {
     for (DataSource source : standbys) {
       try (Connection connection = GuardRole.take(source.getConnection())) {
         Access standby = Access.on(connection);
-        if (!standby.run(RAN_THROUGHOUT, mark.standby(), mark.standbyMillis()).isEmpty()) {
+        if (standby.run(RAN_THROUGHOUT, mark.standbyMillis()).stream()
+            .anyMatch(StandbyList.parse(mark.standby())::requires)) {
           return replays(standby, checkpoint);
         }
       } catch (SQLException e) {

@@ -45,7 +45,8 @@ public final class Birthmark {
     return file.getFileSystem().supportedFileAttributeViews().contains("unix");
   }
 
-  private static String nameFor(Path mark) throws IOException {
+  /** What tells this file from a copy of it. */
+  public static String nameFor(Path mark) throws IOException {
     return PREFIX + Files.getAttribute(mark, "unix:ino");
   }
 }
