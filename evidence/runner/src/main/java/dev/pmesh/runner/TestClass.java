@@ -19,11 +19,11 @@ record TestClass(Path root, String module, String name) {
   List<Job> jobs(String method) throws IOException {
     String jdk = System.getProperty("java.home");
     List<Job> jobs = new ArrayList<>(List.of(job("", List.of(), jdk, method)));
-    String jdk25 = System.getenv("PMESH_JDK_25");
+    String jdk25 = System.getenv("JDK_25_HOME");
     if (jdk25 != null && module.matches(ALSO_ON_JDK_25)) {
       jobs.add(job(" on JDK 25", List.of(), jdk25, method));
     }
-    String postgres18 = System.getenv("PMESH_POSTGRES_18_BIN");
+    String postgres18 = System.getenv("POSTGRES_18_BIN");
     if (postgres18 != null && source().contains("@Tag(\"postgres18\")")) {
       jobs.add(
           job(
