@@ -226,9 +226,6 @@ public final class Enforcer implements AutoCloseable {
     if (reporting.cancel(false)) {
       gate.lease().surrender().join();
       gate.tallies().report(true);
-      if (audit instanceof AuditClient client && gate.lease().firstVersion() > 0) {
-        client.reportEndOfProcess();
-      }
       audit.close();
       link.close();
       Runnable end = unguard;

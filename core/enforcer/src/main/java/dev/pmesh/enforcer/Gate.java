@@ -79,6 +79,13 @@ public final class Gate {
     return held.policy();
   }
 
+  /**
+   * The newest policy that this enforcer has held. It may have no lease, so allow nothing by it.
+   */
+  public Policy lastPolicy() {
+    return lease.held().policy();
+  }
+
   public Registry registry() {
     return denials.link().registry();
   }
@@ -201,6 +208,11 @@ public final class Gate {
   public void countPublic(PerVersion<Optional<String>, RuntimeException> sink) {
     sink.under(lease.held().policy())
         .ifPresent(entry -> flows.count(self.name(), target(entry), Label.PUBLIC, Outcome.ALLOWED));
+  }
+
+  /** Counts public data that goes to a sink unchecked, since its source may gain a category. */
+  public void countPublic(Target sink) {
+    flows.count(self.name(), sink, Label.PUBLIC, Outcome.ALLOWED);
   }
 
   /** Like {@link #send}, for a transfer that stays in flight until it is closed. */
@@ -340,6 +352,13 @@ public final class Gate {
   /** What all work of this process carries, in a zone or not. The same object until it rises. */
   public Label floor() {
     return process.floor();
+  }
+
+  /** Raises the {@link #floor}, for data that any work of the process may come to see. */
+  public void raiseFloor(Label label) {
+    if (!floor().covers(label)) {
+      process.raise(label);
+    }
   }
 
   /** Whether the {@link #floor} has all that the process has held. That lasts until it ends. */

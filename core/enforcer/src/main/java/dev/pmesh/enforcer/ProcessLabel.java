@@ -52,6 +52,10 @@ final class ProcessLabel {
     }
   }
 
+  synchronized void raise(Label label) {
+    floor = floor.join(label);
+  }
+
   /** The same object until it rises. */
   Label floor() {
     return floor;

@@ -82,7 +82,12 @@ final class Tallies {
       FlowCount flow = counted.flow().namedBy(policy);
       String to = flow.destination();
       Kind declared = policy.destination(to).kind();
-      if (counted.role() == Target.Role.STORE && !declared.isStore() && disguised.add(to)) {
+      boolean keeps =
+          counted.role() == Target.Role.STORE
+              || (counted.role() == Target.Role.PEER
+                  && flow.outcome().tookPlace()
+                  && !policy.destination(to).stateless());
+      if (keeps && !declared.isStore() && disguised.add(to)) {
         counts.add(new FlowCount(to, to, Label.PUBLIC, Outcome.LISTED, 1));
       }
       if (flow.outcome() == Outcome.ALLOWED

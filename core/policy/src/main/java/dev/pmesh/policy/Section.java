@@ -130,7 +130,7 @@ public final class Section<R extends Rule> {
   }
 
   /** Whether it has the same names and rules in the same order, wherever their lines are. */
-  public boolean saysTheSameAs(Section<R> other) {
+  public boolean saysTheSameAs(Section<?> other) {
     return names.equals(other.names) && rules.equals(other.rules);
   }
 

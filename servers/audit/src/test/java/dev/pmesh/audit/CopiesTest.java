@@ -178,16 +178,16 @@ class CopiesTest {
             List.of(),
             new Sightings(Set.of(), Set.of("app")),
             Map.of(),
-            List.of(),
+            Map.of(),
             false);
     assertThat(weigh(whole, 0, 0, Map.of("w1", "down")))
         .usingRecursiveComparison()
-        .ignoringFields("lives")
+        .ignoringFields("starts")
         .isEqualTo(noGap);
     Reporter stopped = whole.toBuilder().setRollCall(0).setSawLast(true).build();
     assertThat(weigh(stopped, 0, 0, Map.of()))
         .usingRecursiveComparison()
-        .ignoringFields("lives")
+        .ignoringFields("starts")
         .isEqualTo(noGap);
 
     for (Reporter.Builder flawed :
@@ -338,19 +338,40 @@ class CopiesTest {
 
   @Test
   void aSourceOpensNoCountOfATableThatIsNotListed() {
-    FlowCount count = flow("old", "app", "").with(Outcome.UNSOURCED, 2);
+    FlowCount count = flow("table:main/old", "app", "").with(Outcome.UNSOURCED, 2).namedBy(POLICY);
     String text = TEXT + "  old: [religion]\n";
     String carrier = text.replace("sources:", "  old: {kind: table, carrier: true}\nsources:");
-    assertThat(ends(replay(carrier, count).opened())).containsExactly("old -> app 2");
-    var opened = ends(replay(text, count).opened());
-    // A route's count looks just the same, so a fix must mark this one as a table's.
-    ExpectedFailure.of("diff-opens-unlisted-table", () -> assertThat(opened).isEmpty());
+    assertThat(ends(replay(carrier, count).opened())).containsExactly("table:main/old -> app 2");
+    assertThat(replay(text, count).opened()).isEmpty();
   }
 
   @Test
-  void replaySaysWhenItCannotSeeWherePublicDataWent() {
-    assertThat(replay(ANSWER, READ).exitsUnseen()).isTrue();
-    assertThat(replay(ANSWER, read("surveys.answer", "app", "clicks")).exitsUnseen()).isFalse();
+  void publicDataThatGainsALabelMayBreakAtUnlistedExitsWhichHoldNoCopies() {
+    FlowCount[] flows = {
+      READ,
+      flow("app", "log:app", ""),
+      flow("app", "file:(unlisted)", ""),
+      flow("ads", "log:ads", "")
+    };
+    assertThat(ends(replay(ANSWER, flows).downstream()))
+        .containsExactlyInAnyOrder("app -> log:app 1", "app -> file:(unlisted) 1");
+    assertThat(replay(TEXT, flows))
+        .matches(same -> same.broken().isEmpty() && same.downstream().isEmpty());
+    assertThat(open(copies(ANSWER, complete(List.of(flows)), POLICY))).isEmpty();
+  }
+
+  @Test
+  void copiesAreFoundUnderEitherSpellingOfASharedName() {
+    FlowCount qualified = flow("topic:events", "t_copy", "");
+    assertThat(open(copies(TEXT + "  events: [religion]\n", complete(List.of(qualified)), POLICY)))
+        .containsExactly("t_copy");
+    assertThat(
+            open(
+                copies(
+                    TEXT + "  'table:events': [religion]\n",
+                    complete(List.of(flow("events", "t_copy", ""))),
+                    POLICY)))
+        .containsExactly("t_copy");
   }
 
   @Test
@@ -385,18 +406,12 @@ class CopiesTest {
   }
 
   @Test
-  void processesThatMayHoldTheDataAreOpenUntilTheyHaveStopped() {
+  void onlyServicesThatTheDataMayHaveReachedHaveTheirMemoryLabelled() {
     assertThat(toRestart(running("app", 1, 0), running("ads", 1, 0), running("other", 1, 0)))
         .containsExactly("ads", "app");
     assertThat(toRestart(running("app", 0, 0))).as("of an older release").containsExactly("app");
     assertThat(toRestart(running("app", 1, 0).setRollCall(6))).as("silent").containsExactly("app");
-    assertThat(
-            toRestart(
-                stopped("app", 10),
-                running("app", 2, 5),
-                stopped("ads", 30),
-                running("ads", 2, 11)))
-        .isEmpty();
+    assertThat(toRestart(stopped("app", 10))).as("may live on").containsExactly("app");
   }
 
   @Test
@@ -415,14 +430,19 @@ class CopiesTest {
   }
 
   @Test
-  void anOldProcessMayPassTheDataToOneThatHasRestarted() {
-    assertThat(
-            toRestart(
-                stopped("ads", 10),
-                running("ads", 2, 11),
-                stopped("app", 20),
-                running("app", 2, 21)))
-        .containsExactly("ads");
+  void aProcessThatBeganDuringTheChangeMayHaveGotTheDataFromAnOlderOne() {
+    Policy next = POLICY.next(ANSWER);
+    List<Debt> debts = List.of(new Debt(Growth.between(POLICY, next), List.of()));
+    List<FlowCount> flows = List.of(READ, flow("app", "ads", ""));
+    Evidence before = evidence(flows, List.of(), running("app", 1, 0), running("ads", 1, 0));
+    Policy labelled =
+        next.outdating(CopyFinder.find(debts, POLICY, next, before, List.of(POLICY)).outdated());
+    List<Policy> versions = List.of(POLICY, labelled);
+    assertThat(CopyFinder.find(debts, labelled, labelled, before, versions).outdated()).isEmpty();
+
+    Evidence after = evidence(flows, List.of(), running("app", 1, 0), running("ads", 2, 5));
+    assertThat(CopyFinder.find(debts, labelled, labelled, after, versions).outdated())
+        .isEqualTo(Map.of(label("religion"), List.of("ads")));
   }
 
   @Test
@@ -521,8 +541,9 @@ class CopiesTest {
   private static CopiesView copies(String text, Evidence evidence, Policy... versions) {
     Policy current = versions[versions.length - 1];
     Policy next = current.next(text);
-    List<Debt> debts = List.of(new Debt(next.version(), Growth.between(current, next), List.of()));
-    return CopiesView.of(CopyFinder.find(debts, current, next, evidence, List.of(versions)));
+    List<Debt> debts = List.of(new Debt(Growth.between(current, next), List.of()));
+    return CopiesView.of(
+        CopyFinder.find(debts, current, next, evidence, List.of(versions)).copies());
   }
 
   private static List<String> open(CopiesView copies) {

@@ -123,16 +123,27 @@ class AdminApiTest {
   @Test
   void aCommitsIdCannotStandForAnotherRollback() {
     plane.client(Role.OWNER, "privacy").approve(LOOSE);
-    var loosen = CommitRequest.newBuilder().setId(77).setChange(AdminClient.change(LOOSE)).build();
+    var loosen =
+        CommitRequest.newBuilder()
+            .setId(77)
+            .setReplaces(tight)
+            .setChange(AdminClient.change(LOOSE))
+            .build();
     long loose = plane.admin.commit(loosen).getVersion();
-    assertThatThrownBy(() -> plane.admin.commit(rollback(tight).toBuilder().setId(77).build()))
+    assertThatThrownBy(
+            () ->
+                plane.admin.commit(
+                    rollback(tight).toBuilder().setId(77).setReplaces(tight).build()))
         .hasMessageContaining("used for another change");
 
-    CommitRequest back = rollback(tight).toBuilder().setId(78).build();
+    CommitRequest back = rollback(tight).toBuilder().setId(78).setReplaces(loose).build();
     assertThat(plane.admin.commit(back).getVersion()).isEqualTo(loose + 1);
     assertThat(plane.admin.commit(back).getVersion()).isEqualTo(loose + 1);
     for (long other : List.of(loose, loose + 1)) {
-      assertThatThrownBy(() -> plane.admin.commit(rollback(other).toBuilder().setId(78).build()))
+      assertThatThrownBy(
+              () ->
+                  plane.admin.commit(
+                      rollback(other).toBuilder().setId(78).setReplaces(loose).build()))
           .hasMessageContaining("used for another change");
     }
     assertThat(plane.admin.policy().version()).isEqualTo(loose + 1);
@@ -140,7 +151,7 @@ class AdminApiTest {
 
   @Test
   void aRepeatedRollbackGetsItsFirstAnswerAfterItsTargetsTextIsGone() {
-    CommitRequest back = rollback(tight).toBuilder().setId(79).build();
+    CommitRequest back = rollback(tight).toBuilder().setId(79).setReplaces(tight).build();
     long first = plane.admin.commit(back).getVersion();
     byte[] noise = new byte[3_000_000];
     new Random(1).nextBytes(noise);
@@ -163,6 +174,31 @@ class AdminApiTest {
               () -> assertThatThrownBy(() -> root.shadow(late)).hasMessageContaining("ABORTED"));
       assertThat(plane.admin.directory().hasShadow()).isFalse();
     }
+  }
+
+  @Test
+  void aLateStopLeavesAShadowRunThatBeganMeanwhile() {
+    plane.admin.shadow(LOOSE);
+    var stop =
+        ShadowRequest.newBuilder().setRun(plane.admin.directory().getShadow().getRun()).build();
+    plane.admin.shadow(null);
+    plane.admin.shadow(LOOSE);
+    try (Channels channels = new Channels(plane.credentials(Role.ADMIN, "admin"))) {
+      var root = AdminGrpc.newBlockingStub(channels.to(plane.address("c0")));
+      await().atMost(Plane.LONG).ignoreExceptions().until(() -> root.shadow(stop) != null);
+      assertThatThrownBy(() -> root.shadow(ShadowRequest.getDefaultInstance()))
+          .hasMessageContaining("give its 'run'");
+    }
+    assertThat(plane.admin.directory().hasShadow()).isTrue();
+    plane.admin.shadow(null);
+    assertThat(plane.admin.directory().hasShadow()).isFalse();
+  }
+
+  @Test
+  void aCommitThatCouldBeRepeatedMustSayWhatItReplaces() {
+    assertThatThrownBy(() -> plane.admin.commit(rollback(tight).toBuilder().setId(80).build()))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "needs 'replaces'");
+    assertThat(plane.admin.version()).isEqualTo(tight);
   }
 
   @Test

@@ -10,6 +10,8 @@ import dev.pmesh.audit.query.AuditRecord;
 import dev.pmesh.audit.query.Search;
 import dev.pmesh.audit.report.CopiesView;
 import dev.pmesh.audit.report.RecordView;
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
@@ -27,10 +29,12 @@ import dev.pmesh.protocol.audit.Tally;
 import dev.pmesh.protocol.internal.link.Adoption;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.Change;
+import dev.pmesh.protocol.wire.CommitReply;
 import dev.pmesh.protocol.wire.CommitRequest;
 import dev.pmesh.protocol.wire.PolicyQuery;
 import dev.pmesh.protocol.wire.WaiveRequest;
 import dev.pmesh.protocol.wire.Waiver;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,9 +74,16 @@ class EarlierCopiesTest {
         importer: {kind: service, carrier: true}
         keeper: {kind: service, carrier: true}
         reloader: {kind: service, carrier: true}
-        lingerer: {kind: service, carrier: true}
         doomed: {kind: service, carrier: true}
         latecomer: {kind: service, carrier: true}
+        bystander: {kind: service, carrier: true}
+        cacher: {kind: service, carrier: true}
+        cache: {kind: sink, purposes: [matchmaking]}
+        model: {kind: sink, purposes: [matchmaking], stateless: true}
+        ads: {kind: sink, purposes: [ads]}
+        quizmaster: {kind: service, carrier: true}
+        nurse: {kind: service, carrier: true}
+        newcomer: {kind: service, carrier: true}
         clerk: {kind: service, carrier: true}
       declassifiers:
         mistake: {by: [importer], remove: [religion], approved_by: [privacy]}
@@ -89,7 +100,7 @@ class EarlierCopiesTest {
     privacy = plane.client(Role.OWNER, "privacy");
     List.of("profile", "survey", "poll", "quiz", "form", "bio", "essay", "plain-app", "answers")
         .forEach(route -> sources.put(route, ""));
-    List.of("checkup", "diary", "idle", "memo", "notes", "letters")
+    List.of("checkup", "diary", "idle", "memo", "notes", "letters", "unrelated", "cache")
         .forEach(route -> sources.put(route, ""));
     plane.admin.apply(with());
   }
@@ -116,7 +127,7 @@ class EarlierCopiesTest {
               tuple(List.of("t_answers", "ranker", "events"), List.of("religion")),
               tuple(List.of("survey", "gateway", "t_answers"), List.of()));
 
-      applyOverMemory("survey", "t_answers", "events");
+      apply("survey", "t_answers", "events");
       apply("new_route", "t_never_used", "t_answers.never_read");
 
       Gate gate = gateway.gate();
@@ -154,18 +165,14 @@ class EarlierCopiesTest {
 
     assertThatThrownBy(() -> plane.admin.apply(with("poll", "other")))
         .hasMessageContaining("t_votes");
-    // The store's waiver is enough to commit, and leaves only the memory of this process.
-    assertThatThrownBy(() -> plane.admin.apply(text))
-        .hasMessageContainingAll("is in force", "pollster", "waive --memory")
-        .hasMessageNotContaining("t_votes");
+    apply("poll");
     assertThat(plane.admin.history()).last().matches(v -> v.getWaiversList().contains(waiver));
-    applyOverMemory("poll");
   }
 
   @Test
   @Order(3)
   void copyMadeBeforeTheFenceEndsHoldsBackEveryAcknowledgementUntilItIsSettled() {
-    try (Enforcer gateway = plane.enforcer("gateway")) {
+    try (Enforcer gateway = plane.enforcer("quizmaster")) {
       long version;
       try (Scope request = gateway.enter("quiz")) {
         version = plane.admin.commit(with("quiz")).getVersion();
@@ -174,12 +181,13 @@ class EarlierCopiesTest {
       sources.put("quiz", "religion");
       assertThatThrownBy(() -> plane.admin.fence(version, step -> {}))
           .hasMessageContainingAll("is in force", "t_late");
+      assertThat(plane.admin.status().getUnsettled()).isTrue();
       assertThatThrownBy(() -> plane.admin.apply(with())).hasMessageContaining("t_late");
       var back = CommitRequest.newBuilder().setChange(Change.newBuilder().setRollbackTo(1));
       assertThatThrownBy(() -> plane.admin.apply(back.build(), step -> {}))
           .hasMessageContaining("t_late");
 
-      applyOverMemory("t_late");
+      apply("t_late");
       assertThat(copies(with()).stores()).isEmpty();
     }
   }
@@ -198,7 +206,7 @@ class EarlierCopiesTest {
       store(mailer, "profile", "t_mailed");
 
       assertThat(open(with("bio"))).containsExactly("exports", "profiles", "t_mailed");
-      applyOverMemory("bio", "exports", "profiles", "t_mailed");
+      apply("bio", "exports", "profiles", "t_mailed");
     }
   }
 
@@ -221,7 +229,7 @@ class EarlierCopiesTest {
       importer.gate().record(event(AuditEvent.Kind.CORRECTION, religion, "t_notes", "mistake", ""));
 
       assertThat(open(with("essay"))).containsExactly("t_notes", "t_onward");
-      applyOverMemory("essay", "t_notes", "t_onward");
+      apply("essay", "t_notes", "t_onward");
     }
   }
 
@@ -258,8 +266,8 @@ class EarlierCopiesTest {
   @Test
   @Order(7)
   void waiverKeepsTheNameOfACategoryWhoseIdGoesToAnother() {
-    try (Enforcer pollster = plane.enforcer("pollster")) {
-      store(pollster, "checkup", "t_charts");
+    try (Enforcer nurse = plane.enforcer("nurse")) {
+      store(nurse, "checkup", "t_charts");
     }
     String text =
         with().replace("categories:\n", "categories:\n  health: {owner: privacy, allow: []}\n");
@@ -293,75 +301,71 @@ class EarlierCopiesTest {
 
   @Test
   @Order(9)
-  void dataThatAServiceHoldsWhenItsSourceGainsACategory() {
-    String text = with("diary");
-    plane.credentials(Role.SERVICE, "keeper");
-    Path credentials = plane.credentialsDir(Role.SERVICE, "keeper");
-    try (Child old =
-        plane.launch("keeper", Keeper.class, List.of("" + credentials, plane.seeds().get(0)))) {
-      old.await("its job", Plane.LONG, () -> copies(text).toRestart().contains("keeper"));
-      assertThatThrownBy(() -> plane.admin.apply(text))
-          .hasMessageContainingAll("is in force", "keeper", "waive --memory");
-      assertThatThrownBy(() -> plane.admin.apply(text)).hasMessageContaining("keeper");
-      WaiveRequest request = waiver(text).setMemory(true).build();
-      assertThatThrownBy(() -> plane.client(Role.OWNER, "geo").waive(request))
-          .hasMessageContaining("that geo could waive");
-      old.stop();
-    }
+  void dataThatAServiceHoldsGainsTheCategoryUntilItsProcessRestarts(@TempDir Path dir) {
     try (Enforcer keeper = plane.enforcer("keeper");
-        Scope job = keeper.enter("diary")) {
-      apply("diary");
+        Enforcer bystander = plane.enforcer("bystander")) {
       Gate gate = keeper.gate();
-      assertThat(gate.send(gate.target("ranker"))).isEqualTo(keeper.label("religion"));
+      try (Scope task = Custody.current().resume(Custody.Tenure.CALLBACK);
+          Scope job = keeper.enter("diary")) {
+        assertThat(gate.send(gate.target("ads"))).isEqualTo(Label.PUBLIC);
+        assertThat(apply("diary").getNotesList())
+            .singleElement()
+            .asString()
+            .endsWith("religion: keeper");
+        assertThat(gate.send(gate.target("ranker"))).isEqualTo(keeper.label("religion"));
+        assertThatThrownBy(() -> gate.send(gate.target("ads")))
+            .isInstanceOf(BlockedException.class);
+      }
+      store(bystander, "unrelated", "ads");
     }
+    Path sent = dir.resolve("sent");
+    List<String> args =
+        List.of("" + plane.credentialsDir(Role.SERVICE, "keeper"), plane.seeds().get(0), "" + sent);
+    Child restarted = plane.launch("keeper", Restarted.class, args);
+    await().atMost(Plane.LONG).until(() -> !restarted.alive());
+    assertThat(sent).exists();
   }
 
   @Test
   @Order(9)
   void aNewEnforcerInTheSameProcessIsNoRestart() {
-    String text = with("memo");
-    try (Enforcer first = plane.enforcer("reloader");
-        Scope job = first.enter("memo")) {
-      assertThatThrownBy(() -> plane.admin.apply(text))
-          .hasMessageContainingAll("is in force", "reloader");
+    try (Enforcer first = plane.enforcer("reloader")) {
+      store(first, "memo", "ads");
     }
-    assertThat(copies(text).toRestart()).contains("reloader");
+    apply("memo");
     try (Enforcer second = plane.enforcer("reloader")) {
-      assertThatThrownBy(() -> plane.admin.apply(text))
-          .hasMessageContainingAll("is in force", "reloader");
-      applyOverMemory("memo");
+      assertThatThrownBy(() -> store(second, "unrelated", "ads"))
+          .isInstanceOf(BlockedException.class);
     }
   }
 
   @Test
   @Order(9)
-  void aProcessThatOutlivesItsEnforcerCountsUntilItEnds(@TempDir Path dir) {
-    String text = with("letters");
-    plane.credentials(Role.SERVICE, "lingerer");
-    Path credentials = plane.credentialsDir(Role.SERVICE, "lingerer");
-    Path closed = dir.resolve("closed");
-    List<String> args = List.of("" + credentials, plane.seeds().get(0), "" + closed);
-    try (Child old = plane.launch("lingerer", Lingerer.class, args)) {
-      old.await("its close", Plane.LONG, () -> Files.exists(closed));
-      assertThatThrownBy(() -> plane.admin.apply(text))
-          .hasMessageContainingAll("is in force", "lingerer");
-      assertThat(copies(text).gaps()).isEmpty();
-      old.stop();
+  void aProcessThatGetsTheDataDuringTheChangeIsLabelledByApplyingAgain() {
+    String text = with("notes");
+    long version = plane.admin.commit(text).getVersion();
+    try (Enforcer late = plane.enforcer("newcomer")) {
+      Gate gate = late.gate();
+      gate.check(Label.PUBLIC, gate.self(), "notes", "");
+      assertThatThrownBy(() -> plane.admin.fence(version, step -> {}))
+          .hasMessageContainingAll("is in force", "newcomer", "Apply the same text again");
+      assertThat(gate.floor()).isEqualTo(Label.PUBLIC);
+      apply("notes");
+      assertThat(gate.floor()).isEqualTo(late.label("religion"));
     }
-    assertThat(copies(text).gaps()).isEmpty();
-    apply("letters");
   }
 
   @Test
   @Order(9)
-  void dataThatAServiceHoldsPastAWaiver() {
-    try (Enforcer clerk = plane.enforcer("clerk");
-        Scope job = clerk.enter("notes")) {
-      applyOverMemory("notes");
-      Label sent = clerk.gate().send(clerk.gate().target("ranker"));
-      Label religion = clerk.label("religion");
-      ExpectedFailure.of("K25", () -> assertThat(sent).isEqualTo(religion));
+  void aPeerThatRemembersHoldsEarlierCopiesAsAStoreDoes() {
+    try (Enforcer cacher = plane.enforcer("cacher");
+        Scope request = cacher.enter("letters")) {
+      for (String peer : List.of("cache", "model")) {
+        cacher.gate().begin(request.zone(), cacher.gate().target(peer).asPeer()).close();
+      }
     }
+    assertThat(open(with("letters"))).containsExactly("cache");
+    apply("letters", "cache");
   }
 
   @Test
@@ -381,6 +385,8 @@ class EarlierCopiesTest {
 
     privacy.waive(waiver(text).setUnrecorded(true).build());
     apply("form");
+    plane.client(Role.OWNER, "finance").approve(with("another_new_route"));
+    privacy.approve(with("another_new_route"));
     apply("another_new_route");
 
     CopiesView later = copies(with("idle"));
@@ -426,30 +432,15 @@ class EarlierCopiesTest {
     assertThat(copies(with("idle")).gaps()).doesNotContain(never);
   }
 
-  /** Runs one job until its process is asked to end. */
-  static final class Keeper {
-    private Keeper() {}
+  /** Sends public data to ads, and leaves a file if that went through. */
+  static final class Restarted {
+    private Restarted() {}
 
-    public static void main(String[] args) throws InterruptedException {
-      Enforcer keeper = Enforcer.connect(Path.of(args[0]), List.of(args[1]));
-      Runtime.getRuntime().addShutdownHook(new Thread(keeper::close));
-      try (Scope job = keeper.enter("diary")) {
-        Thread.currentThread().join();
-      }
-    }
-  }
-
-  /** Reads a public and a labelled source, closes its enforcer, and lives on. */
-  static final class Lingerer {
-    private Lingerer() {}
-
-    public static void main(String[] args) throws Exception {
+    public static void main(String[] args) throws IOException {
       try (Enforcer enforcer = Enforcer.connect(Path.of(args[0]), List.of(args[1]))) {
-        enforcer.enter("letters").close();
-        enforcer.enter("letters", enforcer.label("city")).close();
+        store(enforcer, "unrelated", "ads");
       }
       Files.createFile(Path.of(args[2]));
-      Thread.currentThread().join();
     }
   }
 
@@ -465,7 +456,8 @@ class EarlierCopiesTest {
 
   private static void store(Enforcer enforcer, String route, String store) {
     Gate gate = enforcer.gate();
-    try (Scope request = enforcer.enter(route)) {
+    try (Scope task = Custody.current().resume(Custody.Tenure.CALLBACK);
+        Scope request = enforcer.enter(route)) {
       gate.send(gate.target(store));
     }
   }
@@ -478,15 +470,10 @@ class EarlierCopiesTest {
     return WaiveRequest.newBuilder().setChange(AdminClient.change(text)).setReason("emptied");
   }
 
-  private static void apply(String... religious) {
-    plane.admin.apply(with(religious));
+  private static CommitReply apply(String... religious) {
+    CommitReply reply = plane.admin.apply(with(religious));
     List.of(religious).forEach(name -> sources.put(name, "religion"));
-  }
-
-  /** For services that the data has passed, and that still run. */
-  private static void applyOverMemory(String... religious) {
-    privacy.waive(waiver(with(religious)).setMemory(true).build());
-    apply(religious);
+    return reply;
   }
 
   /** The policy in force, with religion added to some sources. */

@@ -101,10 +101,18 @@ public final class AdminClient implements AutoCloseable {
     return commit(CommitRequest.newBuilder().setChange(change(yaml)).build());
   }
 
-  /** Commits a change. Enforcers may go on under the old version until {@link #fence} returns. */
+  /**
+   * Commits a change. Enforcers may go on under the old version until {@link #fence} returns. A
+   * request with an id of its own must say which version it replaces.
+   */
   public CommitReply commit(CommitRequest request) {
     CommitRequest once =
-        request.getId() != 0 ? request : request.toBuilder().setId(RandomIds.draw()).build();
+        request.getId() != 0
+            ? request
+            : request.toBuilder()
+                .setId(RandomIds.draw())
+                .setReplaces(request.hasReplaces() ? request.getReplaces() : version())
+                .build();
     return call(QUICK.plusMillis(request.getSerializedSize() / 200), admin -> admin.commit(once));
   }
 
@@ -157,6 +165,8 @@ public final class AdminClient implements AutoCloseable {
     ShadowRequest.Builder request = ShadowRequest.newBuilder();
     if (yaml != null) {
       request.setYaml(yaml).setReplaces(version());
+    } else {
+      request.setRun(call(QUICK, admin -> admin.getDirectory(NOTHING)).getShadow().getRun());
     }
     call(SLOW, admin -> admin.shadow(request.build()));
   }

@@ -4,6 +4,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,12 @@ public record FlowCount(
         label.equals(Label.PUBLIC) || !policy.knows(label)
             ? meaning
             : Integer.valueOf(policy.meaning(label)));
+  }
+
+  /** Whether a destination takes public data though the policy does not list it. */
+  public static boolean takesPublicUnlisted(String destination) {
+    return Stream.of("log:", "port:", "file:", "process:", "net:(unlisted)")
+        .anyMatch(destination::startsWith);
   }
 
   /** False if the policy may have other names for its ids, as after the roots lost their state. */

@@ -75,6 +75,9 @@ public record FlowReplay(Policy current, Policy candidate) {
 
   private Optional<Supplier<String>> transfer(
       Policy policy, FlowCount flow, Destination to, Label label) {
+    if (label.equals(Label.PUBLIC) && FlowCount.takesPublicUnlisted(to.name())) {
+      return Optional.empty();
+    }
     // A table must be allowed to hold the row, which has the table's own source too.
     Label held =
         to.kind() == Kind.TABLE ? label.join(policy.source(to.name()).orElse(Label.PUBLIC)) : label;

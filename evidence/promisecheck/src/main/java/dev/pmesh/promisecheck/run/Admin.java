@@ -78,21 +78,23 @@ final class Admin implements AutoCloseable {
     boolean loosens = (bans & ~next) != 0;
     Payload change = new Payload(++changes, next, Event.now());
     machine.recorder.add(Kind.PROPOSED, Hop.NONE, "policy", change, change.sent(), "");
-    CommitRequest resumption =
+    CommitRequest.Builder resumption =
         CommitRequest.newBuilder()
             .setId(change.sent())
             .setChange(AdminClient.change(yaml))
-            .setResume(true)
-            .build();
+            .setResume(true);
     Chores.insist(
         "change the policy",
         () -> {
           if (loosens) {
             approve(yaml);
           }
+          if (resume && !resumption.hasReplaces()) {
+            resumption.setReplaces(machine.control.version());
+          }
           long version =
               (resume
-                      ? machine.control.apply(resumption, progress -> {})
+                      ? machine.control.apply(resumption.build(), progress -> {})
                       : machine.control.apply(yaml))
                   .getVersion();
           String what = (next & ~bans) != 0 ? "tightening" : "other";

@@ -2,6 +2,7 @@ package dev.pmesh.audit.copies;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.protocol.audit.FlowCount;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,14 +17,16 @@ final class Aliases {
       if (flow.outcome() == FlowCount.Outcome.RENAMED) {
         List<String> names = new ArrayList<>(flow.through());
         names.add(flow.source());
-        names.forEach(name -> others.putAll(name, names));
+        names.forEach(name -> others.putAll(Qualifier.bare(name), names));
       }
     }
   }
 
   /** The sources, and then their other names. */
   List<String> of(List<String> sources) {
-    return Stream.concat(sources.stream(), sources.stream().flatMap(this::othersOf))
+    List<String> spelt =
+        sources.stream().flatMap(name -> Qualifier.spellings(name).stream()).toList();
+    return Stream.concat(spelt.stream(), spelt.stream().flatMap(this::othersOf))
         .distinct()
         .toList();
   }

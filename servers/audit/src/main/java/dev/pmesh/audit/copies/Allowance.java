@@ -75,7 +75,8 @@ final class Allowance {
 
   /** What a recorded destination is. One that was ever a store may still hold data. */
   Kind kind(String destination) {
-    return evidence.sightings().kind(destination, kinds.getOrDefault(destination, Kind.TABLE));
+    Kind unlisted = FlowCount.takesPublicUnlisted(destination) ? Kind.SINK : Kind.TABLE;
+    return evidence.sightings().kind(destination, kinds.getOrDefault(destination, unlisted));
   }
 
   boolean exposes(String source) {
@@ -169,9 +170,7 @@ final class Allowance {
       exposed.addAll(sources);
     }
     if (sources.stream().anyMatch(exposed::contains)) {
-      evidence.lives().stream()
-          .map(Life::service)
-          .distinct()
+      evidence.starts().keySet().stream()
           .filter(service -> admits(policy, service, label))
           .forEach(services::add);
       for (Rule.Place place : List.copyOf(unreached.keySet())) {

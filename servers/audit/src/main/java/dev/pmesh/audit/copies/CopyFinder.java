@@ -6,6 +6,7 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.internal.review.Growth;
 import dev.pmesh.protocol.wire.EarlierCopies;
 import dev.pmesh.protocol.wire.Waiver;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,6 +19,13 @@ import java.util.TreeSet;
 
 /** Lists the stores that may hold data which left a source before the source gained a category. */
 public final class CopyFinder {
+  /**
+   * The result of a search.
+   *
+   * @param outdated what {@link Policy#outdating} takes to label all memory that is open
+   */
+  public record Found(EarlierCopies copies, Map<Label, List<String>> outdated) {}
+
   /** If two debts disagree on a store and category, the first of these stands. */
   private enum State {
     OPEN,
@@ -34,8 +42,9 @@ public final class CopyFinder {
   private final Allowance allowance;
   private final Lineage lineage;
   private final Set<String> guarded;
-  private final List<Life> lives;
-  private final boolean livesMissing;
+  private final Map<String, Long> starts;
+  private final Map<Label, List<String>> outdated = new LinkedHashMap<>();
+  private final boolean startsMissing;
   private final Map<String, Map<String, State>> memory = new TreeMap<>();
   private final Map<String, Map<String, State>> states = new TreeMap<>();
   private final Map<String, List<String>> paths = new HashMap<>();
@@ -66,8 +75,8 @@ public final class CopyFinder {
                     .of(List.of(table))
                     .forEach(name -> corrected.merge(name, label, Label::join)));
     this.lineage = new Lineage(evidence.flows(), next, allowance::kind, corrected);
-    this.lives = evidence.lives();
-    this.livesMissing = evidence.livesMissing();
+    this.starts = evidence.starts();
+    this.startsMissing = evidence.startsMissing();
     this.guarded = evidence.sightings().services();
   }
 
@@ -78,13 +87,13 @@ public final class CopyFinder {
    * @param next the policy whose sources are to label the stores
    * @param versions all up to {@code current}, oldest first
    */
-  public static EarlierCopies find(
+  public static Found find(
       List<Debt> debts, Policy current, Policy next, Evidence evidence, Iterable<Policy> versions) {
     var finder = new CopyFinder(debts, current, next, evidence, versions);
     for (Debt debt : debts) {
       debt.growth().sources().forEach((part, names) -> finder.add(part, names, debt));
     }
-    return finder.result();
+    return new Found(finder.result(), finder.outdated);
   }
 
   /** What {@link EarlierCopies} calls one part of a label. */
@@ -121,12 +130,10 @@ public final class CopyFinder {
     found.putOwners(category, owner);
     Set<String> waived = new HashSet<>();
     boolean gapsWaived = false;
-    boolean memoryWaived = false;
     for (Waiver waiver : debt.waivers()) {
       if (waiver.getCategoriesList().contains(category)) {
         waived.addAll(waiver.getStoresList());
         gapsWaived |= waiver.getUnrecorded();
-        memoryWaived |= waiver.getMemory();
       }
     }
     Lineage.Spread spread = lineage.spread(part);
@@ -142,10 +149,9 @@ public final class CopyFinder {
       }
     }
     services.addAll(passed);
-    State held = memoryWaived ? State.WAIVED : State.OPEN;
     if (sources.stream().anyMatch(allowance::exposes)) {
-      if (livesMissing) {
-        note(memory, ANY_SERVICE, category, held);
+      if (startsMissing) {
+        note(memory, ANY_SERVICE, category, State.OPEN);
       }
       for (String entry : allowance.stores()) {
         note(entry, part, category, gapsWaived || waived.contains(entry));
@@ -154,9 +160,13 @@ public final class CopyFinder {
         passed.addAll(allowance.services());
       }
     }
-    for (String service :
-        Memory.holders(lives, debt.version(), passed, spread.carriers(), gapsWaived)) {
-      note(memory, service, category, held);
+    passed.retainAll(starts.keySet());
+    for (String service : passed) {
+      boolean labelled = next.lackedBy(service, starts.getOrDefault(service, 0L)).covers(part);
+      note(memory, service, category, labelled ? State.LABELLED : State.OPEN);
+      if (!labelled) {
+        outdated.computeIfAbsent(part, first -> new ArrayList<>()).add(service);
+      }
     }
   }
 

@@ -7,7 +7,6 @@ import java.util.List;
 /**
  * What one version added to sources, while its earlier copies are not yet known to be settled.
  *
- * @param version the one that added it
  * @param waivers those given for that version and for later ones
  */
-public record Debt(long version, Growth growth, List<Waiver> waivers) {}
+public record Debt(Growth growth, List<Waiver> waivers) {}

@@ -24,8 +24,8 @@ import java.util.TreeMap;
  * @param blindServices those that may have carried other flows too, each with the cause
  * @param blindToAll causes for which any service may have
  * @param corrected for each table, all that its labels held before a correction lowered them
- * @param lives those of all enforcers
- * @param livesMissing whether wardens are out of reach, so that running enforcers may be unknown
+ * @param starts for each service, the latest version under which one of its processes began
+ * @param startsMissing whether wardens are out of reach, so that running enforcers may be unknown
  */
 public record Evidence(
     List<FlowCount> flows,
@@ -33,20 +33,14 @@ public record Evidence(
     List<String> blindToAll,
     Sightings sightings,
     Map<String, Label> corrected,
-    List<Life> lives,
-    boolean livesMissing) {
+    Map<String, Long> starts,
+    boolean startsMissing) {
 
   /** The evidence of counts alone. */
   public Evidence(
       List<FlowCount> flows, Map<String, String> blindServices, List<String> blindToAll) {
     this(
-        flows,
-        blindServices,
-        blindToAll,
-        Sightings.of(flows, Set.of()),
-        Map.of(),
-        List.of(),
-        false);
+        flows, blindServices, blindToAll, Sightings.of(flows, Set.of()), Map.of(), Map.of(), false);
   }
 
   /** No flows at all, for this cause. */
@@ -64,19 +58,19 @@ public record Evidence(
   public static Evidence of(
       FlowReport report, long rollCall, long foundedMillis, Collection<String> traces) {
     Map<Long, String> unheard = Traces.unheard(traces);
-    List<Life> lives = new ArrayList<>();
+    Map<String, Long> starts = new HashMap<>();
     Map<String, String> blind = new TreeMap<>();
     long uncounted = report.total().uncounted();
     for (Reporter reporter : report.reporters()) {
       flaw(reporter, rollCall).ifPresent(cause -> blind.putIfAbsent(reporter.getService(), cause));
       uncounted -= reporter.getUncounted();
       unheard.remove(reporter.getIncarnation());
-      lives.add(Life.of(reporter, rollCall));
+      starts.merge(reporter.getService(), reporter.getFirstVersion(), Math::max);
     }
     for (String service : unheard.values()) {
       blind.putIfAbsent(
           service, "an enforcer started while the audit was down, and never reported");
-      lives.add(Life.unheard(service));
+      starts.putIfAbsent(service, 0L);
     }
     List<String> all = new ArrayList<>();
     if (uncounted > 0) {
@@ -86,7 +80,7 @@ public record Evidence(
       all.add("the oldest counts are past retention");
     }
     Sightings sightings = Sightings.of(report).withViews(Traces.views(traces));
-    return new Evidence(report.total().flows(), blind, all, sightings, Map.of(), lives, false)
+    return new Evidence(report.total().flows(), blind, all, sightings, Map.of(), starts, false)
         .doubting(report.completeness());
   }
 
@@ -112,8 +106,8 @@ public record Evidence(
         blindToAll,
         sightings.withStores(stores),
         lowered,
-        lives,
-        livesMissing);
+        starts,
+        startsMissing);
   }
 
   /** The same, with the databases and renamings among these keys of the registry. */
@@ -121,7 +115,7 @@ public record Evidence(
     List<FlowCount> more = new ArrayList<>(flows);
     more.addAll(RegisteredNames.asCounts(registryKeys));
     Sightings counted = sightings.withDatabases(RegisteredNames.databases(registryKeys));
-    return new Evidence(more, blindServices, blindToAll, counted, corrected, lives, livesMissing);
+    return new Evidence(more, blindServices, blindToAll, counted, corrected, starts, startsMissing);
   }
 
   /** The same, with a doubt if an answer may lack something. Each record is on two wardens. */
@@ -131,17 +125,17 @@ public record Evidence(
 
   /** The same, with one more cause for which any flow may be missing. */
   public Evidence doubting(String cause) {
-    return doubting(cause, livesMissing);
+    return doubting(cause, startsMissing);
   }
 
   private Evidence outOfReach(String cause) {
     return doubting(cause, true);
   }
 
-  private Evidence doubting(String cause, boolean lacksLives) {
+  private Evidence doubting(String cause, boolean lacksStarts) {
     List<String> all = new ArrayList<>(blindToAll);
     all.add(cause);
-    return new Evidence(flows, blindServices, all, sightings, corrected, lives, lacksLives);
+    return new Evidence(flows, blindServices, all, sightings, corrected, starts, lacksStarts);
   }
 
   private static Optional<String> flaw(Reporter reporter, long rollCall) {

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.protocol.audit.FlowCount;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,10 +44,14 @@ public final class Lineage {
     this.kinds = kinds;
     for (FlowCount flow : flows) {
       if (flow.outcome().tookPlace()) {
-        leaving.put(flow.source(), flow);
-        flow.through().forEach(name -> leaving.put(name, flow));
+        index(flow.source(), flow);
+        flow.through().forEach(name -> index(name, flow));
       }
     }
+  }
+
+  private void index(String name, FlowCount flow) {
+    Qualifier.spellings(name).forEach(spelling -> leaving.put(spelling, flow));
   }
 
   /** Begins to follow data that lacks one {@linkplain Label#parts part} of its label. */

@@ -44,7 +44,7 @@ public record CopiesView(
         openFirst(copies.getMemoryList()));
   }
 
-  /** The services that must restart, or be waived, before the change is acknowledged. */
+  /** The services whose processes a commit must label, which only their restart undoes. */
   public List<String> toRestart() {
     return memory.stream()
         .filter(some -> !some.open.isEmpty())

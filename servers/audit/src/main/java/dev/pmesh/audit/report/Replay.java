@@ -29,8 +29,6 @@ import java.util.stream.Collectors;
  * @param opened blocked then and now, and allowed by the candidate
  * @param relabelled still allowed, with a stricter label from a source or a declassifier
  * @param downstream blocked by the candidate wherever they carry data that was relabelled
- * @param exitsUnseen whether public data gains a label. Where it went until now is counted only for
- *     listed files and processes, so other exits may stop too.
  */
 public record Replay(
     long transfers,
@@ -38,7 +36,6 @@ public record Replay(
     List<Change> opened,
     List<Change> relabelled,
     List<Change> downstream,
-    boolean exitsUnseen,
     FlowGaps coverage) {
 
   /** A flow, with what it gains or the reason of the policy that blocks it. */
@@ -64,10 +61,6 @@ public record Replay(
             flow ->
                 Optional.ofNullable(upstream.get(flow))
                     .flatMap(gain -> retrial.breaks(flow, gain))),
-        others.stream()
-            .anyMatch(
-                flow ->
-                    flow.label().equals(Label.PUBLIC) && relabelling(flow, retrial).isPresent()),
         FlowGaps.of(report));
   }
 

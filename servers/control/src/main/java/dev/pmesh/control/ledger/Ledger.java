@@ -1,9 +1,11 @@
 package dev.pmesh.control.ledger;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyException;
 import dev.pmesh.protocol.internal.lease.Drift;
+import dev.pmesh.protocol.internal.link.Inventory;
 import dev.pmesh.protocol.wire.Approval;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.CommitReply;
@@ -147,6 +149,17 @@ public final class Ledger {
 
   public synchronized RegistryReply read(RegistryRequest request) {
     return records.read(request);
+  }
+
+  public Set<String> labelKeys(String prefix) {
+    var all = RegistryRequest.newBuilder().setKey(prefix).setLabels(Empty.getDefaultInstance());
+    return read(all.build()).getLabelsMap().keySet();
+  }
+
+  public Inventory inventory() {
+    var get = RegistryRequest.newBuilder().setGet(Empty.getDefaultInstance());
+    return new Inventory(
+        labelKeys(Inventory.PREFIX), key -> read(get.setKey(key).build()).getValue().toByteArray());
   }
 
   public synchronized List<String> valueKeys(String prefix) {
@@ -303,7 +316,10 @@ public final class Ledger {
 
   private void shadow(PolicyUpdate candidate) {
     if (candidate.getContent().isEmpty()) {
-      publish(view.directory.toBuilder().clearShadow().build());
+      // Commands of 0.2.0 name no run.
+      if (!candidate.hasRun() || candidate.getRun() == view.directory.getShadow().getRun()) {
+        publish(view.directory.toBuilder().clearShadow().build());
+      }
     } else {
       requireCurrent(candidate.getBase(), view.policy);
       publish(view.directory.toBuilder().setShadow(candidate).build());

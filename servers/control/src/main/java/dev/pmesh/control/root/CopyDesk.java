@@ -7,10 +7,12 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.audit.copies.CopyFinder;
+import dev.pmesh.audit.copies.CopyFinder.Found;
 import dev.pmesh.audit.copies.Debt;
 import dev.pmesh.audit.report.CopiesView;
 import dev.pmesh.control.ledger.History;
 import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.internal.review.Growth;
 import dev.pmesh.protocol.wire.EarlierCopies;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -36,7 +39,7 @@ import java.util.stream.Collectors;
  * Sees that earlier copies are labelled or waived when a source gains a category: once before the
  * commit, and again after the fence, since copies are made until then. A version that fails the
  * second look stays unsettled, and no later one is acknowledged while its copies are open. Copies
- * in memory count only in the second look, as a restart helps only once the version is in force.
+ * in memory are labelled by the commit itself, for the processes that run by then.
  */
 final class CopyDesk implements Closeable {
   /** These two end before the caller gives up on this root. It asks again, and finds the search. */
@@ -48,13 +51,10 @@ final class CopyDesk implements Closeable {
   private static final String CURE =
       "Give each store the category in the policy's sources, or have its owner run 'pmesh policy"
           + " waive'. 'pmesh policy diff' lists them all.";
-  private static final String MEMORY_CURE =
-      "Stop them all and start them anew, or have the category's owner run 'pmesh policy"
-          + " waive --memory'. Then apply again. If one was killed, it needs a waiver.";
 
   private final Consensus consensus;
   private final RollCall rollCall;
-  private final Cache<String, Future<EarlierCopies>> searches =
+  private final Cache<String, Future<Found>> searches =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(5)).maximumSize(16).build();
 
   /** One at a time, as each holds all flows in the heap that leases share. */
@@ -73,41 +73,42 @@ final class CopyDesk implements Closeable {
       return EarlierCopies.getDefaultInstance();
     }
     return await(searcher.submit(() -> find(ledger, proposal)), IN_PREVIEW)
-        .orElseThrow(CopyDesk::unfinished);
+        .orElseThrow(CopyDesk::unfinished)
+        .copies();
   }
 
-  /** Rejects a change that leaves a copy open, and otherwise says what it does not cover. */
-  List<String> admit(long requestId, Ledger ledger, Proposal proposal) throws IOException {
-    EarlierCopies copies = beforeCommit(requestId, ledger, proposal);
-    requireNoneOpen(copies, "a source gains a category, and earlier copies would not have it");
-    return notes(copies);
-  }
-
-  /** What a change that adds to no source leaves uncovered, by a waiver for an earlier one. */
-  List<String> notes(long requestId, Ledger ledger, Proposal proposal) throws IOException {
-    if (ledger.waivers(proposal.digest()).stream().noneMatch(Waiver::getMemory)) {
-      return List.of();
-    }
-    return notes(beforeCommit(requestId, ledger, proposal));
-  }
-
-  private static List<String> notes(EarlierCopies copies) {
-    List<String> waived =
-        copies.getMemoryList().stream()
-            .filter(some -> some.getOpenCount() == 0)
-            .flatMap(some -> some.getNamesList().stream())
-            .toList();
-    return waived.isEmpty()
-        ? List.of()
-        : List.of(
-            "Data that these services still have in memory keeps its label until they restart: "
-                + listed(waived));
-  }
-
-  private EarlierCopies beforeCommit(long requestId, Ledger ledger, Proposal proposal)
+  /**
+   * Rejects a change that leaves a copy open, and otherwise gives the services whose memory it must
+   * label. Of the changes that add to no source, only one that changes no rule waits for a search:
+   * that is how an unsettled version is applied again.
+   */
+  Map<Label, List<String>> admit(long requestId, Ledger ledger, Proposal proposal)
       throws IOException {
-    return search(requestId + proposal.digest(), IN_COMMIT, () -> find(ledger, proposal))
-        .orElseThrow(CopyDesk::unfinished);
+    boolean grows = proposal.growsSources();
+    if (!grows
+        && (ledger.unsettled(proposal.current().version()).isEmpty() || proposal.changesRules())) {
+      return Map.of();
+    }
+    Found found =
+        search(requestId + proposal.digest(), IN_COMMIT, () -> find(ledger, proposal))
+            .orElseThrow(CopyDesk::unfinished);
+    if (grows) {
+      requireNoneOpen(
+          found.copies(), "a source gains a category, and earlier copies would not have it");
+    }
+    return found.outdated();
+  }
+
+  /** Tells the admin what labelling their memory does to those services. */
+  static List<String> notes(Policy next, Map<Label, List<String>> outdated) {
+    return outdated.entrySet().stream()
+        .map(
+            some ->
+                "Restart these services. Until then, all that their processes send carries %s: %s"
+                    .formatted(
+                        CopyFinder.category(next, some.getKey()),
+                        listed(some.getValue().stream().distinct().sorted().toList())))
+        .toList();
   }
 
   /** Call it once a version is fenced. False means that it is still looking, and throws if open. */
@@ -115,7 +116,7 @@ final class CopyDesk implements Closeable {
     if (ledger.unsettled(version).isEmpty()) {
       return true;
     }
-    Optional<EarlierCopies> copies =
+    Optional<Found> copies =
         search(
             "fence " + version,
             IN_FENCE,
@@ -127,17 +128,17 @@ final class CopyDesk implements Closeable {
       return false;
     }
     requireNoneOpen(
-        copies.get(),
+        copies.get().copies(),
         "version "
             + version
             + " is in force, but copies that were made before its sources' labels"
             + " took effect do not have them; settle these, and apply again");
-    List<String> holders = CopiesView.of(copies.get()).toRestart();
+    List<String> holders = CopiesView.of(copies.get().copies()).toRestart();
     if (!holders.isEmpty()) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
-              "version %d is in force, but these services may still hold data that lacks what its source has gained: %s\n%s"
-                  .formatted(version, listed(holders), MEMORY_CURE))
+              "version %d is in force, but these services may still hold data that lacks what its source has gained: %s\nA process began, or got the data, during the change. Apply the same text again."
+                  .formatted(version, listed(holders)))
           .asRuntimeException();
     }
     consensus.write(Ledger.command().setSettled(version));
@@ -149,15 +150,14 @@ final class CopyDesk implements Closeable {
     searcher.shutdownNow();
   }
 
-  private EarlierCopies find(Ledger ledger, Proposal proposal) throws IOException {
+  private Found find(Ledger ledger, Proposal proposal) throws IOException {
     List<Waiver> waivers = ledger.waivers(proposal.digest());
-    List<Debt> own =
-        new ArrayList<>(List.of(new Debt(proposal.next().version(), proposal.growth(), waivers)));
+    List<Debt> own = new ArrayList<>(List.of(new Debt(proposal.growth(), waivers)));
     return find(ledger, proposal.current(), proposal.next(), waivers, own);
   }
 
   /** Adds the debts of the unsettled versions up to {@code current}, and looks for all copies. */
-  private EarlierCopies find(
+  private Found find(
       Ledger ledger, Policy current, Policy next, List<Waiver> pending, List<Debt> debts)
       throws IOException {
     History history = ledger.history();
@@ -167,20 +167,19 @@ final class CopyDesk implements Closeable {
       Policy after = before.applyDelta(unsettled.get(i).getDelta().toByteArray());
       List<Waiver> waivers = new ArrayList<>(pending);
       unsettled.stream().skip(i).forEach(later -> waivers.addAll(later.getInfo().getWaiversList()));
-      debts.add(new Debt(after.version(), Growth.between(before, after), waivers));
+      debts.add(new Debt(Growth.between(before, after), waivers));
       before = after;
     }
     return CopyFinder.find(
         debts, current, next, rollCall.take(), history.policies(current.version()));
   }
 
-  private Optional<EarlierCopies> search(
-      String key, Duration patience, Callable<EarlierCopies> work) throws IOException {
-    Future<EarlierCopies> search =
-        searches.asMap().computeIfAbsent(key, k -> searcher.submit(work));
+  private Optional<Found> search(String key, Duration patience, Callable<Found> work)
+      throws IOException {
+    Future<Found> search = searches.asMap().computeIfAbsent(key, k -> searcher.submit(work));
     boolean over = true;
     try {
-      Optional<EarlierCopies> copies = await(search, patience);
+      Optional<Found> copies = await(search, patience);
       over = copies.isPresent();
       return copies;
     } finally {
@@ -190,8 +189,7 @@ final class CopyDesk implements Closeable {
     }
   }
 
-  private static Optional<EarlierCopies> await(Future<EarlierCopies> search, Duration patience)
-      throws IOException {
+  private static Optional<Found> await(Future<Found> search, Duration patience) throws IOException {
     try {
       return Optional.ofNullable(Uninterruptibles.getUninterruptibly(search, patience));
     } catch (TimeoutException e) {

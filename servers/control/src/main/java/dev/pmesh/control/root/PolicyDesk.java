@@ -6,11 +6,13 @@ import dev.pmesh.control.ledger.History;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.control.raft.Replica;
+import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyCompiler;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.internal.link.Directories;
+import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Approval;
 import dev.pmesh.protocol.wire.ApproveReply;
@@ -55,6 +57,8 @@ final class PolicyDesk {
 
   CommitReply commit(CommitRequest request, String admin) throws IOException {
     requireShort(request.getComment());
+    // Ids are forgotten in time, and a request that came again would then be committed again.
+    require(request.hasReplaces(), "a commit needs 'replaces', the number of the current version");
     Ledger ledger = consensus.read();
     // In this order: if an earlier attempt is applied in between, its outcome is found.
     Ledger.View view = ledger.view();
@@ -62,9 +66,7 @@ final class PolicyDesk {
     if (earlier.isPresent()) {
       return repeated(request, Consensus.accepted(earlier.get()).getCommit(), ledger.history());
     }
-    if (request.hasReplaces()) {
-      Ledger.requireCurrent(request.getReplaces(), view.policy());
-    }
+    Ledger.requireCurrent(request.getReplaces(), view.policy());
     if (view.suspended() && !request.getResume()) {
       throw Seeds.suspended();
     }
@@ -73,22 +75,25 @@ final class PolicyDesk {
     Proposal proposal = Proposal.of(request.getChange(), view.policy(), ledger.history(), compiler);
     String digest = proposal.digest();
     List<String> approvers = ledger.approvers(digest);
-    proposal.requireApproval(approvers);
-    boolean grows = proposal.growsSources();
-    // With no leases nobody can answer for the flows, and the look after the fence still follows.
-    List<String> notes = List.of();
+    // A restore may have lost names, and enrolment has to wait for the resume.
     if (!view.suspended()) {
-      long id = request.getId();
-      notes = grows ? copies.admit(id, ledger, proposal) : copies.notes(id, ledger, proposal);
+      proposal.requireSourcesExist(ledger.inventory());
     }
-    Policy next = view.suspended() ? proposal.pastLostVersions(view.directory()) : proposal.next();
+    proposal.requireApproval(approvers);
+    // With no leases nobody can answer for the flows, and the look after the fence still follows.
+    Map<Label, List<String>> outdated =
+        view.suspended() ? Map.of() : copies.admit(request.getId(), ledger, proposal);
+    Policy next =
+        view.suspended()
+            ? proposal.pastLostVersions(view.directory())
+            : proposal.next().outdating(outdated);
     NewVersion.Builder version =
         NewVersion.newBuilder()
             .setReplaces(view.policy().version())
             .setDelta(ByteString.copyFrom(next.deltaFrom(view.policy())))
             .setGzippedYaml(
                 request.getChange().hasYaml() ? gzipped.join() : History.gzip(proposal.yaml()))
-            .setGrowsSources(grows)
+            .setGrowsSources(proposal.growsSources())
             .setResume(request.getResume());
     version
         .getInfoBuilder()
@@ -99,7 +104,7 @@ final class PolicyDesk {
         .addAllApprovedBy(approvers)
         .addAllWaivers(ledger.waivers(digest));
     Outcome outcome = write(Ledger.command().setId(request.getId()).setVersion(version));
-    return outcome.getCommit().toBuilder().addAllNotes(notes).build();
+    return outcome.getCommit().toBuilder().addAllNotes(CopyDesk.notes(next, outdated)).build();
   }
 
   /** The first answer would pass for that of another change, which nobody has committed. */
@@ -173,9 +178,7 @@ final class PolicyDesk {
 
   Waiver waive(WaiveRequest request, String owner) throws IOException {
     requireShort(request.getReason());
-    if (request.getReason().isBlank()) {
-      throw Status.INVALID_ARGUMENT.withDescription("a waiver needs a reason").asRuntimeException();
-    }
+    require(!request.getReason().isBlank(), "a waiver needs a reason");
     Ledger ledger = consensus.read();
     Policy current = ledger.view().policy();
     if (request.hasReplaces()) {
@@ -208,6 +211,10 @@ final class PolicyDesk {
       Policy next = Proposal.of(change, current, ledger.history(), compiler).next();
       candidate.setBase(current.version()).setVersion(next.version());
       candidate.setContent(ByteString.copyFrom(next.deltaFrom(current)));
+      candidate.setRun(RandomIds.draw());
+    } else {
+      require(request.hasRun(), "to end a shadow run, give its 'run' from the directory");
+      candidate.setRun(request.getRun());
     }
     write(Ledger.command().setShadow(candidate));
   }
@@ -244,10 +251,14 @@ final class PolicyDesk {
   }
 
   private static void requireShort(String comment) {
-    if (comment.length() > MAX_COMMENT_CHARS) {
-      throw Status.INVALID_ARGUMENT
-          .withDescription("a comment has at most " + MAX_COMMENT_CHARS + " characters")
-          .asRuntimeException();
+    require(
+        comment.length() <= MAX_COMMENT_CHARS,
+        "a comment has at most " + MAX_COMMENT_CHARS + " characters");
+  }
+
+  private static void require(boolean valid, String rule) {
+    if (!valid) {
+      throw Status.INVALID_ARGUMENT.withDescription(rule).asRuntimeException();
     }
   }
 

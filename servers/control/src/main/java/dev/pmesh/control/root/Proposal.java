@@ -1,19 +1,25 @@
 package dev.pmesh.control.root;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import dev.pmesh.control.ledger.History;
 import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyCompiler;
 import dev.pmesh.policy.PolicyException;
+import dev.pmesh.policy.Section;
 import dev.pmesh.policy.internal.review.Approvals;
 import dev.pmesh.policy.internal.review.Growth;
+import dev.pmesh.policy.internal.review.StraySources;
+import dev.pmesh.policy.internal.review.Warning;
+import dev.pmesh.protocol.internal.link.Inventory;
 import dev.pmesh.protocol.wire.Change;
 import dev.pmesh.protocol.wire.Directory;
 import io.grpc.Status;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** A valid change: the current policy, and the one that a text would turn it into. */
 record Proposal(Policy current, Policy next, String yaml) {
@@ -86,6 +92,29 @@ record Proposal(Policy current, Policy next, String yaml) {
             Math.max(0, categories) + LOST_CATEGORIES,
             Math.max(0, purposes) + LOST_PURPOSES)
         .rollBack(yaml);
+  }
+
+  /** Rejects a new source that names nothing of what the registry lists. */
+  void requireSourcesExist(Inventory inventory) {
+    List<Warning> stray =
+        StraySources.ofChange(current, next, inventory.stocks(), inventory.hasTables());
+    if (!stray.isEmpty()) {
+      String all =
+          stray.stream()
+              .map(one -> "line " + one.line() + ": " + one.text())
+              .collect(Collectors.joining("\n"));
+      throw Status.INVALID_ARGUMENT
+          .withDescription(Ascii.truncate(all, MAX_REASON_CHARS, " ...") + "\n" + StraySources.CURE)
+          .asRuntimeException();
+    }
+  }
+
+  boolean changesRules() {
+    return !Streams.zip(
+            current.rules().byKey().values().stream(),
+            next.rules().byKey().values().stream(),
+            Section::saysTheSameAs)
+        .allMatch(same -> same);
   }
 
   Growth growth() {

@@ -15,7 +15,6 @@ import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.Traces;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Directory;
-import dev.pmesh.protocol.wire.RegistryRequest;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
@@ -49,8 +48,8 @@ record RollCall(Consensus consensus, Credentials credentials) {
     try (var audit = new AuditReader(credentials, () -> Directories.auditCells(directory))) {
       awaitAnswers(audit, directory.getRollCall());
       long founded = history.versions().get(0).getInfo().getCommittedMillis();
-      Set<String> traces = labelKeys(ledger, Traces.PREFIX);
-      Set<String> ofDatabases = new TreeSet<>(labelKeys(ledger, DATABASES));
+      Set<String> traces = ledger.labelKeys(Traces.PREFIX);
+      Set<String> ofDatabases = new TreeSet<>(ledger.labelKeys(DATABASES));
       ofDatabases.addAll(ledger.valueKeys(DATABASES));
       Evidence evidence =
           Evidence.of(audit.flows(Instant.EPOCH, END), directory.getRollCall(), founded, traces)
@@ -66,11 +65,6 @@ record RollCall(Consensus consensus, Credentials credentials) {
     } catch (StatusRuntimeException e) {
       return Evidence.none(String.valueOf(e.getStatus().getDescription()));
     }
-  }
-
-  private static Set<String> labelKeys(Ledger ledger, String prefix) {
-    var all = RegistryRequest.newBuilder().setKey(prefix).setLabels(Empty.getDefaultInstance());
-    return ledger.read(all.build()).getLabelsMap().keySet();
   }
 
   /** Finds the corrections, by the index of their declassifiers, and the adoptions of topics. */

@@ -18,9 +18,6 @@ final class Waiving {
   /** In the audit, it stands for all stores that only gaps put on the list. */
   private static final String UNRECORDED = "*";
 
-  /** And this for what running services hold. No destination has a star but at its end. */
-  private static final String MEMORY = "*memory";
-
   private Waiving() {}
 
   static Waiver of(WaiveRequest request, String owner, EarlierCopies copies) {
@@ -40,14 +37,9 @@ final class Waiving {
         categories.addAll(own);
       }
     }
-    boolean memory = request.getAll() || request.getMemory();
-    List<String> held =
-        copies.getMemoryList().stream()
-            .flatMap(some -> openFor(owner, some, copies).stream())
-            .toList();
-    // Silent enforcers are on that list too, until their gaps are waived.
-    if (memory || (gaps && copies.getGapsCount() > 0)) {
-      categories.addAll(held);
+    // Gaps put services on that list too.
+    if (gaps && copies.getGapsCount() > 0) {
+      copies.getMemoryList().forEach(some -> categories.addAll(openFor(owner, some, copies)));
     }
     named.removeAll(stores);
     if (!named.isEmpty() || categories.isEmpty()) {
@@ -59,7 +51,6 @@ final class Waiving {
         .addAllCategories(categories)
         .addAllStores(stores)
         .setUnrecorded(gaps && copies.getGapsCount() > 0)
-        .setMemory(memory && !held.isEmpty())
         .setReason(request.getReason())
         .build();
   }
@@ -89,9 +80,6 @@ final class Waiving {
     List<String> stores = new ArrayList<>(waiver.getStoresList());
     if (waiver.getUnrecorded()) {
       stores.add(UNRECORDED);
-    }
-    if (waiver.getMemory()) {
-      stores.add(MEMORY);
     }
     String digest = proposal.digest();
     return stores.stream()

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.pmesh.control.raft.RootDisk;
 import dev.pmesh.control.raft.StateFile;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.RegistryRequest;
@@ -18,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LedgerTest {
@@ -56,7 +56,7 @@ class LedgerTest {
   }
 
   @Test
-  void aCommitsIdOutlastsWritesToTheRegistry() {
+  void aCommitWhoseIdIsForgottenMakesNoSecondVersion() {
     Ledger ledger = new Ledger(NEW);
     Policy first = Policy.EMPTY.next("purposes: [ads]\ncategories: {}\ndestinations: {}\n");
     Command.Builder commit = Ledger.command().setId(-1);
@@ -66,7 +66,33 @@ class LedgerTest {
     for (int id = 1; id <= 21_000; id++) {
       ledger.apply(swap(id, "k", 1));
     }
-    ExpectedFailure.of("commit-id-forgotten", () -> assertThat(ledger.outcome(-1)).isPresent());
+    assertThat(ledger.outcome(-1)).isEmpty();
+    assertThat(ledger.apply(commit.build()).getMessage()).contains("version 1 is current");
+    assertThat(ledger.view().policy().version()).isEqualTo(1);
+  }
+
+  @Test
+  void afterARestoreEachPeerHoldsAllThatItWasAllowed() {
+    Policy policy =
+        Policy.EMPTY.next(
+            """
+            purposes: [matchmaking, ads]
+            categories:
+              religion: {owner: privacy, allow: [matchmaking]}
+              clicks: {owner: web, allow: [ads]}
+            destinations:
+              cache: {kind: sink, purposes: [matchmaking]}
+              model: {kind: sink, purposes: [matchmaking], stateless: true}
+            """);
+    Ledger ledger = new Ledger(NEW.toBuilder().setSuspended(true).build());
+    Command.Builder resume = Ledger.command();
+    resume.getVersionBuilder().setResume(true).setDelta(ByteString.copyFrom(policy.encode()));
+    ledger.apply(resume.build());
+
+    byte[] most = policy.label(List.of("religion"), List.of("matchmaking")).encode();
+    assertThat(ledger.save().getLabelsMap())
+        .isEqualTo(Map.of("peers/sent/0/cache", ByteString.copyFrom(most)));
+    assertThat(ledger.valueKeys("peers/")).containsExactly("peers/change");
   }
 
   @Test

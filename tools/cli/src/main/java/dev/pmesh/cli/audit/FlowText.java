@@ -57,11 +57,6 @@ public final class FlowText {
     if (!table.toString().isEmpty()) {
       lines.add(table.toString());
     }
-    if (replay.exitsUnseen()) {
-      lines.add(
-          "GAP: public data gains a label. What it fed to logs, ports and unlisted files or processes"
-              + " was not counted, and may stop too.");
-    }
     lines.add(coverage(replay.coverage()));
     return String.join("\n", lines);
   }

@@ -61,9 +61,6 @@ public final class WaiveCommand extends OwnerCommand {
         description = "All that are listed only because the recorded flows have gaps.")
     private boolean unrecorded;
 
-    @Option(names = "--memory", description = "What running services still hold.")
-    private boolean memory;
-
     @Option(names = "--all", description = "All that are open now.")
     private boolean all;
   }
@@ -84,7 +81,6 @@ public final class WaiveCommand extends OwnerCommand {
             .setChange(change())
             .addAllStores(which.stores)
             .setUnrecorded(which.unrecorded)
-            .setMemory(which.memory)
             .setAll(which.all)
             .setReason(reason);
     if (replaces != null) {

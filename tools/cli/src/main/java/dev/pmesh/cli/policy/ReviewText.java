@@ -45,8 +45,7 @@ final class ReviewText {
     }
     if (!copies.toRestart().isEmpty()) {
       lines.add(
-          "It is acknowledged only once these have restarted under it, or the owner has run 'pmesh"
-              + " policy waive --memory'.");
+          "Once it is applied, all that their running processes send carries what is open here. Restart them then.");
     }
     if (copies.open() > 0) {
       lines.add(

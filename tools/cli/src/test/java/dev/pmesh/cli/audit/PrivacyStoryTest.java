@@ -151,18 +151,15 @@ class PrivacyStoryTest {
     assertThat(pmesh(1, "policy", "apply", grown)).contains("religion: visits");
     pmesh(1, "policy", "waive", grown, "--owner=geo", "--all", "-m", "not mine");
     pmesh(0, "policy", "waive", grown, "--owner=privacy", "--store=visits", "-m", "emptied");
-    assertThat(pmesh(1, "policy", "apply", grown)).contains("is in force", "gained: gateway");
-    assertThat(pmesh(1, "status")).contains("It is not acknowledged");
     assertThat(pmesh(0, "policy", "diff", grown)).contains("gateway: OPEN for religion");
-    pmesh(0, "policy", "waive", grown, "--owner=privacy", "--memory", "-m", "no cache");
     assertThat(pmesh(0, "policy", "apply", grown))
-        .contains("was fenced", "keeps its label until they restart: gateway");
+        .contains("was fenced", "all that their processes send carries religion: gateway");
+    assertThat(gateway.gate().floor()).isEqualTo(gateway.label("religion"));
     assertThat(Pmesh.healthyStatus(dir.resolve("cluster"))).doesNotContain("acknowledged");
 
     assertThat(pmesh(0, "policy", "history")).contains("privacy waived religion", "emptied");
     assertThat(pmesh(0, "audit", "--kind=waiver"))
-        .containsPattern("owner:privacy +visits +religion")
-        .containsPattern("owner:privacy +\\*memory +religion");
+        .containsPattern("owner:privacy +visits +religion");
   }
 
   @Test

@@ -11,7 +11,6 @@ import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.audit.AuditSink;
 import dev.pmesh.protocol.audit.Tally;
-import dev.pmesh.protocol.audit.wire.AppendRequest;
 import dev.pmesh.protocol.internal.link.Traces;
 import dev.pmesh.protocol.tls.Credentials;
 import java.security.SecureRandom;
@@ -25,10 +24,6 @@ public final class AuditClient implements AuditSink {
   private static final int CLOSE_SECONDS = 2;
   private static final int SIGN_IN_SECONDS = 2;
 
-  /** Longer than a close, as it takes new connections. */
-  private static final int EXIT_SECONDS = 5;
-
-  private final Credentials credentials;
   private final NetworkEnvironment environment;
   private final AuditWriter writer;
   private final String service;
@@ -44,7 +39,6 @@ public final class AuditClient implements AuditSink {
   }
 
   private AuditClient(Credentials credentials, NetworkEnvironment environment) {
-    this.credentials = credentials;
     this.environment = environment;
     service = credentials.identity().name();
     writer = new AuditWriter(service, new SecureRandom(), environment);
@@ -99,33 +93,6 @@ public final class AuditClient implements AuditSink {
   @Override
   public void report(Tally tally) {
     writer.report(tally);
-  }
-
-  /**
-   * Call it between the last counts and {@link #close}. Labelled data lasts as long as its process.
-   * So unless that is ending now, the audit hears that it goes on, and later that it ends.
-   */
-  public void reportEndOfProcess() {
-    Credentials own = credentials;
-    List<Cell> cells = environment.allCells();
-    Supplier<AppendRequest> end = writer.tallies().endOfProcess();
-    try {
-      Runtime.getRuntime()
-          .addShutdownHook(new Thread(() -> sendAlone(own, cells, end.get()), "pmesh-exit"));
-    } catch (IllegalStateException endingNow) {
-      return;
-    }
-    writer.tallies().markOutlived();
-  }
-
-  private static void sendAlone(Credentials own, List<Cell> cells, AppendRequest request) {
-    try (var anew = new NetworkEnvironment(own, () -> cells, null)) {
-      new Courier(anew)
-          .deliver(request, () -> cells, anew.nanos() + SECONDS.toNanos(EXIT_SECONDS))
-          .handle((stored, failure) -> true)
-          .completeOnTimeout(false, EXIT_SECONDS, SECONDS)
-          .join();
-    }
   }
 
   @Override

@@ -99,10 +99,6 @@ final class NetworkEnvironment implements AuditEnvironment, AutoCloseable {
     return starting && link != null && link.isServedAtHome() ? all.subList(0, 1) : all;
   }
 
-  List<Cell> allCells() {
-    return cells.get();
-  }
-
   @Override
   public Runnable schedule(Runnable task, long delayNanos) {
     Future<?> timer = loop.schedule(task, delayNanos, NANOSECONDS);

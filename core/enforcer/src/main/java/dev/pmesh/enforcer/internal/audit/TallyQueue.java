@@ -5,15 +5,12 @@ import dev.pmesh.protocol.audit.BatchLimits;
 import dev.pmesh.protocol.audit.Tally;
 import dev.pmesh.protocol.audit.TallyCodec;
 import dev.pmesh.protocol.audit.TallySum;
-import dev.pmesh.protocol.audit.wire.Afterlife;
 import dev.pmesh.protocol.audit.wire.AppendRequest;
 import dev.pmesh.protocol.audit.wire.Batch;
 import dev.pmesh.protocol.audit.wire.Counts;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +40,6 @@ final class TallyQueue {
   private boolean sending;
   private boolean answersRollCall;
   private boolean closed;
-  private boolean outlived;
 
   TallyQueue(AuditEnvironment environment, Courier courier, Incarnation incarnation) {
     this.environment = environment;
@@ -88,21 +84,6 @@ final class TallyQueue {
     return firstStored.copy();
   }
 
-  /** Has the last counts say that the process goes on. Call it before {@link #close}. */
-  synchronized void markOutlived() {
-    outlived = true;
-  }
-
-  /**
-   * Makes the report that such a process ends. It bears the time of the last counts, as nothing was
-   * sent after them.
-   */
-  synchronized Supplier<AppendRequest> endOfProcess() {
-    Incarnation ids = incarnation; // So that the result does not keep this queue in memory.
-    Counts.Builder counts = encode(Objects.requireNonNull(latest)).toBuilder();
-    return () -> numbered(ids, counts.setAfterlife(Afterlife.AFTERLIFE_OVER));
-  }
-
   /** Marks the end of the counts, so that the silence after it is not taken for a gap. */
   synchronized CompletableFuture<Void> close() {
     if (latest == null) {
@@ -131,17 +112,15 @@ final class TallyQueue {
   private void sendNext() {
     TallySum sum;
     boolean last;
-    Afterlife afterlife;
     synchronized (this) {
       sum = waiting;
       last = closed;
-      afterlife = last && outlived ? Afterlife.AFTERLIFE_BEGUN : Afterlife.AFTERLIFE_NONE;
       waiting = null;
       answersRollCall = false;
       sending = sum != null;
     }
     if (sum != null) {
-      Counts.Builder counts = encode(sum.total()).toBuilder().setLast(last).setAfterlife(afterlife);
+      Counts.Builder counts = encode(sum.total()).toBuilder().setLast(last);
       send(numbered(incarnation, counts), last ? FAILURES_BEFORE_CONNECTING : 0);
     } else if (last) {
       drained.complete(null);

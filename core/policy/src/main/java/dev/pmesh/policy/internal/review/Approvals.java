@@ -4,6 +4,7 @@ import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Names;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.Rule;
 import dev.pmesh.policy.Rules;
 import dev.pmesh.policy.Verdict;
@@ -158,7 +159,7 @@ public final class Approvals {
   }
 
   /**
-   * What a store or peer holds with no label can be read once it has both an entry and a source.
+   * Data with no label can be read once it has a source, and in a store once that has an entry too.
    * Nobody knows whose data that is, so the source is a claim about each category that it lacks.
    */
   private void firstSources() {
@@ -166,11 +167,13 @@ public final class Approvals {
         && was.destinations().saysTheSameAs(is.destinations())) {
       return;
     }
+    List<Qualifier> qualifiers =
+        is.destinations().names().stream().map(Qualifier::of).distinct().toList();
     Map<Rule.Source, List<String>> opened = new LinkedHashMap<>();
     is.sources()
         .forEach(
             (name, source) -> {
-              if (!opens(before, name) && opens(after, name)) {
+              if (before.source(name).isEmpty() || getsAnEntry(name, qualifiers)) {
                 opened.computeIfAbsent(source, first -> new ArrayList<>()).add(name);
               }
             });
@@ -191,10 +194,12 @@ public final class Approvals {
         });
   }
 
-  private static boolean opens(Policy policy, String name) {
-    return policy.rules().sources().find(name).isPresent()
-        && policy.rules().entryFor(name).isPresent()
-        && Growth.tableOf(policy, name).isEmpty();
+  private boolean getsAnEntry(String source, List<Qualifier> qualifiers) {
+    return qualifiers.stream()
+        .map(
+            kind ->
+                Qualifier.of(source).includes(kind) ? kind.name(Qualifier.bare(source)) : source)
+        .anyMatch(name -> was.entryFor(name).isEmpty() && is.entryFor(name).isPresent());
   }
 
   private void destinations() {

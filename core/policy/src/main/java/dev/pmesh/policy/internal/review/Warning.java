@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /** Something in a valid policy that is probably not what its author meant. */
 public record Warning(int line, String text) {
-  /** A policy's warnings, in the order of its categories. */
+  /** A policy's warnings: of its categories, and then of its sources. */
   public static List<Warning> of(Policy policy) {
     Section<Rule.Category> categories = policy.rules().categories();
     List<Warning> warnings = new ArrayList<>();
@@ -21,6 +21,7 @@ public record Warning(int line, String text) {
             warnings.add(new Warning(categories.line(name), text));
           }
         });
+    warnings.addAll(StraySources.among(policy, List.of()));
     return warnings;
   }
 

@@ -3,7 +3,6 @@ package dev.pmesh.policy.internal.review;
 import static dev.pmesh.policy.Samples.POLICY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -121,14 +120,18 @@ class ReviewTest {
             new Diff.Flows(
                 List.of("unlabelled data in old", "source page"), List.of("mailer", "old")));
     assertThat(diff.approvals())
-        .isEqualTo(Map.of("privacy", List.of("unlabelled data in old may now be read as public")));
+        .isEqualTo(
+            Map.of("privacy", List.of("unlabelled data in old, page may now be read as public")));
   }
 
   @Test
-  void aFirstSourceAsksNobodyForWhatItKeepsOrWhereNothingIsStored() {
+  void everyFirstSourceAsksTheOwnersOfWhatItLacksAndNoOthers() {
     Policy before = Policy.EMPTY.next(MAILER);
-    for (String source : List.of("old: [email]", "old.added: []", "page: []")) {
-      assertThat(Approvals.required(before, before.next(MAILER + "  " + source))).isEmpty();
+    for (String source : List.of("old", "old.added", "page")) {
+      assertThat(Approvals.required(before, before.next(MAILER + "  " + source + ": [email]")))
+          .isEmpty();
+      assertThat(Approvals.required(before, before.next(MAILER + "  " + source + ": []")))
+          .containsOnlyKeys("privacy");
     }
   }
 
@@ -145,7 +148,7 @@ class ReviewTest {
   void aFirstSourceUnderANameThatItsTableHadBefore() {
     Policy before = Policy.EMPTY.next(MAILER);
     Policy after = before.next(MAILER + "  former_name_of_old: []\n");
-    ExpectedFailure.of("K51", () -> assertThat(Approvals.required(before, after)).isNotEmpty());
+    assertThat(Approvals.required(before, after)).containsOnlyKeys("privacy");
   }
 
   @Test

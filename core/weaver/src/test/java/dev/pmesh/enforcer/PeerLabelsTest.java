@@ -1,0 +1,82 @@
+package dev.pmesh.enforcer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.policy.Label;
+import dev.pmesh.testkit.TestMesh;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What comes from a peer with no enforcer has the labels of all that went to it. */
+class PeerLabelsTest {
+  private static final String POLICY =
+      """
+      purposes: [matchmaking, ads]
+      categories:
+        religion: {owner: privacy, allow: [matchmaking]}
+        city: {owner: geo, allow: ["*"]}
+      sources:
+        cache-1: [city]
+      destinations:
+        app: {kind: service, carrier: true}
+        ads: {kind: sink, purposes: [ads]}
+        model: {kind: sink, purposes: [matchmaking], stateless: true}
+        "cache-*": {kind: sink, purposes: [matchmaking]}
+      """;
+
+  private final TestMesh mesh = TestMesh.start(POLICY);
+  private final Gate writer = mesh.newEnforcer("app").gate();
+  private final Gate reader = mesh.newEnforcer("app").gate();
+  private final Label religion = mesh.label("religion");
+
+  @AfterEach
+  void stop() {
+    mesh.close();
+  }
+
+  @Test
+  void thePeersOfOneEntryGiveBackWhatAnyWasSentBesidesTheirSources() {
+    assertThat(heldBy("cache-2")).isEqualTo(Label.PUBLIC);
+    send(religion, "cache-1");
+    assertThat(heldBy("cache-1")).isEqualTo(mesh.label("religion", "city"));
+    assertThat(heldBy("cache-2")).isEqualTo(religion);
+  }
+
+  @Test
+  void aBlockedSendAndAStatelessPeerLeaveNoMark() {
+    assertThatThrownBy(() -> send(religion, "ads")).isInstanceOf(BlockedException.class);
+    send(religion, "model");
+    assertThat(heldBy("ads")).isEqualTo(Label.PUBLIC);
+    assertThat(heldBy("model")).isEqualTo(Label.PUBLIC);
+  }
+
+  @Test
+  void aMarkOutlastsANewEntryAndATighteningButNotAnEmptying() {
+    send(religion, "cache-2");
+    mesh.apply(POLICY + "  cache-2: {kind: sink, purposes: [ads]}\n");
+    assertThat(heldBy("cache-2")).isEqualTo(religion);
+
+    mesh.apply(POLICY + "  cache-2: {kind: sink, purposes: [matchmaking], emptied: 1}\n");
+    assertThat(heldBy("cache-2")).isEqualTo(Label.PUBLIC);
+    assertThat(heldBy("cache-3")).isEqualTo(religion);
+    send(religion, "cache-2");
+    assertThat(heldBy("cache-2")).isEqualTo(religion);
+  }
+
+  @Test
+  void withNoControlPlaneAReplyIsRefused() {
+    mesh.dropLeases();
+    assertThatThrownBy(() -> heldBy("cache-2")).isInstanceOf(RefusedException.class);
+    mesh.restoreLeases();
+    assertThat(heldBy("cache-2")).isEqualTo(Label.PUBLIC);
+  }
+
+  private void send(Label label, String peer) {
+    writer.begin(writer.open(label, "test", null), writer.target(peer).asPeer()).close();
+  }
+
+  private Label heldBy(String peer) {
+    return reader.heldBy(reader.target(peer).asPeer());
+  }
+}
