@@ -78,12 +78,13 @@ public final class Correction {
         () -> {
           // Nothing may join a label between the census and the update.
           Queries.run(operator, "LOCK TABLE " + table.relation().sqlName());
-          // No label rises, so the trigger need not scan the table.
-          Queries.run(operator, "SET LOCAL pmesh.loading = on");
+          Declarations.add(operator, Declarations.Kind.CORRECTION, Map.of(name, Label.PUBLIC));
           long changed = 0;
           for (Place place : places(table, keys != null)) {
             changed += correct(name, place, keys, approved);
           }
+          // Another's may rely on a label that has just been lowered.
+          Declarations.end(operator, table.id());
           if (keys == null) {
             // Guards cache the high-water label and the floor.
             Queries.run(operator, "SELECT pmesh.new_epoch()");

@@ -34,34 +34,7 @@ public final class DatabaseCheck {
       FROM pg_hba_file_rules WHERE auth_method IN ('trust', 'ident')
       """;
 
-  private static final String SETTINGS =
-      """
-      SELECT format('the setting %s is %s, so %s', name, setting, harm)
-      FROM pg_settings JOIN (VALUES
-        ('ssl', '{on}', 'rows cross the network in the clear'),
-        ('event_triggers', '{on}', 'a renamed column can lose its sources'),
-        ('fsync', '{on}', 'a crash can lose labels'),
-        ('synchronous_commit', '{on,remote_apply}', 'a crash or a failover can lose labels'),
-        ('log_min_messages', '{log,fatal,panic}', 'the server''s log can hold values'),
-        ('log_min_error_statement', '{panic}', 'the server''s log can hold values'),
-        ('log_error_verbosity', '{terse}', 'the server''s log can hold values'),
-        ('log_statement', '{none}', 'the server''s log can hold values'),
-        ('log_min_duration_statement', '{-1}', 'the server''s log can hold values'),
-        ('log_min_duration_sample', '{-1}', 'the server''s log can hold values'),
-        ('log_transaction_sample_rate', '{0}', 'the server''s log can hold values')
-      ) safe (name, settings, harm) USING (name)
-      WHERE setting <> ALL (settings::text[]) ORDER BY name
-      """;
-
-  /** PostgreSQL has that setting from version 17. */
-  private static final String BLIND_ROLES =
-      """
-      SELECT format('the setting event_triggers is off for the role %s, so a renamed column can lose its sources',
-        setrole::regrole)
-      FROM pg_db_role_setting, unnest(setconfig) setting
-      WHERE setrole <> 0 AND setting ~* '^event_triggers=(of|f|n|0)'
-        AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-      """;
+  private static final String SETTINGS = Queries.resource(DatabaseCheck.class, "settings.sql");
 
   private DatabaseCheck() {}
 
@@ -86,7 +59,6 @@ public final class DatabaseCheck {
     StandbyCheck.problem(operator).ifPresent(problems::add);
     problems.addAll(Queries.run(operator, OPEN_DOORS));
     problems.addAll(Queries.run(operator, SETTINGS));
-    problems.addAll(Queries.run(operator, BLIND_ROLES));
     return problems;
   }
 
@@ -129,10 +101,7 @@ public final class DatabaseCheck {
       open = unguarded.problemThrough(clients.get(i));
     }
     open.ifPresent(problems::add);
-    // Both would ask for the database to be closed.
-    if (open.isEmpty() || Triggers.areAllowed(operator)) {
-      Triggers.problem(operator).ifPresent(problems::add);
-    }
+    Triggers.problem(operator).ifPresent(problems::add);
     problems.addAll(MisspeltSources.find(operator, policy));
     return problems;
   }

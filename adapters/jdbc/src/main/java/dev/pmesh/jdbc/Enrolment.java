@@ -179,18 +179,18 @@ public final class Enrolment {
   }
 
   /**
-   * Brings a database that an earlier release enrolled up to date, as {@link #enrol} also does. Its
-   * guards go on working until it is {@linkplain Closing closed}.
+   * Brings a database that an earlier release enrolled up to date, as {@link #enrol} also does. The
+   * guards of that release are then turned away.
    *
-   * @return whether it was out of date, and has yet to be closed
+   * @return whether it was out of date
    */
   @CanIgnoreReturnValue
   public static boolean migrate(Connection operator) throws SQLException {
-    boolean changed = Scripts.migrate(operator) || Scripts.addFunctions(operator);
-    if (changed) {
-      Triggers.complete(operator);
+    boolean due = Installation.awaitsMigration(Access.on(operator));
+    if (due) {
+      Scripts.repair(operator);
     }
-    return changed && !Triggers.areAllowed(operator);
+    return due;
   }
 
   private static void prepare(Connection operator, String name) throws SQLException {
@@ -199,7 +199,6 @@ public final class Enrolment {
           "a database's name has 1 to 100 letters, digits, dots, hyphens and underscores");
     }
     if (Installation.exists(Access.on(operator))) {
-      migrate(operator);
       Scripts.repair(operator);
     } else {
       Scripts.install(operator, name);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.internal.store.Access;
-import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Policy;
@@ -37,6 +36,14 @@ public final class Roles {
       WHERE roleid = ?::text::regrole AND member <> 'pmesh_service'::regrole
       """;
 
+  /** From PostgreSQL 16, a role is a member once for each grantor. */
+  private static final String REVOCATIONS =
+      """
+      SELECT format('REVOKE %s FROM %s %s CASCADE', roleid::regrole, member::regrole, CASE
+        WHEN current_setting('server_version_num')::int >= 160000 THEN 'GRANTED BY ' || grantor::regrole END)
+      FROM pg_auth_members WHERE roleid = ?::text::regrole AND pg_get_userbyid(member) = ?
+      """;
+
   private static final String GUARD = "pmesh_guard";
   private static final String SERVICES = "pmesh_service";
 
@@ -45,20 +52,15 @@ public final class Roles {
   /** Lets services in, through a connection in auto-commit mode. */
   public static void admit(Connection operator, Collection<String> services) throws SQLException {
     createGroups(operator);
-    Access access = Access.on(operator);
-    // The guards of format 1 do not switch roles.
-    boolean inheriting = Installation.exists(access) && Installation.servesFormatOne(access);
-    for (String group : inheriting ? List.of(SERVICES, GUARD) : List.of(SERVICES)) {
-      List<String> members = Queries.run(operator, MEMBERS, group);
-      for (String service : services) {
-        String role = PREFIX + service;
-        if (!fits(role)) {
-          throw new SQLException("the role name " + role + " is over 63 bytes", "42622");
-        }
-        if (!members.contains(role)) {
-          unlessDone(operator, "CREATE ROLE " + Sql.quote(role) + " LOGIN");
-          unlessDone(operator, "GRANT " + group + " TO " + Sql.quote(role));
-        }
+    List<String> members = Queries.run(operator, MEMBERS, SERVICES);
+    for (String service : services) {
+      String role = PREFIX + service;
+      if (!fits(role)) {
+        throw new SQLException("the role name " + role + " is over 63 bytes", "42622");
+      }
+      if (!members.contains(role)) {
+        unlessDone(operator, "CREATE ROLE " + Sql.quote(role) + " LOGIN");
+        unlessDone(operator, "GRANT " + SERVICES + " TO " + Sql.quote(role));
       }
     }
   }
@@ -76,7 +78,8 @@ public final class Roles {
         members(operator).stream().filter(role -> !belongs(role, policy)).toList();
     for (String role : strangers) {
       try {
-        Access.on(operator).run("REVOKE " + GUARD + ", " + SERVICES + " FROM " + Sql.quote(role));
+        revoke(operator, GUARD, role);
+        revoke(operator, SERVICES, role);
       } finally {
         // A session keeps the role that it has switched to.
         Queries.run(
@@ -109,9 +112,14 @@ public final class Roles {
   static void stopInheritance(Connection operator) throws SQLException {
     createGroups(operator);
     for (String role : Queries.run(operator, MEMBERS, GUARD)) {
-      Queries.run(
-          operator,
-          "GRANT %1$s TO %3$s; REVOKE %2$s FROM %3$s".formatted(SERVICES, GUARD, Sql.quote(role)));
+      unlessDone(operator, "GRANT " + SERVICES + " TO " + Sql.quote(role));
+      revoke(operator, GUARD, role);
+    }
+  }
+
+  private static void revoke(Connection operator, String group, String role) throws SQLException {
+    for (String revocation : Queries.run(operator, REVOCATIONS, group, role)) {
+      Access.on(operator).run(revocation);
     }
   }
 
@@ -140,6 +148,10 @@ public final class Roles {
     unlessDone(operator, "CREATE ROLE pmesh_guard NOLOGIN BYPASSRLS");
     unlessDone(operator, "CREATE ROLE pmesh_service NOLOGIN NOINHERIT");
     unlessDone(operator, "GRANT pmesh_guard TO pmesh_service");
+    if (operator.getMetaData().getDatabaseMajorVersion() < 15) {
+      // See pmesh.openings.
+      unlessDone(operator, "CREATE ROLE pmesh_views NOLOGIN IN ROLE pg_read_all_data");
+    }
     String bypasses = "SELECT 1 FROM pg_roles WHERE rolname = 'pmesh_guard' AND rolbypassrls";
     if (Queries.run(operator, bypasses).isEmpty()) {
       Queries.run(operator, "ALTER ROLE pmesh_guard BYPASSRLS");

@@ -1,7 +1,6 @@
 package dev.pmesh.jdbc;
 
 import com.google.common.collect.Lists;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Dependencies;
 import dev.pmesh.jdbc.internal.store.Installation;
@@ -10,7 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 
-/** Makes the schema {@code pmesh}, or brings it up to date, in one transaction. */
+/** Makes the schema {@code pmesh}, or brings it up to date. */
 final class Scripts {
   /** A migration runs them too, so they replace functions and keep the tables that are there. */
   private static final List<String> FORMAT =
@@ -23,10 +22,11 @@ final class Scripts {
           "returns.sql",
           "bypass.sql",
           "fills.sql",
+          "shapes.sql",
           "printing.sql",
           "migrations.sql",
           "restores.sql",
-          "earlier-dumps.sql",
+          "earlier-releases.sql",
           "grants.sql",
           "always.sql");
 
@@ -47,7 +47,12 @@ final class Scripts {
       HAVING count(*) < 5""";
 
   private static final String UNGRANTED =
-      "SELECT 1 WHERE NOT has_schema_privilege('pmesh_guard', 'pmesh', 'USAGE')";
+      "SELECT 1 WHERE NOT has_table_privilege('pmesh_guard', 'pmesh.tables', 'SELECT')";
+
+  private static final String EARLIER = "SELECT 1 WHERE to_regclass('pmesh.installation') IS NULL";
+
+  private static final String OPEN_TABLES =
+      "SELECT rel::oid FROM pmesh.tables WHERE EXISTS (SELECT FROM pmesh.openings(rel))";
 
   private static final String LOST_GRANTS =
       """
@@ -69,64 +74,36 @@ final class Scripts {
         operator,
         () -> {
           run(operator, FORMAT);
-          Triggers.allow(operator);
           return Queries.run(
-              operator, "INSERT INTO pmesh.state VALUES (?, ?)", Installation.VERSION, name);
+              operator, "INSERT INTO pmesh.installation VALUES (?, ?)", Installation.VERSION, name);
         });
   }
 
-  /** Whether it found format 1. The guards of that format go on working. */
-  static boolean migrate(Connection operator) throws SQLException {
-    Access access = Access.on(operator);
-    if (!Installation.exists(access) || !Installation.awaitsMigration(access)) {
-      return false;
-    }
-    Roles.createGroups(operator);
-    try {
-      Queries.inTransaction(operator, () -> leaveFormatOne(operator));
-    } catch (SQLException e) {
-      throw Closing.ifBusy(e);
-    }
-    return true;
-  }
-
-  /** Gives a schema of this format the functions that later builds added, if it lacks any. */
-  static boolean addFunctions(Connection operator) throws SQLException {
-    boolean lacking = Installation.lacksFunctions(Access.on(operator));
-    if (lacking) {
-      Queries.inTransaction(
-          operator,
-          () -> {
-            run(operator, List.of("reopen.sql"));
-            run(operator, FORMAT);
-            return Queries.run(operator, "SELECT pmesh.new_epoch()");
-          });
-    }
-    return lacking;
-  }
-
-  /** Gives the schema back the triggers and grants that a restore left out. */
+  /**
+   * Migrates an earlier format, and gives back the triggers and grants that a restore left out.
+   * Earlier guards stop at a migration's first commit, and present ones start at its last. It locks
+   * each table in between, so the transactions of the two never overlap.
+   */
   static void repair(Connection operator) throws SQLException {
     Access access = Access.on(operator);
+    boolean migrating = Installation.awaitsMigration(access);
     if (access.run(FINISHED).isEmpty()) {
       throw new SQLException(
           "the schema pmesh is from a restore that has not ended: wait for it, or run DROP SCHEMA pmesh CASCADE and restore again",
           "55000");
     }
-    Roles.createGroups(operator);
-    boolean unwatched = !access.run(UNWATCHED).isEmpty();
-    if (unwatched || !access.run(UNGRANTED).isEmpty()) {
-      boolean formatOne = access.run("SELECT version FROM pmesh.state").equals(List.of("1"));
-      Queries.inTransaction(
+    Roles.stopInheritance(operator);
+    boolean earlier = !access.run(EARLIER).isEmpty();
+    // Format 1 had fewer event triggers.
+    boolean unwatched = earlier ? !migrating : !access.run(UNWATCHED).isEmpty();
+    if (earlier || unwatched || !access.run(UNGRANTED).isEmpty()) {
+      Locks.briefly(
           operator,
           () -> {
-            if (formatOne) {
-              leaveFormatOne(operator);
-            } else {
-              run(operator, List.of("reopen.sql"));
-              run(operator, FORMAT);
-            }
-            run(operator, unwatched ? List.of("unseen.sql") : List.of());
+            run(operator, List.of("reopen.sql"));
+            run(operator, earlier ? List.of("earlier-formats.sql") : List.of());
+            run(operator, FORMAT);
+            Queries.run(operator, "SELECT pmesh.distrust(true) WHERE ?", unwatched);
             return Queries.run(operator, "SELECT pmesh.new_epoch()");
           });
     }
@@ -137,20 +114,13 @@ final class Scripts {
     for (List<String> some :
         Lists.partition(
             Queries.run(operator, MISSING_PASSPORTS), Enrolment.TABLES_PER_TRANSACTION)) {
-      Closing.impatiently(operator, String.join(";", some));
+      Locks.briefly(operator, String.join(";", some));
+    }
+    for (String table : Queries.run(operator, OPEN_TABLES)) {
+      Locks.briefly(operator, "SELECT pmesh.close_table(" + table + ")");
     }
     Triggers.complete(operator);
-  }
-
-  @CanIgnoreReturnValue
-  private static List<String> leaveFormatOne(Connection operator) throws SQLException {
-    run(operator, List.of("reopen.sql", "format-1-tables.sql"));
-    run(operator, FORMAT);
-    run(operator, List.of("format-1-guards.sql"));
-    return Queries.run(
-        operator,
-        "INSERT INTO pmesh.state SELECT ?, name, migrated FROM pmesh.state",
-        Installation.VERSION);
+    Queries.run(operator, "UPDATE pmesh.installation SET version = ?", Installation.VERSION);
   }
 
   private static void run(Connection operator, List<String> scripts) throws SQLException {

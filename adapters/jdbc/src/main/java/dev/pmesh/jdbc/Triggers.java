@@ -7,11 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 
-/**
- * The triggers that keep a table's labels when an operator changes its rows. Earlier guards write
- * no table on which they see one, so an upgraded database hides them until it is {@linkplain
- * Closing closed}.
- */
+/** The triggers that refuse a write past the guard, or give it its declared label. */
 final class Triggers {
   private static final int TABLES_NAMED = 3;
 
@@ -25,22 +21,9 @@ final class Triggers {
 
   /** The tables that guards refuse for this cause. */
   private static final String CHANGED_UNSEEN =
-      """
-      SELECT pmesh.name_of(rel) FROM pmesh.tables JOIN pg_class c ON c.oid = rel
-      WHERE pmesh.name_of(rel) <> ALL (names) OR columns - ARRAY(SELECT pmesh.columns_of(rel)) <> '{}'
-      LIMIT 1""";
+      "SELECT pmesh.name_of(rel) FROM pmesh.tables WHERE pmesh.changed_unseen(rel) LIMIT 1";
 
   private Triggers() {}
-
-  /** Whether earlier guards are gone, so that they can be ordinary ones. */
-  static boolean areAllowed(Connection operator) throws SQLException {
-    return !Queries.run(operator, "SELECT 1 FROM pmesh.watching").isEmpty();
-  }
-
-  static void allow(Connection operator) throws SQLException {
-    Queries.run(
-        operator, "INSERT INTO pmesh.watching SELECT WHERE NOT EXISTS (TABLE pmesh.watching)");
-  }
 
   /** Gives them to each table that lacks one. */
   static void complete(Connection operator) throws SQLException {
@@ -48,7 +31,7 @@ final class Triggers {
     for (String table : Queries.run(operator, "SELECT attrelid" + UNWATCHED)) {
       // Before, in case this is cut short, and after, for rows that came in between.
       coverRows(operator, table);
-      Closing.impatiently(operator, "SELECT pmesh.watch(" + table + ")");
+      Locks.briefly(operator, "SELECT pmesh.watch(" + table + ")");
       coverRows(operator, table);
     }
   }
@@ -86,18 +69,14 @@ final class Triggers {
     }
     List<String> tables = Queries.run(operator, "SELECT pmesh.name_of(rel)" + UNWATCHED);
     if (tables.isEmpty()) {
-      return areAllowed(operator)
-          ? Optional.empty()
-          : Optional.of(
-              "it is open to earlier guards, so dumps lack its triggers: upgrade every guard, and"
-                  + " then run 'pmesh sql close'");
+      return Optional.empty();
     }
     int named = Math.min(tables.size(), TABLES_NAMED);
     return Optional.of(
-        "a trigger pmesh_bypass or pmesh_bypass_row is missing or off on "
+        "one of the triggers pmesh_bypass* is missing or off on "
             + String.join(", ", tables.subList(0, named))
             + (tables.size() > named ? " and " + (tables.size() - named) + " more" : "")
-            + ", so rows that an operator truncates or copies back can lose their labels: "
+            + ", so writes past the guard can lose labels: "
             + "run 'pmesh sql enrol', and 'pmesh sql vouch --rolled-back' if that was done meanwhile");
   }
 }

@@ -1,7 +1,5 @@
 package dev.pmesh.jdbc;
 
-import dev.pmesh.jdbc.internal.store.Access;
-import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.sql.Sql;
 import java.sql.Connection;
@@ -82,14 +80,9 @@ final class UnguardedClients {
     }
   }
 
-  private String problem(String who, String done) throws SQLException {
-    return "a client with no guard can %s as %s: %s"
-        .formatted(
-            done,
-            who,
-            Installation.servesFormatOne(Access.on(operator))
-                ? "upgrade every guard, and then run 'pmesh sql close'"
-                : "run 'pmesh sql close', and take away the role's own grants, tables and settings");
+  private static String problem(String who, String done) {
+    return "a client with no guard can %s as %s: run 'pmesh sql enrol', and take away the role's own grants and settings"
+        .formatted(done, who);
   }
 
   private Optional<String> firstSuccess(Connection client) throws SQLException {

@@ -9,18 +9,16 @@ BEGIN
     EXECUTE format('ALTER EVENT TRIGGER %I ENABLE ALWAYS', own);
   END LOOP;
   -- From PostgreSQL 17 it may also set event_triggers, under which none does.
-  IF FOUND OR EXISTS (SELECT FROM pmesh.tables JOIN pg_class c ON c.oid = rel
-    WHERE pmesh.name_of(rel) <> ALL (names) OR columns - ARRAY(SELECT pmesh.columns_of(rel)) <> '{}') THEN
-    -- Where a table has fewer columns, any may be one that has gone, under a dropped one's name.
-    UPDATE pmesh.tables t SET columns = (
-      SELECT jsonb_object_agg(kept.key, kept.value || (
-        SELECT jsonb_agg(former)
-        FROM jsonb_each(t.columns) gone, jsonb_array_elements(gone.value || to_jsonb(gone.key)) former
-        WHERE gone.key NOT IN (SELECT pmesh.columns_of(rel))))
-      FROM jsonb_each(t.columns) kept)
-    WHERE EXISTS (SELECT FROM pg_class WHERE oid = rel)
-      AND (SELECT count(*) FROM jsonb_each(columns)) > (SELECT count(*) FROM pmesh.columns_of(rel));
-    PERFORM pmesh.follow(rel, true) FROM pmesh.tables WHERE EXISTS (SELECT FROM pg_class WHERE oid = rel);
+  IF FOUND OR EXISTS (SELECT FROM pmesh.tables WHERE pmesh.changed_unseen(rel)
+    OR NOT EXISTS (SELECT FROM pg_class WHERE oid = rel)) THEN
     PERFORM pmesh.new_epoch();
+    PERFORM pmesh.forget(ARRAY(
+      SELECT id FROM pmesh.tables WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = rel)));
+    PERFORM pmesh.follow(rel) FROM pmesh.tables WHERE pmesh.changed_unseen(rel);
   END IF;
+  -- As after a dump or VACUUM FULL. One that a migration has replaced meanwhile is left alone.
+  WITH moved AS MATERIALIZED (
+    SELECT id, shape AS past, pmesh.shape(rel) AS present FROM pmesh.tables JOIN pmesh.shapes ON tbl = id
+    WHERE CASE WHEN shape <> pmesh.shape(rel) THEN NOT pmesh.changed_unseen(rel) END)
+  UPDATE pmesh.shapes SET shape = present FROM moved WHERE tbl = id AND shape = past;
 END $$;

@@ -6,7 +6,7 @@
 CREATE OR REPLACE FUNCTION pmesh.expect(stamp text, epoch text) RETURNS text
 LANGUAGE plpgsql IMMUTABLE AS $$
 DECLARE
-  present text := epoch || '/' || 'pmesh.state'::regclass::oid || '/' || CASE
+  present text := epoch || '/' || 'pmesh.installation'::regclass::oid || '/' || CASE
     WHEN pg_is_in_recovery() THEN 'standby'
     ELSE extract(epoch FROM pg_postmaster_start_time())::text END;
 BEGIN
@@ -18,9 +18,11 @@ END $$;
 
 SELECT pmesh.new_epoch();
 
-CREATE OR REPLACE FUNCTION pmesh.name_of(rel regclass) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT CASE nspname WHEN 'public' THEN relname::text ELSE nspname || '.' || relname END
-  FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = rel $$;
+CREATE OR REPLACE FUNCTION pmesh.name_of(rel regclass) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT CASE nspname WHEN 'public' THEN relname::text ELSE nspname || '.' || relname END
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = rel);
+END $$;
 
 CREATE OR REPLACE FUNCTION pmesh.columns_of(rel regclass) RETURNS SETOF text
 LANGUAGE sql STABLE AS $$
@@ -43,8 +45,9 @@ BEGIN
   EXECUTE format('ALTER TABLE %1$s ALTER pmesh_label SET NOT NULL, ALTER pmesh_label DROP DEFAULT;
     REVOKE ALL ON %1$s FROM PUBLIC;
     GRANT SELECT, INSERT, UPDATE, DELETE ON %1$s TO pmesh_guard', target);
-  PERFORM pmesh.close_table(target) WHERE NOT EXISTS (SELECT FROM pmesh.state WHERE version = 1);
+  PERFORM pmesh.close_table(target);
   PERFORM pmesh.watch(target);
+  INSERT INTO pmesh.shapes SELECT id, pmesh.shape(rel) FROM pmesh.tables WHERE rel = target;
   FOR sequence IN
     SELECT refobjid FROM pg_attrdef d
     JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = d.oid
@@ -67,12 +70,6 @@ DECLARE
     EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label');
   passport jsonb := pmesh.passport(target);
 BEGIN
-  -- Dropping the schema pmesh took the policy of an earlier enrolment along.
-  IF EXISTS (SELECT FROM pg_class, aclexplode(relacl)
-      WHERE oid = target AND relrowsecurity AND grantee = 'pmesh_guard'::regrole)
-    AND NOT EXISTS (SELECT FROM pg_policy WHERE polrelid = target) THEN
-    EXECUTE format('ALTER TABLE %s DISABLE ROW LEVEL SECURITY', target);
-  END IF;
   BEGIN
     EXECUTE format(
       'ALTER TABLE %s ADD IF NOT EXISTS pmesh_label text COLLATE "C" NOT NULL DEFAULT ''*''', target);
@@ -109,52 +106,30 @@ BEGIN
   RETURN pmesh.admit(target, label);
 END $$;
 
--- One command renames one column at most, so a name that went and a name that came are the same.
--- A table with rows that no guard wrote may be a rebuilt copy of the one whose name it takes.
-CREATE OR REPLACE FUNCTION pmesh.follow(target regclass, renamed boolean) RETURNS void
-LANGUAGE plpgsql AS $$
-DECLARE
-  succeeds boolean := EXISTS (SELECT FROM pmesh.tables
-    WHERE rel = target AND pmesh.name_of(rel) <> ALL (names)
-      AND (pmesh.covers(floor, '*') OR key IN (TABLE pmesh.copied)));
+-- Strikes out tables that were dropped, and keeps what is needed if their rows come back.
+CREATE OR REPLACE FUNCTION pmesh.forget(dropped int[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch')) WHERE succeeds;
-  UPDATE pmesh.tables t SET
-    names = CASE WHEN pmesh.name_of(rel) = ANY (names) THEN names
-      ELSE names || pmesh.name_of(rel) END,
-    columns = (
-      SELECT coalesce(jsonb_object_agg(c, coalesce(t.columns -> c, (
-        SELECT coalesce(jsonb_agg(former), '[]') || to_jsonb(c)
-        FROM jsonb_each(t.columns) gone,
-          jsonb_array_elements(gone.value || to_jsonb(gone.key)) former
-        WHERE renamed AND gone.key NOT IN (SELECT pmesh.columns_of(rel))))), '{}')
-      FROM pmesh.columns_of(rel) c)
-  WHERE rel = target;
-  PERFORM pmesh.inherit(target, true, NULL) WHERE succeeds;
+  PERFORM pmesh.remember(names, columns, pmesh.merge(high_water, floor || ',' || doubt))
+  FROM pmesh.tables WHERE id = ANY (dropped);
+  DELETE FROM pmesh.tombstones WHERE tbl = ANY (dropped || ARRAY(SELECT -unnest(dropped)));
+  DELETE FROM pmesh.shapes WHERE tbl = ANY (dropped);
+  DELETE FROM pmesh.copied USING pmesh.tables WHERE table_key = key AND id = ANY (dropped);
+  DELETE FROM pmesh.tables WHERE id = ANY (dropped);
 END $$;
 
 CREATE OR REPLACE FUNCTION pmesh.on_ddl() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  dropped int[];
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
   IF current_setting('pmesh.busy', true) = 'on'
     OR TG_TAG IN ('CREATE TABLE AS', 'GRANT', 'REVOKE', 'COMMENT') THEN
     RETURN;
   END IF;
   IF TG_EVENT = 'sql_drop' THEN
-    dropped := ARRAY(SELECT id FROM pg_event_trigger_dropped_objects() JOIN pmesh.tables
-      ON rel = objid WHERE classid = 'pg_class'::regclass AND objsubid = 0);
-    PERFORM pmesh.remember(names, columns, pmesh.merge(high_water, floor || ',' || doubt))
-    FROM pmesh.tables WHERE id = ANY (dropped);
-    DELETE FROM pmesh.tombstones WHERE tbl = ANY (dropped);
-    DELETE FROM pmesh.copied USING pmesh.tables WHERE table_key = key AND id = ANY (dropped);
-    DELETE FROM pmesh.tables WHERE id = ANY (dropped);
-    -- The same command may add another column under a dropped one's name.
-    UPDATE pmesh.tables SET columns = columns - gone.names FROM (
-      SELECT objid, array_agg(address_names[3]) AS names FROM pg_event_trigger_dropped_objects()
-      WHERE object_type = 'table column' GROUP BY 1) gone
-    WHERE rel = objid;
+    PERFORM pmesh.forget(ARRAY(SELECT id FROM pg_event_trigger_dropped_objects() JOIN pmesh.tables
+      ON rel = objid WHERE classid = 'pg_class'::regclass AND objsubid = 0));
+    -- Columns that went with their type, or with a function.
+    PERFORM pmesh.follow(objid) FROM pg_event_trigger_dropped_objects()
+    WHERE object_type = 'table column' AND TG_TAG <> 'ALTER TABLE';
     RETURN;
   END IF;
   IF TG_TAG = 'CREATE TABLE' AND NOT EXISTS (
@@ -166,17 +141,14 @@ BEGIN
   -- Only those that are there: a restore makes them one by one.
   PERFORM pmesh.switch_on(objid) FROM pg_event_trigger_ddl_commands()
   WHERE TG_TAG = 'ALTER TABLE' AND classid = 'pg_class'::regclass;
-  -- Dropped columns are struck out by now, so a name that went was renamed, if not by this command.
-  PERFORM pmesh.follow(objid, true) FROM pg_event_trigger_ddl_commands()
-  WHERE classid = 'pg_class'::regclass;
-  PERFORM pmesh.follow(c.oid, true) FROM pg_event_trigger_ddl_commands()
+  PERFORM pmesh.follow(objid) FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass;
+  PERFORM pmesh.follow(c.oid) FROM pg_event_trigger_ddl_commands()
   JOIN pg_class c ON relnamespace = objid WHERE TG_TAG = 'ALTER SCHEMA';
-  -- Tombstones are filed under the key, so those of another key can no longer be found.
-  UPDATE pmesh.tables t SET floor = pmesh.merge(floor,
-    (SELECT string_agg(DISTINCT label, ',') FROM pmesh.tombstones WHERE tbl = t.id))
-  FROM pg_event_trigger_ddl_commands() made JOIN pg_index i ON made.objid = i.indrelid
-  JOIN pg_class k ON k.oid = i.indexrelid
-  WHERE t.rel = i.indrelid AND indisprimary AND least(age(k.xmin), age(i.xmin)) <= 0
-    AND EXISTS (SELECT FROM pmesh.tombstones WHERE tbl = t.id);
+  -- A view or a policy would let others in.
+  PERFORM pmesh.close_table(rel) FROM pmesh.tables WHERE rel = ANY (ARRAY(
+    SELECT refobjid::regclass FROM pg_event_trigger_ddl_commands() made
+    LEFT JOIN pg_rewrite r ON made.classid = 'pg_class'::regclass AND ev_class = made.objid
+    JOIN pg_depend d ON (d.classid, d.objid) = (coalesce(r.tableoid, made.classid), coalesce(r.oid, made.objid))
+    WHERE object_type IN ('view', 'rule', 'policy') AND refclassid = 'pg_class'::regclass));
   PERFORM pmesh.new_epoch();
 END $$;

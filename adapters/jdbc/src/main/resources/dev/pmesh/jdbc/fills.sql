@@ -111,13 +111,10 @@ CREATE OR REPLACE FUNCTION pmesh.own_types() RETURNS jsonb LANGUAGE sql STABLE A
   FROM pg_attribute JOIN pmesh.tables ON rel = attrelid WHERE atttypid >= 16384 $$;
 
 -- After a command that may have added columns, and before pmesh.follow has met them.
-CREATE OR REPLACE FUNCTION pmesh.note_added(target regclass, old_defaults jsonb) RETURNS void
+CREATE OR REPLACE FUNCTION pmesh.check_added(target regclass, old_defaults jsonb) RETURNS void
 LANGUAGE plpgsql AS $$
-DECLARE
-  added text[] := ARRAY(
-    SELECT c FROM pmesh.tables, pmesh.with_defaults(rel) c WHERE rel = target AND NOT columns ? c);
 BEGIN
-  IF added = '{}' OR pg_relation_size(target) = 0 THEN
+  IF pmesh.added(target) = '{}' THEN
     RETURN;
   END IF;
   -- Only the server's counter shows a default that came and went within the command.
@@ -132,8 +129,6 @@ BEGIN
       MESSAGE = 'replacing the default of a new column at once would lose what filled the column',
       HINT = 'Send ADD COLUMN and SET DEFAULT as two commands.';
   END IF;
-  PERFORM pmesh.follow(target, false);
-  PERFORM pmesh.note_defaults(target, added, false);
 END $$;
 
 -- While a command converts columns. Each of the forms has a column, and the function, type and

@@ -5,7 +5,10 @@ GRANT USAGE ON SCHEMA pmesh TO pmesh_guard;
 GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA pmesh TO pmesh_guard;
 GRANT SELECT ON ALL TABLES IN SCHEMA pmesh TO pmesh_guard;
 GRANT INSERT, UPDATE, DELETE ON pmesh.tombstones TO pmesh_guard;
-GRANT EXECUTE ON FUNCTION pmesh.unguarded TO PUBLIC;
+-- What tells others why they are turned away.
+GRANT USAGE ON SCHEMA pmesh TO PUBLIC;
+GRANT SELECT ON pmesh.state TO PUBLIC;
+GRANT EXECUTE ON FUNCTION pmesh.unguarded, pmesh.turn_away TO PUBLIC;
 DO $$
 BEGIN
   FOR n IN 0..31 LOOP

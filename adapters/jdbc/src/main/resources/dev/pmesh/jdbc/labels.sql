@@ -3,12 +3,8 @@
 
 CREATE SCHEMA IF NOT EXISTS pmesh;
 
--- One row for each format whose guards may use the database.
-CREATE TABLE IF NOT EXISTS pmesh.state (
-  version int NOT NULL,
-  name text NOT NULL,
-  -- Whether it has ever had guards of format 1.
-  migrated boolean NOT NULL DEFAULT false);
+-- It has one row. The version is an earlier one until a migration has ended.
+CREATE TABLE IF NOT EXISTS pmesh.installation (version int NOT NULL, name text NOT NULL);
 
 CREATE TABLE IF NOT EXISTS pmesh.tables (
   id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
@@ -19,7 +15,7 @@ CREATE TABLE IF NOT EXISTS pmesh.tables (
   names text[] NOT NULL,
   -- For each column, the names that it has had, or none if it is as it was enrolled. An object
   -- among them is a function with which a migration filled the column, and a list has the name of
-  -- a source that came with an operator's copy.
+  -- a source that came with an operator's copy in format 2.
   columns jsonb NOT NULL,
   -- Covers all that was ever written.
   high_water text NOT NULL,

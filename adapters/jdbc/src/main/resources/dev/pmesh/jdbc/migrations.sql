@@ -13,14 +13,6 @@ LANGUAGE sql STABLE AS $$
   SELECT adrelid, adnum FROM pg_attrdef JOIN pmesh.tables t ON t.rel = adrelid
   JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE attgenerated <> '' $$;
 
--- The keys whose every change leaves a tombstone.
-CREATE OR REPLACE FUNCTION pmesh.keys() RETURNS TABLE (rel oid, nums jsonb)
-LANGUAGE sql STABLE AS $$
-  SELECT indrelid, to_jsonb((indkey::smallint[])[0:indnkeyatts - 1])
-  FROM pg_index JOIN pmesh.tables t ON t.rel = indrelid
-  WHERE indisprimary AND indimmediate AND NOT EXISTS (SELECT FROM pg_attribute
-    WHERE attrelid = indrelid AND attnum = ANY (indkey) AND attgenerated <> '') $$;
-
 -- A trigger is not told what a command changed, so this compares the catalog before and after.
 CREATE OR REPLACE FUNCTION pmesh.on_alter() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -33,8 +25,7 @@ BEGIN
   IF TG_EVENT = 'ddl_command_start' THEN
     PERFORM set_config('pmesh.was', jsonb_build_object(
       'views', pmesh.view_names(), 'defaults', pmesh.defaults(), 'types', pmesh.own_types(),
-      'generated', (SELECT coalesce(jsonb_agg(g), '[]') FROM pmesh.generated_columns() g),
-      'keys', (SELECT jsonb_object_agg(rel, nums) FROM pmesh.keys()))::text, true);
+      'generated', (SELECT coalesce(jsonb_agg(g), '[]') FROM pmesh.generated_columns() g))::text, true);
     RETURN;
   END IF;
   was := current_setting('pmesh.was')::jsonb;
@@ -53,12 +44,8 @@ BEGIN
       MESSAGE = 'DROP EXPRESSION would lose the sources of the columns in the expression',
       HINT = 'Add a column, and fill it through the guard.';
   END IF;
-  PERFORM pmesh.note_added(objid, was -> 'defaults') FROM pg_event_trigger_ddl_commands()
+  PERFORM pmesh.check_added(objid, was -> 'defaults') FROM pg_event_trigger_ddl_commands()
   WHERE classid = 'pg_class'::regclass AND objsubid = 0;
-  -- Earlier updates of a column that is new to the key have left no tombstones.
-  UPDATE pmesh.tables t SET floor = pmesh.merge(floor, high_water) FROM pmesh.keys() k
-  WHERE t.rel = k.rel AND k.rel IN (SELECT objid FROM pg_event_trigger_ddl_commands())
-    AND NOT coalesce(was -> 'keys' -> k.rel::text, '[]') @> k.nums;
 END $$;
 
 -- Only the command's text shows what USING reads. So each USING in it must have a form that reads
@@ -75,10 +62,13 @@ DECLARE
     || '(?:' || name || '|(\w+)\(' || name || '\))'
     || '(?:::([\w."]+)(?: precision| varying)?' || size || '(?:\[\])?)?'
     || '(?:\s*([-+*/])\s*[\d.]+)?\s*[,;"]';
+  target regclass := pg_event_trigger_table_rewrite_oid();
   command text;
 BEGIN
-  IF pg_event_trigger_table_rewrite_reason() & column_rewrite = 0 OR NOT EXISTS (
-    SELECT FROM pmesh.tables WHERE rel = pg_event_trigger_table_rewrite_oid()) THEN
+  -- The new file is then no sign of a change that went unseen.
+  PERFORM pmesh.cover_refilled(target);
+  UPDATE pmesh.shapes SET shape = shape - 'file' FROM pmesh.tables WHERE tbl = id AND rel = target;
+  IF pg_event_trigger_table_rewrite_reason() & column_rewrite = 0 OR NOT FOUND THEN
     RETURN;
   END IF;
   -- The context has the statements that functions run, except those written in plain SQL.
@@ -93,11 +83,16 @@ BEGIN
       HINT = 'Send the command alone, with USING c::type, f(c) or c * 100. '
         'Or add a column, and fill it through the guard.';
   END IF;
-  PERFORM pmesh.note_converted(pg_event_trigger_table_rewrite_oid(),
+  PERFORM pmesh.note_converted(target,
     nullif(current_setting('pmesh.was', true), '')::jsonb -> 'types',
     jsonb_agg(jsonb_build_object('col', (parse_ident(m[1]))[1]::name, 'func', lower(m[3])::name,
       'type', (parse_ident(substring(m[5] FROM name || '$')))[1]::name, 'op', m[6])))
   FROM regexp_matches(command, own_column, 'gi') m;
+  -- A key keeps its values only under a cast between integers.
+  PERFORM pmesh.unfile(target) FROM regexp_matches(command, own_column, 'gi') m
+  JOIN pmesh.column_pairs(target) ON was ->> 'name' = (parse_ident(m[1]))[1]::name
+  WHERE pmesh.last_shape(target) -> 'key' ? (was ->> 'name') AND NOT (m[3] IS NULL AND m[6] IS NULL
+    AND was ->> 'type' ~ '^2[013]/' AND coalesce(m[5], 'int') ~* '^(int[248]?|integer|bigint|smallint)$');
 END $$;
 
 CREATE EVENT TRIGGER pmesh_before_alter ON ddl_command_start

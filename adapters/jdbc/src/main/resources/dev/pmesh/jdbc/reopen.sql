@@ -1,7 +1,5 @@
 -- Lets the other files run again on a schema that is there.
 
--- Guards' statements queue behind these locks.
-SET LOCAL lock_timeout = '5s';
 SET LOCAL pmesh.busy = on;
 
 DROP EVENT TRIGGER IF EXISTS pmesh_before_alter;

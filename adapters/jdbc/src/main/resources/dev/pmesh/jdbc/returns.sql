@@ -11,7 +11,7 @@ CREATE TABLE IF NOT EXISTS pmesh.absent (
 
 CREATE INDEX IF NOT EXISTS tables_names ON pmesh.tables USING gin (names) WITH (fastupdate = off);
 
--- The keys of tables into which an operator has put rows without announcing them.
+-- The keys of tables into which an operator has put rows that came with labels.
 CREATE TABLE IF NOT EXISTS pmesh.copied (table_key text PRIMARY KEY);
 
 -- The keys of tables whose high-water label rose here alone. The control plane may lack some of it,
@@ -78,7 +78,7 @@ RETURNS void LANGUAGE plpgsql SET pmesh.busy = on AS $$
 BEGIN
   IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label') THEN
     EXECUTE format('COMMENT ON COLUMN %s.pmesh_label IS %L', target, 'pmesh 1 ' || jsonb_build_object(
-      'databases', ARRAY(SELECT name FROM pmesh.state
+      'databases', ARRAY(SELECT name FROM pmesh.installation
         UNION SELECT jsonb_array_elements_text(pmesh.passport(target) -> 'databases') ORDER BY 1),
       'names', names,
       'columns', pmesh.changed(columns))::text);

@@ -55,15 +55,6 @@ END $$;
 CREATE OR REPLACE FUNCTION pmesh.shared_bit(table_id int) RETURNS int
 LANGUAGE sql IMMUTABLE AS $$ SELECT table_id + 1008 $$;
 
--- Guards of format 1 know one tombstone for each slot, so all keys share that until those guards are
--- shut out. The lock has that moment wait for this transaction.
-CREATE OR REPLACE FUNCTION pmesh.filed_under(whole_key bigint) RETURNS bigint
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  PERFORM FROM pmesh.state WHERE version = 1 FOR KEY SHARE;
-  RETURN CASE WHEN FOUND THEN 0 ELSE whole_key END;
-END $$;
-
 -- Whether a tombstone is that of a public row, which an earlier transaction deleted in public.
 CREATE OR REPLACE FUNCTION pmesh.is_spent(label text, writer xid) RETURNS boolean
 LANGUAGE sql STABLE AS $$ SELECT pmesh.covers('-,EAA', label) AND age(writer) > 0 $$;
@@ -77,20 +68,16 @@ RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   last text := pmesh.joined(coalesce(own, given), given);
   seen text := split_part(own, ',-,', 1) || ',-';
-  filed bigint := 0;
+  filed bigint := coalesce(whole_key, hashtextextended(gen_random_uuid()::text, 0));
 BEGIN
   IF table_id > 0 AND pmesh.never_deleted(table_id) THEN
     PERFORM pmesh.note_delete(table_id);
   END IF;
-  IF whole_key IS DISTINCT FROM 0 THEN
-    filed := pmesh.filed_under(coalesce(whole_key, hashtextextended(gen_random_uuid()::text, 0)));
-    -- Looks first, because rows that share a tombstone would otherwise queue for its lock.
-    IF filed = 0 OR whole_key IS NULL THEN
-      PERFORM FROM pmesh.tombstones WHERE tbl = table_id AND slot = in_slot
-        AND pmesh.covers(label, last) AND (had = own OR pmesh.covers(seen, had)) IS NOT FALSE;
-      IF FOUND THEN
-        RETURN last;
-      END IF;
+  IF whole_key IS NULL THEN
+    PERFORM FROM pmesh.tombstones WHERE tbl = table_id AND slot = in_slot
+      AND pmesh.covers(label, last) AND (had = own OR pmesh.covers(seen, had)) IS NOT FALSE;
+    IF FOUND THEN
+      RETURN last;
     END IF;
   END IF;
   INSERT INTO pmesh.tombstones AS t VALUES (table_id, in_slot, last, filed, coalesce(own, '-'))
@@ -133,14 +120,11 @@ BEGIN
   IF current_setting('transaction_isolation') NOT IN ('repeatable read', 'serializable') THEN
     SELECT label INTO buried FROM pmesh.tombstones
     WHERE (tbl, slot, key) = (table_id, in_slot, whole_key);
-  ELSIF whole_key = 0 THEN
-    buried := pmesh.latest_tombstone(table_id, in_slot, 0);
   ELSE
-    buried := pmesh.latest_tombstone(table_id, in_slot, pmesh.filed_under(whole_key));
+    buried := pmesh.latest_tombstone(table_id, in_slot, whole_key);
   END IF;
   -- Those that stand for all free keys of the slot, and of the table.
-  IF NOT pmesh.never_deleted(pmesh.shared_bit(table_id))
-    OR whole_key <> 0 AND (SELECT bool_or(migrated) FROM pmesh.state) THEN
+  IF NOT pmesh.never_deleted(pmesh.shared_bit(table_id)) THEN
     SELECT nullif(concat_ws(',', buried, string_agg(label, ',')), '') INTO buried FROM (
       SELECT label FROM pmesh.tombstones WHERE (tbl, slot) = (table_id, in_slot)
         AND key BETWEEN 0 AND 2147483647 AND whole_key <> 0

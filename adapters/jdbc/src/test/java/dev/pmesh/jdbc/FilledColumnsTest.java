@@ -2,9 +2,7 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.pmesh.expected.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -122,13 +120,14 @@ class FilledColumnsTest extends OnDatabase {
     // As an earlier release noted it.
     migrate(
         "UPDATE pmesh.tables SET columns = columns #- '{x,0,functions}'; SELECT pmesh.new_epoch()");
-    assertThatThrownBy(() -> site.ask("ads", "SELECT x FROM t_a")).hasMessageContaining("is gone");
+    assertThatThrownBy(() -> site.ask("ads", "SELECT x FROM t_a"))
+        .hasMessageContaining("was not recorded");
     migrate("CREATE FUNCTION helper(m int) RETURNS text RETURN 'no peek ' || m");
     assertThat(site.ask("ads", "SELECT x FROM t_a").rows()).containsExactly("no peek 1");
   }
 
   @Test
-  void aFunctionThatFilledAColumnUnderAnEarlierReleaseIsJudgedAsItWas() throws SQLException {
+  void aFunctionThatFilledAColumnWithNoRecordOfItsTextIsRefused() throws SQLException {
     migrate(
         """
         CREATE FUNCTION helper(m int) RETURNS text RETURN peek(m);
@@ -136,8 +135,9 @@ class FilledColumnsTest extends OnDatabase {
         UPDATE pmesh.tables SET columns = columns #- '{x,0,functions}';
         CREATE OR REPLACE FUNCTION helper(m int) RETURNS text RETURN 'no peek'""");
     site.mesh.apply(POLICY.replace("sources:", "pure_functions: [helper]\nsources:"));
-    Throwable refusal = catchThrowable(() -> site.ask("ads", "SELECT x FROM t_a"));
-    ExpectedFailure.of("K52", () -> assertThat(refusal).isNotNull());
+    assertThatThrownBy(() -> site.ask("ads", "SELECT x FROM t_a"))
+        .hasMessageContainingAll("its text was not recorded", "fill anew through the guard");
+    assertThat(site.ask("ads", "SELECT id FROM t_a").rows()).hasSize(1);
   }
 
   @Test
@@ -163,17 +163,6 @@ class FilledColumnsTest extends OnDatabase {
     assertThatThrownBy(() -> site.ask("ads", "TABLE t_a")).hasMessageContaining("query_to_xml");
     migrate("ALTER TABLE t_a DROP y, ADD y text DEFAULT upper('a')");
     assertThat(site.ask("ads", "TABLE t_a").rows()).containsExactly("1|1|A");
-  }
-
-  @Test
-  void anOperatorsCopyOfAColumnIsRefusedLikeTheColumn() throws SQLException {
-    migrate(FILLS.get(0));
-    site.create("CREATE TABLE t_b (LIKE t_a)");
-    site.mesh.apply(POLICY + "  t_b: []\n");
-    migrate("INSERT INTO t_b TABLE t_a");
-    assertThatThrownBy(() -> site.ask("ads", "SELECT x FROM t_b"))
-        .hasMessageContainingAll("function peek", "filled column x of t_b");
-    assertThat(site.ask("ads", "SELECT id FROM t_b").rows()).containsExactly("1");
   }
 
   @Test

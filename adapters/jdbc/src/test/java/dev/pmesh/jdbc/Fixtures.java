@@ -1,5 +1,7 @@
 package dev.pmesh.jdbc;
 
+import com.google.common.collect.Maps;
+import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -44,6 +46,13 @@ public abstract class Fixtures {
     run(operator, ddl);
     Enrolment.enrol(operator, name);
     Roles.follow(operator, policy);
+  }
+
+  /** Lets a connection write public rows to any table past the guard, with no audit record. */
+  public static void declarePublic(Connection operator) throws SQLException {
+    List<String> tables =
+        run(operator, "SELECT pmesh.name_of(oid) FROM pg_class JOIN pmesh.tables ON rel = oid");
+    Declarations.add(operator, Declarations.Kind.WRITE, Maps.toMap(tables, table -> Label.PUBLIC));
   }
 
   /** The rows, with bars between their values, or else the update count. */

@@ -143,10 +143,42 @@ class OperationsTest extends OnDatabase {
       operator.rollback();
       Site.run(operator, "GRANT SELECT ON v TO PUBLIC");
       assertThat(DatabaseCheck.problems(operator, site.mesh.policy()))
-          .satisfiesExactly(
-              stranger -> assertThat(stranger).contains("plain:bi", "can read v"),
-              services -> assertThat(services).contains("service:ads", "can read v"));
+          .singleElement()
+          .asString()
+          .contains("plain:bi", "can read v");
       operator.rollback();
+    }
+  }
+
+  @Test
+  void checkFindsSettingsOfRolesAndDatabasesThatLogValues() throws SQLException {
+    String role = "ROLE \"service:app\"";
+    try (Connection operator = site.operator()) {
+      operator.setAutoCommit(false);
+      for (String scope :
+          List.of(
+              role,
+              role + " IN DATABASE " + site.database,
+              "ROLE ALL",
+              "DATABASE " + site.database)) {
+        for (List<String> setting :
+            List.of(
+                List.of("log_statement", "'ALL'", "'None'"),
+                List.of("log_min_duration_statement", "'1s'", "-1"),
+                List.of("auto_explain.log_min_duration", "0", "-1"),
+                List.of("debug_print_parse", "yes", "false"))) {
+          String change = "ALTER " + scope + " SET " + setting.get(0) + " = ";
+          Site.run(operator, change + setting.get(1));
+          assertThat(DatabaseCheck.problems(operator, site.mesh.policy()))
+              .as(change)
+              .singleElement()
+              .asString()
+              .contains(setting.get(0), "log can hold values");
+          Site.run(operator, change + setting.get(2));
+        }
+        assertThat(DatabaseCheck.problems(operator, site.mesh.policy())).isEmpty();
+        operator.rollback();
+      }
     }
   }
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.expected.ExpectedFailure;
-import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.local.postgres.Binaries;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Credentials;
@@ -16,8 +15,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,8 +27,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
-import org.postgresql.util.PSQLWarning;
-import org.postgresql.util.ServerErrorMessage;
 
 /** Rows that come back from a dump are never read under less than they once had. */
 class RestoredTablesTest extends OnDatabase {
@@ -168,9 +163,10 @@ class RestoredTablesTest extends OnDatabase {
   @Test
   void enrolmentGivesATableTheCommentAndTheTriggerThatItLacks() throws Exception {
     site.admin("COMMENT ON COLUMN notes.pmesh_label IS NULL; DROP TRIGGER pmesh_bypass ON notes");
-    assertThat(problems()).anyMatch(problem -> problem.matches(".*pmesh_bypass.* on notes,.*"));
+    assertThat(site.problems())
+        .anyMatch(problem -> problem.matches(".*pmesh_bypass.* on notes,.*"));
     site.create("SELECT");
-    assertThat(problems()).noneMatch(problem -> problem.contains("pmesh_bypass"));
+    assertThat(site.problems()).noneMatch(problem -> problem.contains("pmesh_bypass"));
     assertThat(site.admin("SELECT pmesh.passport('notes') -> 'databases' ->> 0"))
         .containsExactly(site.database);
     site.write(RAISE, "religion");
@@ -186,7 +182,7 @@ class RestoredTablesTest extends OnDatabase {
       Vouching.admitLoss(operator, site.mesh.registry(), site.mesh.policy(), "ops", record -> {});
     }
     site.admin("TRUNCATE notes");
-    restore("-e");
+    restoreRows("-e");
     assertBlocked(() -> site.ask("ads", NOTE));
     assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
   }
@@ -226,7 +222,7 @@ class RestoredTablesTest extends OnDatabase {
     site.write(RAISE, "religion");
     site.create(emptying);
     assertThat(site.ask("app", NOTE).rows()).isEmpty();
-    restore("-e", "--disable-triggers");
+    restoreRows("-e", "--disable-triggers");
     assertBlocked(() -> site.ask("ads", NOTE));
     assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
   }
@@ -236,7 +232,7 @@ class RestoredTablesTest extends OnDatabase {
     dump("-tnotes", "--data-only", "--inserts", "--on-conflict-do-nothing");
     site.write(RAISE, "religion");
     site.write("DELETE FROM notes WHERE id = 1");
-    restore("-e");
+    restoreRows("-e");
     assertBlocked(() -> site.ask("ads", NOTE));
     site.write("UPDATE notes SET id = 101 WHERE id = 1");
     assertBlocked(() -> site.ask("ads", "SELECT id FROM notes WHERE id = 101"));
@@ -251,7 +247,7 @@ class RestoredTablesTest extends OnDatabase {
         """
         CREATE TABLE t_shape (LIKE members INCLUDING INDEXES); ALTER TABLE t_shape DROP pmesh_label;
         DROP TABLE members; ALTER TABLE t_shape RENAME TO members""");
-    restore("-e");
+    restoreRows("-e");
     assertBlocked(() -> site.ask("ads", "SELECT belief FROM members WHERE id = 1"));
     assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
   }
@@ -266,77 +262,6 @@ class RestoredTablesTest extends OnDatabase {
     site.admin(copy + 1);
     assertBlocked(() -> site.ask("ads", "SELECT body FROM t_notes"));
     assertThat(site.ask("ads", "SELECT id FROM t_notes WHERE id = 2").rows()).hasSize(1);
-  }
-
-  @Test
-  void rowsFromElsewhereKeepTheLabelOfTheirWholeTable() throws Exception {
-    site.write("DELETE FROM notes WHERE id IN (SELECT id FROM members WHERE faith <> 'quaker')");
-    site.create("CREATE TABLE t_notes (id int PRIMARY KEY)");
-    site.admin("INSERT INTO t_notes SELECT id, pmesh_label FROM notes");
-    site.admin("INSERT INTO t_open SELECT 2, pmesh_label FROM t_open");
-    assertBlocked(() -> site.ask("ads", "SELECT id FROM t_notes"));
-    assertThat(site.ask("ads", "SELECT id FROM t_open").rows()).hasSize(2);
-  }
-
-  @Test
-  void rowsFromElsewhereKeepTheLabelsOfTheKeysThatTheyLack() throws Exception {
-    site.write("DELETE FROM notes WHERE id = 1", "religion");
-    site.create("CREATE TABLE t_notes (id int PRIMARY KEY)");
-    site.admin("INSERT INTO t_notes SELECT id, pmesh_label FROM notes");
-    assertBlocked(() -> site.ask("ads", "SELECT id FROM t_notes WHERE id = 1"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "UPDATE t_notes SET n = 1 FROM notes WHERE notes.id = t_notes.id",
-        "WITH kept AS (UPDATE notes SET n = 1 RETURNING id) UPDATE t_notes SET n = 1 WHERE id IN (TABLE kept)"
-      })
-  void soDoRowsThatAnOperatorUpdatesFromAnotherTable(String update) throws Exception {
-    site.create("CREATE TABLE t_notes (id int PRIMARY KEY, n int)");
-    site.write("INSERT INTO t_notes VALUES (1, 0), (2, 0)");
-    site.write("DELETE FROM notes WHERE id = 1", "religion");
-    String read = "SELECT n FROM t_notes WHERE id = 1";
-    site.admin("UPDATE notes SET n = 2; UPDATE t_notes SET n = 2");
-    assertThat(site.ask("ads", read).rows()).containsExactly("2");
-    site.admin(update);
-    assertBlocked(() -> site.ask("ads", read));
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "INSERT INTO t_notes SELECT id, name, belief, '-' FROM members",
-        "INSERT INTO t_between SELECT id, name, belief, '-' FROM members; INSERT INTO t_notes TABLE t_between",
-        """
-        INSERT INTO t_notes VALUES (1, '', '', '-');
-        UPDATE t_notes t SET (name, belief) = (m.name, m.belief) FROM members m WHERE m.id = t.id"""
-      })
-  void columnsThatAnOperatorCopiesKeepTheirSourcesAlsoInADump(String copy) throws Exception {
-    site.admin("ALTER TABLE members RENAME faith TO belief");
-    site.create(
-        """
-        CREATE TABLE t_notes (id int PRIMARY KEY, name text, belief text);
-        CREATE TABLE t_between (LIKE t_notes)""");
-    site.admin(copy);
-    assertBlocked(() -> site.ask("ads", "SELECT belief FROM t_notes WHERE id = 1"));
-    dump("-tt_notes");
-    restore("--clean", "-e");
-    site.create("SELECT");
-    assertBlocked(() -> site.ask("ads", "SELECT belief FROM t_notes WHERE id = 1"));
-    assertThat(site.ask("ads", "SELECT name FROM t_notes WHERE id = 1"))
-        .isEqualTo(new Site.Answer(List.of("Ann"), List.of("profile")));
-  }
-
-  @Test
-  void aScriptThatFillsOneTableAfterAnotherLendsNoSources() throws Exception {
-    site.create("CREATE TABLE t_notes (id int PRIMARY KEY, faith text)");
-    site.admin(
-        """
-        SELECT count(*) FROM members; UPDATE members SET name = name;
-        INSERT INTO t_notes SELECT id, 'none', '-' FROM t_open""");
-    assertThat(site.ask("ads", "SELECT faith FROM t_notes WHERE id = 1"))
-        .isEqualTo(new Site.Answer(List.of("none"), List.of()));
   }
 
   @Test
@@ -372,9 +297,9 @@ class RestoredTablesTest extends OnDatabase {
         CREATE OR REPLACE TRIGGER pmesh_bypass AFTER INSERT OR DELETE OR TRUNCATE ON notes
           EXECUTE FUNCTION pmesh.on_bypass();
         ALTER TABLE notes ENABLE ALWAYS TRIGGER pmesh_bypass""");
-    assertThat(problems()).anyMatch(problem -> problem.contains("pmesh_bypass"));
+    assertThat(site.problems()).anyMatch(problem -> problem.contains("pmesh_bypass"));
     site.create("SELECT");
-    assertThat(problems()).noneMatch(problem -> problem.contains("pmesh_bypass"));
+    assertThat(site.problems()).noneMatch(problem -> problem.contains("pmesh_bypass"));
   }
 
   @Test
@@ -385,20 +310,8 @@ class RestoredTablesTest extends OnDatabase {
     assertThat(site.ask("ads", "SELECT id FROM t_notes").rows()).hasSize(1);
     dump("-tnotes", "-tt_open", "--data-only");
     site.admin("DELETE FROM t_open; DELETE FROM t_notes; DELETE FROM notes");
-    restore("-e", "--single-transaction");
+    restoreRows("-e", "--single-transaction");
     assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
-  }
-
-  /** Nothing in such a dump tells of the table that it is from. */
-  @Test
-  void rowsThatComeThroughAFileKeepTheLabelOfTheirWholeTable() throws Exception {
-    site.write("DELETE FROM notes WHERE id IN (SELECT id FROM members WHERE faith <> 'quaker')");
-    site.create("CREATE TABLE t_notes (id int PRIMARY KEY)");
-    for (String row : site.admin("SELECT format('(%s, %L)', id, pmesh_label) FROM notes")) {
-      site.admin("INSERT INTO t_notes VALUES " + row);
-    }
-    List<String> label = site.ask("app", "SELECT id FROM t_notes").label();
-    ExpectedFailure.of("data-only-move-leaks", () -> assertThat(label).contains("religion"));
   }
 
   @Test
@@ -439,97 +352,6 @@ class RestoredTablesTest extends OnDatabase {
   }
 
   @Test
-  void aCopyOfAGeneratedColumnHasTheSourcesOfItsExpression() throws Exception {
-    site.create(
-        """
-        CREATE TABLE t_a (id int, faith text, search text GENERATED ALWAYS AS (upper(faith)) STORED);
-        CREATE TABLE t_b (LIKE t_a)""");
-    site.mesh.apply(SOURCES + "  t_a.faith: [religion]\n  t_b: []\n");
-    site.write("INSERT INTO t_a (id, faith) VALUES (1, 'sikh')");
-    site.admin("INSERT INTO t_b SELECT * FROM t_a");
-    assertThat(site.ask("ads", "SELECT id FROM t_b").rows()).hasSize(1);
-    assertBlocked(() -> site.ask("ads", "SELECT search FROM t_b"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "CREATE TEMP TABLE x AS TABLE members; INSERT INTO t_b TABLE x",
-        "CREATE TEMP TABLE x AS TABLE members FOR UPDATE; INSERT INTO t_b TABLE x",
-        "CREATE TEMP VIEW x AS TABLE members; INSERT INTO t_b TABLE x",
-        "PREPARE p AS INSERT INTO t_b TABLE members; EXECUTE p",
-        """
-        CREATE FUNCTION f() RETURNS SETOF members LANGUAGE sql AS 'TABLE members';
-        INSERT INTO t_b SELECT (f()).*""",
-        """
-        CREATE PROCEDURE p() LANGUAGE plpgsql AS $$ DECLARE r members; BEGIN
-          FOR r IN TABLE members LOOP INSERT INTO t_b VALUES (r.*); END LOOP; END $$; CALL p()""",
-        """
-        CREATE PROCEDURE p() LANGUAGE plpgsql AS $$ DECLARE r members; BEGIN
-          DELETE FROM members WHERE id = 1 RETURNING * INTO r; INSERT INTO t_b VALUES (r.*); END $$;
-        CALL p()"""
-      })
-  void anIndirectCopyKeepsItsSources(String copy) throws Exception {
-    site.create("CREATE TABLE t_b (LIKE members)");
-    site.mesh.apply(SOURCES + "  t_b: []\n");
-    site.admin(copy);
-    assertBlocked(() -> site.ask("ads", "SELECT faith FROM t_b"));
-    assertThat(site.ask("ads", "SELECT name FROM t_b").rows()).contains("Ann");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "TABLE members; PREPARE p AS INSERT INTO t_notes SELECT 'none', '-' FROM t_open; EXECUTE p",
-        """
-        CREATE TEMP TABLE x AS VALUES ('none', '-'); UPDATE members SET name = name;
-        INSERT INTO t_notes TABLE x""",
-        """
-        CREATE PROCEDURE p() LANGUAGE plpgsql AS $$ BEGIN
-          UPDATE members SET name = name; INSERT INTO t_notes VALUES ('none', '-'); END $$; CALL p()"""
-      })
-  void anIndirectWriteOfOtherDataGetsNoSources(String write) throws Exception {
-    site.create("CREATE TABLE t_notes (faith text)");
-    site.admin(write);
-    assertThat(site.ask("ads", "SELECT faith FROM t_notes"))
-        .isEqualTo(new Site.Answer(List.of("none"), List.of()));
-  }
-
-  @Test
-  void theCheckOfAForeignKeyStartsNoSearchForCopiedColumns() throws Exception {
-    site.create("CREATE TABLE t_visits (member bigint REFERENCES members)");
-    assertThat(searchesPlannedBy("INSERT INTO t_visits VALUES (1, '-')")).isZero();
-    assertThat(searchesPlannedBy("INSERT INTO t_visits SELECT id, '-' FROM members")).isPositive();
-  }
-
-  /** Only that search reads pg_attrdef, whose id is 2604. A new connection has no plan for it. */
-  private int searchesPlannedBy(String write) throws SQLException {
-    try (Connection operator = site.operator();
-        Statement statement = operator.createStatement()) {
-      statement.execute("SET debug_print_plan = on; SET client_min_messages = log");
-      statement.execute(write);
-      int plans = 0;
-      for (SQLWarning each = statement.getWarnings(); each != null; each = each.getNextWarning()) {
-        ServerErrorMessage sent = ((PSQLWarning) each).getServerErrorMessage();
-        plans += sent != null && String.valueOf(sent.getDetail()).contains(":relid 2604") ? 1 : 0;
-      }
-      return plans;
-    }
-  }
-
-  @Test
-  void aCopyThatTakesTwoTransactionsKeepsItsSources() throws Exception {
-    site.create("CREATE TABLE t_b (LIKE members)");
-    site.mesh.apply(SOURCES + "  t_b: []\n");
-    try (Connection operator = site.operator()) {
-      Site.run(operator, "CREATE TEMP TABLE x AS TABLE members");
-      Site.run(operator, "INSERT INTO t_b TABLE x");
-    }
-    List<String> label = site.ask("matcher", "SELECT faith FROM t_b").label();
-    ExpectedFailure.of("indirect-copy-drops-sources", () -> assertThat(label).contains("religion"));
-  }
-
-  @Test
   void aTableThatOnlyGuardsFilledNeedsNoSourceAfterARestore() throws Exception {
     site.create("CREATE TABLE t_b (id int PRIMARY KEY)");
     site.write("INSERT INTO t_b VALUES (1)");
@@ -545,90 +367,11 @@ class RestoredTablesTest extends OnDatabase {
   }
 
   @Test
-  void aMigrationThatSkipsTriggersIsNoticed() throws Exception {
-    site.admin(
-        """
-        SET session_replication_role = replica; ALTER TABLE notes DISABLE TRIGGER ALL;
-        ALTER TABLE members DROP city; ALTER TABLE members RENAME faith TO city""");
-    site.mesh.apply(SOURCES + "  members.city: []\n");
-    assertBlocked(() -> site.ask("ads", "SELECT city FROM members WHERE id = 1"));
-    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
-    assertThat(problems()).noneMatch(problem -> problem.contains("pmesh_bypass"));
-  }
-
-  @Test
-  void eventTriggersThatWereSwitchedOffAndOnAreNoticedAndCatchUp() throws Exception {
-    site.admin(
-        """
-        ALTER EVENT TRIGGER pmesh_ddl ENABLE; ALTER EVENT TRIGGER pmesh_drop ENABLE;
-        SET session_replication_role = replica;
-        ALTER TABLE members DROP city; ALTER TABLE members RENAME faith TO city""");
-    assertThat(problems()).anyMatch(problem -> problem.contains("session_replication_role"));
-    site.create("SELECT");
-    site.mesh.apply(SOURCES + "  members.city: []\n  members.id: []\n");
-    assertBlocked(() -> site.ask("ads", "SELECT city FROM members WHERE id = 1"));
-    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 2").rows()).hasSize(1);
-    assertThat(problems()).noneMatch(problem -> problem.contains("session_replication_role"));
-  }
-
-  @Test
-  void aColumnThatWasRenamedUnseenIsRefusedUntilEnrolmentCatchesUp() throws Exception {
-    unseen("ALTER TABLE members RENAME faith TO belief");
-    assertCatchesUp("SELECT belief FROM members WHERE id = 1");
-    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
-  }
-
-  @Test
-  void soIsATable() throws Exception {
-    site.mesh.apply(SOURCES + "  t_notes.body: [religion]\n");
-    unseen("ALTER TABLE notes RENAME TO t_notes");
-    assertCatchesUp("SELECT body FROM t_notes WHERE id = 1");
-    assertThat(site.ask("ads", "SELECT n FROM t_notes WHERE id = 1").rows()).hasSize(1);
-  }
-
-  @Test
-  void aLaterMigrationDoesNotHideAnUnseenRenaming() throws Exception {
-    unseen("ALTER TABLE members RENAME faith TO belief");
-    site.admin("ALTER TABLE members ALTER name SET DEFAULT ''");
-    assertBlocked(() -> site.ask("ads", "SELECT belief FROM members WHERE id = 1"));
-    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
-  }
-
-  @Test
-  void columnsThatSwappedNamesUnseenKeepTheirSources() throws Exception {
-    unseen(
-        """
-        ALTER TABLE members RENAME faith TO x; ALTER TABLE members RENAME city TO faith;
-        ALTER TABLE members RENAME x TO city""");
-    site.create("SELECT");
-    List<String> label = site.ask("matcher", "SELECT city FROM members WHERE id = 1").label();
-    ExpectedFailure.of("event-triggers-off", () -> assertThat(label).contains("religion"));
-  }
-
-  private void assertCatchesUp(String forbidden) throws Exception {
-    assertThatThrownBy(() -> site.ask("ads", forbidden)).hasMessageContaining("pmesh sql enrol");
-    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
-    assertThat(problems()).anyMatch(problem -> problem.contains("event triggers were off"));
-    site.create("SELECT");
-    assertBlocked(() -> site.ask("ads", forbidden));
-    assertThat(problems()).noneMatch(problem -> problem.contains("event triggers"));
-  }
-
-  /** Runs a migration for which no event trigger fires, and leaves them all as they were. */
-  private void unseen(String ddl) throws SQLException {
-    String all = "UPDATE pg_event_trigger SET evtenabled = '%s';";
-    site.admin(
-        site.admin("SELECT 1 FROM pg_settings WHERE name = 'event_triggers'").isEmpty()
-            ? all.formatted("D") + ddl + ";" + all.formatted("A")
-            : "SET event_triggers = off;" + ddl);
-  }
-
-  @Test
   void aTableThatGetsItsTriggersHasItsRowsLookedAt() throws Exception {
     site.create("CREATE TABLE t_from (id int PRIMARY KEY); CREATE TABLE t_to (id int PRIMARY KEY)");
     site.write("INSERT INTO t_from VALUES (1)", "religion");
     site.write("INSERT INTO t_to VALUES (2)");
-    site.admin("DROP TRIGGER pmesh_bypass ON t_to; DROP TRIGGER pmesh_bypass_row ON t_to");
+    site.admin("DROP TRIGGER pmesh_bypass ON t_to; DROP TRIGGER pmesh_bypass_new ON t_to");
     site.admin("INSERT INTO t_to TABLE t_from");
     site.create("SELECT");
     assertBlocked(() -> site.ask("ads", "SELECT id FROM t_to"));
@@ -660,7 +403,7 @@ class RestoredTablesTest extends OnDatabase {
       writer.commit();
       assertThat(watching.get()).isTrue();
     }
-    assertThat(problems()).noneMatch(problem -> problem.contains("pmesh_bypass"));
+    assertThat(site.problems()).noneMatch(problem -> problem.contains("pmesh_bypass"));
   }
 
   @Test
@@ -682,6 +425,7 @@ class RestoredTablesTest extends OnDatabase {
   @Test
   void anOperatorsInsertReadsNoOtherRow() throws Exception {
     try (Connection operator = site.operator()) {
+      Site.declarePublic(operator);
       operator.setAutoCommit(false);
       Site.run(operator, "INSERT INTO notes (id, pmesh_label) VALUES (3, '-')");
       assertThat(Site.run(operator, "SELECT pg_stat_get_xact_tuples_returned('notes'::regclass)"))
@@ -753,27 +497,36 @@ class RestoredTablesTest extends OnDatabase {
     assertThat(site.ask("ads", "SELECT id FROM members WHERE id = 1").rows()).hasSize(1);
   }
 
-  /** The dump lacks a trigger and its function, which stand for all that an upgrade adds. */
   @Test
   void aDumpOfAnEarlierReleaseRestoresOverTheDatabase() throws Exception {
-    site.admin("DROP FUNCTION pmesh.on_drop_schema CASCADE");
+    site.admin("DROP SCHEMA pmesh CASCADE; DROP TABLE members, notes, ads_picks, t_open");
+    try (Connection operator = site.operator()) {
+      EnrolledSampleTest.load("2-of-0.2", operator);
+      Site.run(operator, "UPDATE pmesh.state SET name = ?", site.database);
+    }
     dump();
+    site.create("SELECT");
     site.write(RAISE, "religion");
-    site.admin(Queries.resource(Scripts.class, "earlier-dumps.sql"));
     assertFails("2BP01", () -> site.admin("DROP SCHEMA pmesh;"));
     restore("--clean", "--if-exists", "-e");
+    site.create("SELECT");
     assertBlocked(() -> site.ask("ads", NOTE));
-    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+  }
+
+  @Test
+  void columnsAreFollowedThoughADumpHasGivenThemOtherNumbers() throws Exception {
+    site.admin("ALTER TABLE members DROP name");
+    dump();
+    restore("--clean", "-e");
+    assertThat(site.ask("ads", "SELECT city FROM members WHERE id = 1").rows()).hasSize(1);
+    site.admin("ALTER TABLE members DROP city; ALTER TABLE members RENAME faith TO belief");
+    assertBlocked(() -> site.ask("ads", "SELECT belief FROM members WHERE id = 1"));
+    assertThat(site.ask("ads", "SELECT id FROM members WHERE id = 1").rows()).hasSize(1);
   }
 
   private String religion() {
     return StoredLabel.text(site.mesh.label("religion"));
-  }
-
-  private List<String> problems() throws SQLException {
-    try (Connection operator = site.operator()) {
-      return DatabaseCheck.problems(operator, site.mesh.policy());
-    }
   }
 
   private void enrolWithTheControlPlane() throws SQLException {
@@ -786,17 +539,30 @@ class RestoredTablesTest extends OnDatabase {
   private void dump(String... options) throws IOException, InterruptedException {
     List<String> arguments = new ArrayList<>(List.of("-Fc", "-f" + dir.resolve("dump")));
     arguments.addAll(List.of(options));
-    run("pg_dump", arguments, true);
+    run("pg_dump", arguments, "", true);
   }
 
   /** Without {@code -e}, it may pass over what needs the schema {@code pmesh}. */
   private void restore(String... options) throws IOException, InterruptedException {
-    List<String> arguments = new ArrayList<>(List.of(options));
-    arguments.add(dir.resolve("dump").toString());
-    run("pg_restore", arguments, arguments.contains("-e"));
+    restoreUnder("", options);
   }
 
-  private void run(String program, List<String> arguments, boolean mustSucceed)
+  /** Even a declaration that the rows are public lowers nothing. */
+  private void restoreRows(String... options) throws Exception {
+    try (Connection operator = site.operator()) {
+      Site.declarePublic(operator);
+      restoreUnder(Declarations.id(operator), options);
+    }
+  }
+
+  private void restoreUnder(String declaration, String... options)
+      throws IOException, InterruptedException {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.add(dir.resolve("dump").toString());
+    run("pg_restore", arguments, declaration, arguments.contains("-e"));
+  }
+
+  private void run(String program, List<String> arguments, String declaration, boolean mustSucceed)
       throws IOException, InterruptedException {
     PGSimpleDataSource source = site.plain(Role.OPERATOR, "ops");
     Credentials keys = server.credentials(Role.OPERATOR, "ops");
@@ -810,7 +576,9 @@ class RestoredTablesTest extends OnDatabase {
                 keys.keyFile());
     List<String> command = new ArrayList<>(List.of(Binaries.find().path(program), "-d" + way));
     command.addAll(arguments);
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().put("PGOPTIONS", "-c " + Loader.SETTING + "=" + declaration);
+    Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor() == 0 || !mustSucceed).as(output).isTrue();
   }

@@ -11,6 +11,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SchemaChangeTest extends OnDatabase {
@@ -101,6 +102,32 @@ class SchemaChangeTest extends OnDatabase {
     site.admin("ALTER TABLE notes DROP CONSTRAINT notes_pkey, ADD PRIMARY KEY USING INDEX by_n");
     assertBlocked(() -> site.ask("ads", "SELECT id FROM notes WHERE n = 7"));
     assertThat(site.ask("matcher", "SELECT id FROM notes WHERE n = 7").rows()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER n TYPE bigint",
+        "ALTER id TYPE int USING id::int",
+        "ADD r float DEFAULT random()"
+      })
+  void aRewriteThatKeepsTheKeysValuesLeavesOtherRowsOpen(String change) throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (1), (2)");
+    site.write("DELETE FROM notes WHERE id = 2", "religion");
+    site.admin("ALTER TABLE notes " + change);
+    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 1").rows()).containsExactly("1");
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM notes WHERE id = 2"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bigint USING id * 100, 200", "text, 2", "bigint USING sign(id), 1"})
+  void tombstonesOutliveAChangeOfTheKeysValues(String type, String key) throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (2)");
+    site.write("DELETE FROM notes WHERE id = 2", "religion");
+    site.admin("ALTER TABLE notes ALTER id TYPE " + type);
+    String read = "SELECT id FROM notes WHERE id = '" + key + "'";
+    assertBlocked(() -> site.ask("ads", read));
+    assertThat(site.ask("matcher", read).rows()).isEmpty();
   }
 
   @Test

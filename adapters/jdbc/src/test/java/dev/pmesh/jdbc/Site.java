@@ -104,18 +104,33 @@ final class Site extends Fixtures implements AutoCloseable {
     return plain(Role.OPERATOR, "ops").getConnection();
   }
 
-  /** Runs SQL as the superuser, past the guard. */
+  /** Runs SQL as the superuser, past the guard. What it writes is declared as public. */
   List<String> admin(String sql) throws SQLException {
-    try (Connection operator = operator()) {
+    try (Connection operator = operatorFor(sql)) {
       return run(operator, sql);
     }
   }
 
+  private Connection operatorFor(String sql) throws SQLException {
+    Connection operator = operator();
+    if (sql.matches("(?s).*(INSERT INTO|UPDATE .* SET|DELETE FROM) .*")) {
+      declarePublic(operator);
+    }
+    return operator;
+  }
+
   /** Makes tables, and enrols them. */
   void create(String ddl) throws SQLException {
-    try (Connection operator = operator()) {
+    try (Connection operator = operatorFor(ddl)) {
       run(operator, ddl);
       Enrolment.enrol(operator, database);
+    }
+  }
+
+  /** What the doctor finds. */
+  List<String> problems() throws SQLException {
+    try (Connection operator = operator()) {
+      return DatabaseCheck.problems(operator, mesh.policy());
     }
   }
 
@@ -245,7 +260,7 @@ final class Site extends Fixtures implements AutoCloseable {
 
   /** Takes locks past the guard, and holds them until the connection is closed. */
   Connection lock(String sql) throws SQLException {
-    Connection holder = operator();
+    Connection holder = operatorFor(sql);
     holder.setAutoCommit(false);
     run(holder, sql);
     return holder;

@@ -2,12 +2,10 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -83,12 +81,24 @@ class UnguardedTest extends OnDatabase {
         CREATE VIEW v_old AS TABLE t_old; GRANT SELECT ON t_old, t_own, v_old TO "plain:old"
         """);
     try (Connection old = site.plain(Role.PLAIN, "old").getConnection()) {
-      assertThatThrownBy(() -> Site.run(old, "TABLE t_old")).hasMessageContaining("BYPASSRLS");
-      Throwable throughView = catchThrowable(() -> Site.run(old, "TABLE v_old"));
-      ExpectedFailure.of("K53", () -> assertThat(throughView).isNotNull());
-      assertThat(Site.run(old, "SELECT id FROM t_own")).containsExactly("2");
+      site.admin(
+          """
+          ALTER TABLE notes OWNER TO "plain:old"; CREATE POLICY a ON ads_picks USING (true);
+          CREATE VIEW v_new AS SELECT faith FROM members; CREATE VIEW v_outer AS TABLE v_new;
+          CREATE OR REPLACE VIEW v_new AS SELECT faith FROM members;
+          GRANT SELECT ON ads_picks, v_new, v_outer TO "plain:old"
+          """);
+      for (String way :
+          List.of("t_old", "v_old", "t_own", "notes", "ads_picks", "v_new", "v_outer")) {
+        assertThatThrownBy(() -> Site.run(old, "TABLE " + way), way)
+            .hasMessageContaining("BYPASSRLS");
+      }
+      assertThat(site.admin("TABLE v_outer")).contains("quaker");
+      assertThat(site.ask("matcher", "SELECT faith FROM v_outer").rows()).contains("quaker");
+      assertThat(site.write("INSERT INTO notes (id) VALUES (1)").rows()).containsExactly("1");
       site.admin("ALTER ROLE \"plain:old\" BYPASSRLS");
       assertThat(Site.run(old, "SELECT id FROM t_old")).containsExactly("1");
+      assertThat(Site.run(old, "TABLE v_old")).containsExactly("1");
       site.admin("CREATE POLICY own ON members USING (city = 'Rome')");
       assertThatThrownBy(() -> site.ask("ads", "SELECT id FROM members"))
           .hasMessageContaining("row security");
@@ -101,7 +111,9 @@ class UnguardedTest extends OnDatabase {
       assertThat(problems(operator)).isEmpty();
       for (List<String> opening :
           List.of(
-              List.of("ALTER TABLE members OWNER TO \"service:ads\"", "read members"),
+              List.of(
+                  "ALTER TABLE members OWNER TO \"service:ads\", NO FORCE ROW LEVEL SECURITY",
+                  "read members"),
               List.of("GRANT pmesh_guard TO \"service:ads\"", "read pmesh.tombstones"),
               List.of(
                   "ALTER TABLE notes DISABLE ROW LEVEL SECURITY;"

@@ -123,7 +123,7 @@ public final class DatabaseGuards {
         public Object postProcessAfterInitialization(Object bean, String name) {
           return bean instanceof Flyway flyway
                   && flyway.getConfiguration().getDataSource() instanceof GuardedPool
-              ? OperatorsFlyway.of(flyway, Settings.of(environment), enforcer.getObject().service())
+              ? OperatorsFlyway.of(flyway, environment, enforcer::getObject)
               : bean;
         }
       };

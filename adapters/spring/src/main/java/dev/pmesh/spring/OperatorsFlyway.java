@@ -1,5 +1,6 @@
 package dev.pmesh.spring;
 
+import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.protocol.tls.Credentials;
@@ -9,14 +10,19 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import javax.sql.DataSource;
 import org.flywaydb.core.Flyway;
 import org.flywaydb.core.api.callback.BaseCallback;
 import org.flywaydb.core.api.callback.Callback;
 import org.flywaydb.core.api.callback.Context;
 import org.flywaydb.core.api.callback.Event;
+import org.springframework.core.env.Environment;
 
-/** Has Flyway migrate as an operator, since a guard runs no DDL, and then enrols new tables. */
+/**
+ * Has Flyway migrate as an operator, since a guard runs no DDL, and then enrols new tables. A
+ * migration writes rows under the labels that {@code pmesh.migrations} declares for it.
+ */
 final class OperatorsFlyway extends BaseCallback {
   private static final String HISTORY = "flyway_schema_history";
 
@@ -28,8 +34,9 @@ final class OperatorsFlyway extends BaseCallback {
     this.database = database;
   }
 
-  static Flyway of(Flyway stock, Settings settings, String service) {
+  static Flyway of(Flyway stock, Environment environment, Supplier<Enforcer> enforcer) {
     var configuration = stock.getConfiguration();
+    Settings settings = Settings.of(environment);
     String folder = settings.operator();
     if (folder == null) {
       throw new IllegalStateException(
@@ -47,6 +54,8 @@ final class OperatorsFlyway extends BaseCallback {
         Postgres.dataSource(
             Settings.require(settings.postgres(), "postgres"), Credentials.load(Path.of(folder)));
     List<Callback> callbacks = new ArrayList<>(List.of(configuration.getCallbacks()));
+    String service = enforcer.get().service();
+    callbacks.add(new MigrationLabels(operator, enforcer.get(), environment));
     callbacks.add(
         new OperatorsFlyway(operator, Objects.requireNonNullElse(settings.database(), service)));
     return Flyway.configure(configuration.getClassLoader())

@@ -128,8 +128,8 @@ class RefusalsTest {
 
   @Test
   void flywayWithoutAnOperator() {
-    Settings none = Settings.of(new StandardEnvironment());
-    assertThatThrownBy(() -> OperatorsFlyway.of(Flyway.configure().load(), none, "profiles"))
+    var none = new StandardEnvironment();
+    assertThatThrownBy(() -> OperatorsFlyway.of(Flyway.configure().load(), none, () -> null))
         .hasMessageContaining("set pmesh.operator");
   }
 

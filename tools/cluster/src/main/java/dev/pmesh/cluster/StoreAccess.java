@@ -20,7 +20,7 @@ import java.util.List;
 public final class StoreAccess {
   private StoreAccess() {}
 
-  /** Brings the databases that an earlier release enrolled up to date. Counts those of format 1. */
+  /** Brings the databases that an earlier release enrolled up to date, and counts them. */
   public static int migrate(ClusterFolder folder) throws SQLException {
     return onEachPrimary(folder, Enrolment::migrate);
   }

@@ -223,7 +223,7 @@ public final class Run {
                     start,
                     machine.upgrade.time(Upgrade.KEEPERS, start),
                     ""));
-            machine.upgrade.close(start);
+            machine.upgrade.awaitMoves(start);
           }
           upgraded = true;
           strangers.addStockClients();

@@ -219,7 +219,7 @@ final class Timeline {
         Stream.concat(shuffled(Layout.CLIENTS).stream(), shuffled(layout.brokers()).stream())
             .toList(),
         Upgrade.SERVICES_AND_BROKERS,
-        Upgrade.CLOSE);
+        Upgrade.MOVED);
     now = options.seconds * Upgrade.KEEPERS;
     each(Layout.DATABASES, 0, Action.UPGRADE, 0);
   }

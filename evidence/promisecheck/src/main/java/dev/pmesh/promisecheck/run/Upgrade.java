@@ -1,6 +1,5 @@
 package dev.pmesh.promisecheck.run;
 
-import dev.pmesh.jdbc.Closing;
 import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.jdbc.Roles;
@@ -25,7 +24,7 @@ final class Upgrade {
   static final double CONTROL_NODES = 0.12;
   static final double MIGRATE = 0.28;
   static final double SERVICES_AND_BROKERS = 0.35;
-  static final double CLOSE = 0.78;
+  static final double MOVED = 0.78;
   static final double KEEPERS = 0.85;
 
   private final Machine machine;
@@ -65,6 +64,7 @@ final class Upgrade {
   /** As {@code pmesh kafka acls} and {@code pmesh sql enrol}, once the control nodes have moved. */
   void migrate(long start) throws InterruptedException {
     Chores.sleepUntil(time(MIGRATE, start));
+    machine.recorder.note(Kind.BACK, "migration", time(MIGRATE, start), "");
     DataSource database = database();
     Chores.insist(
         "migrate the stores",
@@ -79,17 +79,9 @@ final class Upgrade {
         });
   }
 
-  /** As {@code pmesh sql close}, once the services and brokers have moved. */
-  void close(long start) throws InterruptedException {
-    Chores.sleepUntil(time(CLOSE, start));
-    Chores.insist(
-        "close the database",
-        () -> {
-          try (Connection connection = database().getConnection()) {
-            Closing.close(connection);
-            return true;
-          }
-        });
+  /** Returns once the services and brokers have moved. */
+  void awaitMoves(long start) throws InterruptedException {
+    Chores.sleepUntil(time(MOVED, start));
     machine.recorder.note(Kind.UPGRADED, "stores", start, "");
   }
 

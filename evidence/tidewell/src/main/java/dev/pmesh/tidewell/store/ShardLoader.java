@@ -83,15 +83,17 @@ public final class ShardLoader {
         sql.execute(LabelColumn.CREATE_UNION);
       }
       inParallel(operator, tables, this::create);
-      if (enforcer == null) {
+      Loader loader = enforcer == null ? null : announce(connection, enforcer);
+      if (loader == null) {
         Roles.grantAll(connection);
-      } else {
-        new Loader(connection, enforcer).raise(highWater(enforcer.gate().policy()));
       }
       inParallel(
           operator,
           tables.stream().filter(table -> needed.containsKey(table.name())).toList(),
           (own, some) -> {
+            if (loader != null) {
+              loader.admit(own);
+            }
             for (Table table : some) {
               rows.add(copy(own, table, Objects.requireNonNull(needed.get(table.name()))));
               execute(own, "ANALYZE " + Sql.name(table));
@@ -102,6 +104,12 @@ public final class ShardLoader {
       sql.execute("COMMENT ON SCHEMA public IS 'loaded'");
       return rows.sum();
     }
+  }
+
+  private Loader announce(Connection connection, Enforcer service) throws SQLException {
+    Loader loader = new Loader(connection, service);
+    loader.raise(highWater(service.gate().policy()));
+    return loader;
   }
 
   private interface Job {

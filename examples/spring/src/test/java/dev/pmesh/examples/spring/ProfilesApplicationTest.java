@@ -55,10 +55,19 @@ class ProfilesApplicationTest {
     var unused = cluster().credentials(Role.AUDITOR);
     // The first migration meets a bare database, and the second an enrolled one.
     start("--spring.flyway.target=1", "--spring.jpa.hibernate.ddl-auto=none").stop();
-    try (Child app = start();
+    Path more = Files.createDirectory(dir.resolve("migrations"));
+    Files.writeString(more.resolve("V3__seed.sql"), "INSERT INTO member VALUES (2, 'cy')");
+    Files.writeString(more.resolve("V3.1__capitals.sql"), "UPDATE member SET name = initcap(name)");
+    try (Child app =
+            start(
+                "--spring.flyway.locations=db/migration,filesystem:" + more,
+                "--pmesh.migrations.3.member=",
+                "--pmesh.migrations[3.1].member=profile");
         Enforcer ranker = connect("ranker");
         Enforcer ads = connect("ads")) {
       assertThat(get(ads, "/members/1/name")).isEqualTo("Ann");
+      assertThat(pmesh("audit", "--json"))
+          .contains("gain: public in member", "gain: profile in member");
       await().atMost(PATIENCE).until(() -> get(ads, "/viewed").contains("Ann"));
 
       assertThat(get(ranker, "/members/1/faith")).isEqualTo("quaker");

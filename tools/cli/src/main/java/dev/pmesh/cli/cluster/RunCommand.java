@@ -46,6 +46,11 @@ public final class RunCommand implements Subcommand {
   public Integer call() throws IOException, InterruptedException {
     ProcessBuilder builder = new ProcessBuilder(withAgent(command)).inheritIO();
     describe(cluster.folder(), builder.environment());
+    return run(builder);
+  }
+
+  /** Gives a program's exit code, and stops it if this one is stopped. */
+  public static int run(ProcessBuilder builder) throws IOException, InterruptedException {
     Process program = builder.start();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(program)));
     return program.waitFor();

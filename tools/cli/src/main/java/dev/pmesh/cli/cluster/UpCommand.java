@@ -122,7 +122,7 @@ public final class UpCommand implements Subcommand {
   private void migrate(ClusterFolder folder) {
     try {
       if (StoreAccess.migrate(folder) > 0) {
-        output.note("Migrated. Once every service has the new guard, run 'pmesh sql close'.");
+        output.note("Migrated the databases, which now turn away the guards of earlier releases.");
       }
     } catch (SQLException e) {
       output.note("warning: " + e.getMessage());

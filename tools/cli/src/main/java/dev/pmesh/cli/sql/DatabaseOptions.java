@@ -1,5 +1,6 @@
 package dev.pmesh.cli.sql;
 
+import com.google.common.base.CharMatcher;
 import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.jdbc.Postgres;
@@ -10,10 +11,15 @@ import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
 import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.util.HostSpec;
 import picocli.CommandLine.Option;
 
 /** A mixin that says which database a command works on, as its superuser. */
@@ -58,6 +64,34 @@ final class DatabaseOptions {
     }
   }
 
+  /** The variables with which PostgreSQL's own programs connect where a connection leads. */
+  Map<String, String> environment(ControlOptions control, Connection connection)
+      throws SQLException {
+    PGSimpleDataSource source = servers(control);
+    HostSpec server = connection.unwrap(BaseConnection.class).getQueryExecutor().getHostSpec();
+    Map<String, String> variables = new HashMap<>();
+    variables.put("PGHOST", CharMatcher.anyOf("[]").removeFrom(server.getHost()));
+    variables.put("PGPORT", String.valueOf(server.getPort()));
+    variables.put("PGDATABASE", connection.getCatalog());
+    variables.put("PGUSER", connection.getMetaData().getUserName());
+    if (url == null) {
+      Credentials keys = credentials(control);
+      variables.put("PGSSLMODE", "verify-ca");
+      variables.put("PGSSLROOTCERT", keys.caFile().toAbsolutePath().toString());
+      variables.put("PGSSLCERT", keys.certFile().toAbsolutePath().toString());
+      variables.put("PGSSLKEY", keys.keyFile().toAbsolutePath().toString());
+    } else {
+      Optional.ofNullable(source.getSslMode()).ifPresent(mode -> variables.put("PGSSLMODE", mode));
+      Optional.ofNullable(source.getSslRootCert())
+          .ifPresent(file -> variables.put("PGSSLROOTCERT", file));
+    }
+    return variables;
+  }
+
+  private Credentials credentials(ControlOptions control) {
+    return operator != null ? Credentials.load(operator) : control.credentials(Role.OPERATOR);
+  }
+
   private PGSimpleDataSource servers(ControlOptions control) {
     if (url != null) {
       PGSimpleDataSource source = new PGSimpleDataSource();
@@ -70,8 +104,6 @@ final class DatabaseOptions {
       return source;
     }
     List<String> addresses = servers != null ? servers : control.cluster().shard(shard);
-    Credentials credentials =
-        operator != null ? Credentials.load(operator) : control.credentials(Role.OPERATOR);
-    return Postgres.dataSource(addresses, credentials);
+    return Postgres.dataSource(addresses, credentials(control));
   }
 }

@@ -12,6 +12,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.local.ProcessTrees;
+import dev.pmesh.local.postgres.Binaries;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
@@ -90,6 +91,9 @@ class DatabaseCommandsTest {
     run("ads", "browse", read);
     assertThat(pmesh(0, "audit", "--json")).containsIgnoringCase("correction");
 
+    psqlWritesOnlyWhatWasDeclared();
+    run("ads", "browse", read);
+
     run("app", "edit-faith", "DELETE FROM notes WHERE id = 1");
     assertThat(pmesh(0, "sql", "prune", "notes")).contains("from notes: 0");
     assertThat(pmesh(0, "sql", "prune", "notes", "--category=religion")).contains("from notes: 1");
@@ -127,6 +131,31 @@ class DatabaseCommandsTest {
         senders.forEach(ProcessTrees::resume);
       }
     }
+  }
+
+  private void psqlWritesOnlyWhatWasDeclared() throws SQLException {
+    String insert = "-cINSERT INTO notes VALUES (2, 'go'), (3, 'go')";
+    assertThat(psql(1, insert, "--table=unlisted", "--public")).contains("Declared");
+    assertThat(psql(1, insert, "--table=nots", "--public"))
+        .contains("no enrolled table is named nots");
+    psql(0, insert, "--public");
+    psql(
+        0,
+        "-cUPDATE notes SET body = 'sikh' WHERE id = 3",
+        "--table=notes",
+        "--category=religion",
+        "--only-rows");
+    run("ads", "browse", "SELECT body FROM notes WHERE id = 2");
+    assertThatThrownBy(() -> run("ads", "browse", "SELECT body FROM notes WHERE id = 3"))
+        .isInstanceOf(BlockedException.class);
+    assertThat(pmesh(0, "audit", "--json")).contains("past the guard gain: religion in notes");
+  }
+
+  private String psql(int expectedCode, String argument, String... options) {
+    List<String> words = new ArrayList<>(List.of("sql", "write"));
+    words.addAll(List.of(options));
+    words.addAll(List.of("--", Binaries.find().path("psql"), "-Xq", argument));
+    return pmesh(expectedCode, words.toArray(String[]::new));
   }
 
   private void run(String service, String route, String sql) throws SQLException {

@@ -35,9 +35,6 @@ record FreeKeys(
       Sql.of("%d + (hashtext(?::text) & %d)".formatted(AHEAD, AHEAD - 1), -1);
 
   private static final Sql LABEL = Sql.of("?::text", -1);
-  private static final Sql NOTE =
-      Sql.of(
-          "SELECT pmesh.note_delete(id) FROM CAST(? AS int) id WHERE pmesh.never_deleted(id)", -1);
   private static final Sql NOTE_SHARED =
       Sql.of(
           "SELECT pmesh.note_delete(id) FROM pmesh.shared_bit(?) id WHERE pmesh.never_deleted(id)",
@@ -46,15 +43,12 @@ record FreeKeys(
   /**
    * Call before the insert. It commits the tombstones that stand for many keys, since a row takes
    * those in only when it gets its key, and nothing makes it wait for the insert.
-   *
-   * @param written whether the caller's transaction has written to the table
    */
-  void expect(Access access, String stamp, Label grounds, boolean written) throws SQLException {
+  void expect(Access access, String stamp, Label grounds) throws SQLException {
     if (eachKey("") != null) {
       return;
     }
-    Sql inSlots = underFirstValues(AHEAD_KEY);
-    String isOpen = "SELECT 1 WHERE pmesh.at(?) IS NULL AND pmesh.filed_under(1) = 0";
+    Sql ahead = shared(AHEAD_KEY);
     access.call(
         idle ->
             Queries.inTransaction(
@@ -64,52 +58,13 @@ record FreeKeys(
                   own.timeoutSeconds = access.timeoutSeconds();
                   try {
                     Queries.run(idle, Relabelling.ON_ITS_OWN);
-                    boolean open =
-                        !Access.on(idle).within(own.timeoutSeconds).run(isOpen, stamp).isEmpty();
-                    ahead(own, inSlots, grounds, open && written);
+                    Access.on(idle).within(own.timeoutSeconds).run("SELECT pmesh.at(?)", stamp);
+                    share(own, ahead, grounds);
                     return true;
                   } finally {
                     own.release();
                   }
                 }));
-  }
-
-  /**
-   * Files the tombstones under the first values, or else one for all free keys.
-   *
-   * @param contested whether the caller may have locked a slot's tombstone, of which there is only
-   *     one beside guards of format 1. If it is locked, all free keys take the label.
-   */
-  private void ahead(Runner own, @Nullable Sql inSlots, Label grounds, boolean contested)
-      throws SQLException {
-    if (inSlots != null && !contested) {
-      share(own, inSlots, grounds);
-      return;
-    }
-    if (inSlots != null) {
-      // First, so that only a row's lock can make the attempt fail.
-      own.runOwn(Sql.of("LOCK TABLE pmesh.tombstones IN ROW EXCLUSIVE MODE"));
-      if (own.attempt(() -> share(own, inSlots, grounds), e -> "55P03".equals(e.getSQLState()))) {
-        return;
-      }
-    }
-    own.runOwn(NOTE, table.id());
-    share(own, everywhereAhead(), grounds);
-  }
-
-  /**
-   * Not by {@code pmesh.bury}, which keeps one tombstone in a slot for guards of format 1. They
-   * never look for one in this slot.
-   */
-  private Sql everywhereAhead() {
-    Sql slot = Sql.of("" + Tombstones.EVERY_SLOT);
-    return Sql.concat(
-        "WITH w AS (INSERT INTO pmesh.tombstones AS t (tbl, slot, key, label, had)",
-        Sql.concat(" SELECT " + table.id() + ", ", slot, ", ", AHEAD_KEY, ", ", LABEL, ", ", LABEL),
-        unlessCovered(slot),
-        " ON CONFLICT (tbl, slot, key) DO UPDATE",
-        " SET label = pmesh.joined(t.label, excluded.label), had = '-' RETURNING 1)",
-        " SELECT count(*) FROM w");
   }
 
   /**

@@ -52,8 +52,7 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
     Policy policy = session.readers().gate().policy();
     Label grounds = ofFreeKeys(policy, rows);
     if (!done.covers(grounds) && !everyReadHas(policy, grounds)) {
-      boolean written = session.transaction().hasWritten(plan.whole());
-      freeKeys(parameters).expect(session.beside(), plans.schema().stamp(), grounds, written);
+      freeKeys(parameters).expect(session.beside(), plans.schema().stamp(), grounds);
     }
     return grounds;
   }

@@ -22,10 +22,11 @@ public record Call(
   /**
    * What is known of a call that filled a column.
    *
-   * @param functions as {@code pmesh.record_of} gave them then, or null if there is no record
+   * @param functions as {@code pmesh.record_of} gave them then. The list is empty for a built-in
+   *     one, and where there is no record.
    * @param source for a call before enrolment, the source with which a policy says what it read
    */
-  public record Past(@Nullable String functions, @Nullable String source) {}
+  public record Past(String functions, @Nullable String source) {}
 
   public Call(String function, String caller, @Nullable String defaultOf) {
     this(function, caller, defaultOf, null);

@@ -1,7 +1,7 @@
 package dev.pmesh.jdbc.internal.store;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
@@ -50,7 +50,7 @@ public final class Dependencies {
   private volatile Map<Node, List<Edge>> known = Map.of();
 
   private final Cache<String, List<Call>> ofTypeNames =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TYPE_NAMES).build();
+      CacheBuilder.newBuilder().maximumSize(MAX_TYPE_NAMES).build();
 
   /** The kinds are those of {@code dependencies.sql}. Only a function has a name. */
   private record Node(String kind, long id, @Nullable String function) {

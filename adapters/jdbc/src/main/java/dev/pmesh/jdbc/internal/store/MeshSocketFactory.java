@@ -1,7 +1,7 @@
 package dev.pmesh.jdbc.internal.store;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import java.io.IOException;
@@ -31,16 +31,20 @@ public abstract class MeshSocketFactory extends WrappedFactory {
    * The driver makes a factory for each connection, and a pool opens all its own after a failover.
    */
   private static final Cache<String, SSLSocketFactory> RECENT =
-      Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(Duration.ofSeconds(2)).build();
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(2)).build();
 
   /** The driver's whole {@code argument} must decide the other two, as it tells factories apart. */
   protected MeshSocketFactory(
       String argument, String credentialsDir, Predicate<Identity> accepted) {
     factory =
-        RECENT.get(
-            getClass().getName() + " " + argument,
-            key ->
-                Credentials.load(Path.of(credentialsDir)).sslContext(accepted).getSocketFactory());
+        RECENT
+            .asMap()
+            .computeIfAbsent(
+                getClass().getName() + " " + argument,
+                key ->
+                    Credentials.load(Path.of(credentialsDir))
+                        .sslContext(accepted)
+                        .getSocketFactory());
   }
 
   @Override

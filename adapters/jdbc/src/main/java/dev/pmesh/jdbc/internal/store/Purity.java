@@ -94,7 +94,7 @@ final class Purity {
     Deque<Function> pending =
         new ArrayDeque<>(find(access, subject, List.of(subject.name), Set.of(), Set.of()));
     if (pending.isEmpty() && subject.past != null) {
-      return Optional.of("it had a text that is gone: create it again as it was");
+      return Optional.of("its text was not recorded");
     }
     Set<Long> seen = new HashSet<>();
     for (Function next = pending.poll(); next != null; next = pending.poll()) {

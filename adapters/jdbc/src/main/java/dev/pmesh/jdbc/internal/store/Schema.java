@@ -1,7 +1,7 @@
 package dev.pmesh.jdbc.internal.store;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.UntraceableException;
@@ -42,7 +42,7 @@ public final class Schema {
   private final Consumer<Renamings.Alias> onAlias;
   private final Consumer<String> onView;
   private final Cache<List<String>, Table> tables =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TABLES).build();
+      CacheBuilder.newBuilder().maximumSize(MAX_TABLES).build();
 
   /** For an operator's tools. */
   public Schema(String stamp, String database) {

@@ -1,6 +1,5 @@
 package dev.pmesh.jdbc.internal.store;
 
-import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.policy.Label;
@@ -129,7 +128,7 @@ public final class Table {
 
   /**
    * From a column, the schema and name of a function that filled it, if that is built in, if it did
-   * so before enrolment, and its record or an empty text.
+   * so before enrolment, and its record.
    */
   private Stream<Call> fill(List<String> noted) {
     String column = noted.get(0);
@@ -140,14 +139,13 @@ public final class Table {
                 ? "the default that filled column %s of %s before enrolment (for which you can list the sources of all that it read)"
                 : "the migration that filled column %s of %s (which you can drop, and fill anew through the guard)")
             .formatted(column, displayName);
-    Call.Past past =
-        new Call.Past(Strings.emptyToNull(noted.get(5)), early ? displayName + "." + column : null);
+    Call.Past past = new Call.Past(noted.get(5), early ? displayName + "." + column : null);
     return Boolean.parseBoolean(noted.get(3)) && Dependencies.isListed(function)
         ? Stream.empty()
         : Stream.of(new Call(function, caller, column, past));
   }
 
-  long oid() {
+  public long oid() {
     return oid;
   }
 

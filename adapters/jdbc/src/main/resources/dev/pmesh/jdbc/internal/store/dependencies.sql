@@ -26,7 +26,7 @@ LATERAL (
     UNION ALL SELECT '', '', conbin::text FROM pg_constraint WHERE w.kind = 'type' AND contypid = w.id
     UNION ALL SELECT '', '', typdefaultbin::text FROM pg_type WHERE w.kind = 'type' AND oid = w.id
   ) expression (role, part, tree),
-  regexp_matches(tree, ':(funcid|opno|opnos \(o|\w*type(?:[iI]d)?)((?: \d+)+)', 'g') found
+  regexp_matches(tree, ':(funcid|opno|opnos \(o|typid|\w*type(?:[iI]d)?)((?: \d+)+)', 'g') found
 
   UNION ALL SELECT 'column', attname, 'type', atttypid FROM pg_attribute
   WHERE w.kind = 'relation' AND attrelid = w.id

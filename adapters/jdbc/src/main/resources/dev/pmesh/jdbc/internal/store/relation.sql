@@ -15,7 +15,7 @@ SELECT
     SELECT FROM jsonb_array_elements(value) former WHERE jsonb_typeof(former) = 'string')
   ) AS enrolled_columns,
   ARRAY(SELECT ARRAY[key, fill ->> 'schema', fill ->> 'filled_by', fill ->> 'built_in',
-      coalesce(fill ->> 'before_enrolment', 'false'), coalesce(fill ->> 'functions', '')]
+      coalesce(fill ->> 'before_enrolment', 'false'), coalesce(fill ->> 'functions', '[]')]
     FROM jsonb_each(t.columns), jsonb_array_elements(value) fill
     WHERE jsonb_typeof(fill) = 'object') AS fills,
   ARRAY(SELECT (SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum = num)
@@ -38,13 +38,13 @@ SELECT
         AND (SELECT relkind <> 'v' FROM pg_class WHERE oid = objid)))
       THEN 'its row type is in the type of a column: give that column a type of its own, and enrol again'
     WHEN t.id IS NULL THEN 'it is not enrolled: run pmesh sql enrol'
-    WHEN pmesh.name_of(c.oid) <> ALL (t.names) OR t.columns - a.names <> '{}'
-      THEN 'it was changed while event triggers were off: run pmesh sql enrol'
+    WHEN pmesh.changed_unseen(c.oid) THEN 'it was changed while event triggers were off: run pmesh sql enrol'
     WHEN relam >= 16384 THEN 'an extension stores its rows'
     WHEN NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'pmesh_label'
       AND attnotnull) THEN 'it has lost its label column'
     WHEN relpersistence <> 'p' THEN 'a crash would empty it'
-    WHEN relrowsecurity AND ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = c.oid) <> '{pmesh_guard_only}' THEN 'it has row security'
+    WHEN relrowsecurity AND EXISTS (SELECT FROM pg_policy WHERE polrelid = c.oid
+      AND polname NOT IN ('pmesh_guard_only', 'pmesh_guard_too')) THEN 'it has row security'
   END AS unreadable,
   CASE
     WHEN relhastriggers AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal
@@ -61,7 +61,8 @@ SELECT
       THEN 'a second unique index compares its key under another collation'
   END AS unwritable,
   a.generated <> '{}' OR relchecks > 0 OR EXISTS (SELECT FROM pg_index
-    WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR indpred IS NOT NULL)) AS computes,
+    WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR indpred IS NOT NULL))
+    OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND NOT convalidated) AS computes,
   EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgdeferrable) AS defers,
   ARRAY(SELECT ARRAY[key, entry ->> 0] FROM jsonb_each(t.columns), jsonb_array_elements(value) entry
     WHERE jsonb_typeof(entry) = 'array') AS borrowed,

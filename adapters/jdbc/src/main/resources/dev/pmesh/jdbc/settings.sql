@@ -1,0 +1,31 @@
+-- The unsafe settings of the server, and those that are stored for this database or for a role.
+-- The latter are as they were typed, so each safe value is a pattern.
+WITH safe (name, pattern, harm) AS (
+  SELECT name, pattern, harm FROM (VALUES
+    ('ssl', 'on', 'rows cross the network in the clear'),
+    ('event_triggers', 'on|t\w*|y\w*|1', 'a renamed column can lose its sources'),
+    ('fsync', 'on', 'a crash can lose labels'),
+    ('synchronous_commit', 'on|true|yes|1|remote_apply', 'a crash or a failover can lose labels')
+  ) own (name, pattern, harm)
+  UNION ALL SELECT unnest(names::text[]), pattern, 'the server''s log can hold values' FROM (VALUES
+    ('{log_min_messages}', 'log|fatal|panic'),
+    ('{log_min_error_statement}', 'panic'),
+    ('{log_error_verbosity}', 'terse'),
+    ('{log_statement,pgaudit.log}', 'none'),
+    ('{pgaudit.role}', ''),
+    ('{log_min_duration_statement,log_min_duration_sample,auto_explain.log_min_duration}', '-1 *(ms)?'),
+    ('{log_transaction_sample_rate}', '[0.]+'),
+    ('{debug_print_parse,debug_print_rewritten,debug_print_plan}', 'of+|f\w*|no*|0')) logs (names, pattern)),
+given (name, value, scope) AS (
+  -- The others come below. A module's settings are missing from pg_settings until it is loaded.
+  SELECT name, current_setting(name, true), '' FROM safe
+  WHERE name NOT IN (SELECT name FROM pg_settings WHERE source IN ('global', 'database', 'user', 'database user'))
+  -- The operator's own settings would hide the server's.
+  UNION SELECT lower(f.name), f.setting, '' FROM pg_file_settings f JOIN pg_settings s ON s.name = lower(f.name)
+  WHERE applied AND source IN ('user', 'database user', 'client')
+  UNION SELECT lower(option_name), option_value, CASE WHEN setrole <> 0
+    THEN ' for the role ' || pg_get_userbyid(setrole) WHEN setdatabase <> 0 THEN ' for the database' ELSE '' END
+  FROM pg_db_role_setting, pg_options_to_table(setconfig)
+  WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())))
+SELECT format('the setting %s is %s%s, so %s', name, value, scope, harm)
+FROM given JOIN safe USING (name) WHERE value !~* ('^(' || pattern || '|)$') ORDER BY name, scope

@@ -1,0 +1,178 @@
+-- What each table looked like after its last known change. Comparing that with the catalog tells
+-- what a migration did, whether or not an event trigger saw it.
+
+CREATE TABLE IF NOT EXISTS pmesh.shapes (tbl int PRIMARY KEY, shape jsonb NOT NULL);
+
+-- A dump keeps only 'key', and the columns' order, 'name', 'type' and 'generated'.
+CREATE OR REPLACE FUNCTION pmesh.shape(target regclass) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT jsonb_build_object('oid', c.oid, 'file', relfilenode, 'toast', nullif(reltoastrelid, 0),
+    'born', (SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1),
+    -- Only one whose every change leaves a tombstone.
+    'key', (SELECT CASE WHEN bool_and(attgenerated = '') THEN jsonb_agg(attname ORDER BY place) END
+      FROM pg_index, unnest(indkey) WITH ORDINALITY k (num, place), pg_attribute
+      WHERE indrelid = c.oid AND indisprimary AND indimmediate AND place <= indnkeyatts
+        AND attrelid = c.oid AND attnum = num),
+    'columns', (SELECT jsonb_agg(jsonb_build_object('num', attnum, 'name', attname,
+        'type', concat_ws('/', least(atttypid, 16384), atttypmod,
+          (SELECT 'inexact' FROM pg_collation WHERE oid = attcollation AND NOT collisdeterministic)),
+        'generated', attgenerated <> '', 'version', a.xmin, 'grants', attacl::text, 'lazy', atthasmissing,
+        'filler', (SELECT oid FROM pg_attrdef WHERE atthasmissing AND (adrelid, adnum) = (attrelid, attnum)))
+        ORDER BY attnum)
+      FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped))
+    FROM pg_class c WHERE c.oid = target);
+END $$;
+
+-- For the tables of an earlier format.
+INSERT INTO pmesh.shapes SELECT id, pmesh.shape(rel) FROM pmesh.tables JOIN pg_class c ON c.oid = rel
+ON CONFLICT DO NOTHING;
+
+CREATE OR REPLACE FUNCTION pmesh.last_shape(target regclass) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT shape FROM pmesh.tables JOIN pmesh.shapes ON tbl = id WHERE rel = target);
+END $$;
+
+-- Each column as it was and as it is, paired by number. A dump closes the gaps between numbers.
+CREATE OR REPLACE FUNCTION pmesh.column_pairs(target regclass) RETURNS TABLE (was jsonb, now jsonb)
+LANGUAGE plpgsql STABLE ROWS 10 AS $$
+DECLARE
+  past jsonb := pmesh.last_shape(target);
+  has_gaps boolean := (past ->> 'oid')::oid = target AND NOT EXISTS (SELECT FROM pg_attribute
+    WHERE attrelid = target AND attnum BETWEEN 1 AND (past #> '{columns,-1,num}')::int AND NOT attisdropped
+      AND NOT past -> 'columns' @> jsonb_build_array(jsonb_build_object('num', attnum)));
+BEGIN
+  RETURN QUERY SELECT old.col, new.col
+  FROM jsonb_array_elements(past -> 'columns') WITH ORDINALITY old (col, place)
+  FULL JOIN jsonb_array_elements(pmesh.shape(target) -> 'columns') new (col)
+    ON (new.col -> 'num')::int = CASE WHEN has_gaps THEN (old.col -> 'num')::int ELSE place END
+  WHERE coalesce(new.col, old.col) ->> 'name' <> 'pmesh_label';
+END $$;
+
+-- The columns, by their former names, that may have been filled from others unseen. That takes a new
+-- file and a new version of the column. VACUUM FULL makes the first, and the second for a column with
+-- a lazy default, as GRANT and the present command do for any. But those keep the TOAST table.
+CREATE OR REPLACE FUNCTION pmesh.refilled(target regclass) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  past jsonb := pmesh.last_shape(target);
+  present jsonb := pmesh.shape(target);
+BEGIN
+  RETURN ARRAY(SELECT was ->> 'name' FROM pmesh.column_pairs(target)
+    WHERE was -> 'generated' > now -> 'generated'
+      OR (past -> 'oid', past -> 'born') = (present -> 'oid', present -> 'born')
+        AND past -> 'file' <> present -> 'file' AND was -> 'version' <> now -> 'version'
+        AND (past ->> 'toast' <> present ->> 'toast'
+          OR (past ->> 'toast' IS NULL OR present ->> 'toast' IS NULL)
+            AND age((now ->> 'version')::xid) > 0 AND was -> 'grants' = now -> 'grants'
+            AND (was -> 'lazy' = 'false' OR was -> 'type' <> now -> 'type' OR was ->> 'filler' IS NOT NULL
+              AND NOT EXISTS (SELECT FROM pg_attrdef WHERE oid = (was ->> 'filler')::oid))));
+END $$;
+
+CREATE OR REPLACE FUNCTION pmesh.changed_unseen(target regclass) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  past record;
+  present jsonb := pmesh.shape(target);
+BEGIN
+  SELECT names, shape INTO past FROM pmesh.tables JOIN pmesh.shapes ON tbl = id WHERE rel = target;
+  IF NOT FOUND OR present IS NULL THEN
+    RETURN false;
+  ELSIF pmesh.name_of(target) <> ALL (past.names) THEN
+    RETURN true;
+  ELSIF past.shape = present THEN
+    RETURN false;
+  END IF;
+  RETURN past.shape -> 'key' <> present -> 'key' OR pmesh.refilled(target) <> '{}' OR EXISTS (
+    SELECT FROM pmesh.column_pairs(target)
+    WHERE (was -> 'name', was -> 'type') IS DISTINCT FROM (now -> 'name', now -> 'type'));
+END $$;
+
+-- Volatile, since a statement that has waited for a migration has a snapshot from before it.
+CREATE OR REPLACE FUNCTION pmesh.require_seen(targets regclass[]) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  target regclass;
+BEGIN
+  FOREACH target IN ARRAY targets LOOP
+    IF pmesh.changed_unseen(target) OR EXISTS (SELECT FROM pg_class WHERE oid = target
+      AND NOT EXISTS (SELECT FROM pmesh.tables WHERE rel = target)) THEN
+      RAISE object_not_in_prerequisite_state USING MESSAGE = format(
+        '%s was changed while event triggers were off: run pmesh sql enrol', target);
+    END IF;
+  END LOOP;
+  RETURN NULL;
+END $$;
+
+-- Gives null, or stops a statement. It claims to be immutable, so it runs only when the server plans
+-- that statement, which it does again after any change to one of its tables.
+CREATE OR REPLACE FUNCTION pmesh.unchanged(VARIADIC targets regclass[]) RETURNS text
+LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN pmesh.require_seen(targets);
+END $$;
+
+-- Tombstones are filed under the key's values, so those of another key can no longer be found.
+CREATE OR REPLACE FUNCTION pmesh.unfile(target regclass) RETURNS void LANGUAGE sql AS $$
+  UPDATE pmesh.tables t SET floor = pmesh.merge(floor,
+    (SELECT string_agg(DISTINCT label, ',') FROM pmesh.tombstones WHERE tbl = t.id))
+  WHERE rel = target AND EXISTS (SELECT FROM pmesh.tombstones WHERE tbl = t.id) $$;
+
+-- Gives each column that was refilled unseen the past of all that it could have read.
+CREATE OR REPLACE FUNCTION pmesh.cover_refilled(target regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  refilled text[] := pmesh.refilled(target);
+BEGIN
+  UPDATE pmesh.tables t SET columns = columns || (
+    SELECT jsonb_object_agg(name, (SELECT jsonb_agg(DISTINCT entry)
+      FROM jsonb_each(t.columns) other, jsonb_array_elements(other.value || to_jsonb(other.key)) entry))
+    FROM unnest(refilled) name)
+  WHERE rel = target AND refilled <> '{}';
+  PERFORM pmesh.unfile(target) WHERE pmesh.last_shape(target) -> 'key' ?| refilled;
+END $$;
+
+-- The new columns that a default has filled.
+CREATE OR REPLACE FUNCTION pmesh.added(target regclass) RETURNS text[] LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN ARRAY(SELECT now ->> 'name' FROM pmesh.column_pairs(target)
+    WHERE was IS NULL AND now ->> 'name' IN (SELECT pmesh.with_defaults(target))
+      AND pmesh.last_shape(target) IS NOT NULL AND pg_relation_size(target) > 0);
+END $$;
+
+-- Carries what is known about a table over to its present shape.
+CREATE OR REPLACE FUNCTION pmesh.follow(target regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  old_key jsonb := pmesh.last_shape(target) -> 'key';
+  new_key jsonb;
+  retyped boolean;
+  -- A table with rows that no guard wrote may be a rebuilt copy of the one whose name it takes.
+  succeeds boolean := EXISTS (SELECT FROM pmesh.tables
+    WHERE rel = target AND pmesh.name_of(rel) <> ALL (names)
+      AND (pmesh.covers(floor, '*') OR key IN (TABLE pmesh.copied)));
+  -- Integers of all sizes are filed alike, and so are text and varchar.
+  alike CONSTANT text := '^(2[013]/-1 2[013]/-1|(25|1043)/-?\d+ (25|1043)/-?\d+)$';
+BEGIN
+  IF old_key IS NULL THEN
+    RETURN;
+  END IF;
+  PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch')) WHERE succeeds;
+  PERFORM pmesh.cover_refilled(target);
+  UPDATE pmesh.tables t SET
+    names = CASE WHEN pmesh.name_of(rel) = ANY (names) THEN names
+      ELSE names || pmesh.name_of(rel) END,
+    columns = (
+      SELECT coalesce(jsonb_object_agg(now ->> 'name', coalesce(t.columns -> (was ->> 'name'), '[]') || CASE
+        WHEN was -> 'name' = now -> 'name' THEN '[]'
+        ELSE coalesce(was -> 'name', '[]') || (now -> 'name') END), '{}')
+      FROM pmesh.column_pairs(rel) WHERE now IS NOT NULL)
+  WHERE rel = target;
+  PERFORM pmesh.note_defaults(target, pmesh.added(target), false);
+  SELECT jsonb_agg(was -> 'name' ORDER BY place),
+    bool_or(was -> 'type' <> now -> 'type' AND concat_ws(' ', was ->> 'type', now ->> 'type') !~ alike)
+  INTO new_key, retyped
+  FROM jsonb_array_elements(nullif(pmesh.shape(target) -> 'key', 'null')) WITH ORDINALITY k (name, place)
+  JOIN pmesh.column_pairs(target) ON now -> 'name' = name;
+  PERFORM pmesh.unfile(target) WHERE new_key <> old_key OR retyped;
+  -- Earlier updates of a column that is new to the key have left no tombstones.
+  UPDATE pmesh.tables SET floor = pmesh.merge(floor, high_water)
+  WHERE rel = target AND NOT old_key @> new_key;
+  UPDATE pmesh.shapes SET shape = pmesh.shape(rel) FROM pmesh.tables WHERE tbl = id AND rel = target;
+  PERFORM pmesh.inherit(target, true, NULL) WHERE succeeds;
+END $$;

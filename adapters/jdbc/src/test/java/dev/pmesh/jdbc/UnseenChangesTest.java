@@ -1,0 +1,158 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Migrations for which no event trigger fires. */
+@Tag("postgres18")
+class UnseenChangesTest extends OnDatabase {
+  private static final String SOURCES = Site.POLICY + "  members.belief: []\n  members.city: []\n";
+  private static final String OPEN = "SELECT id FROM ads_picks WHERE id = 1";
+  private static final String NAME = "SELECT name FROM members WHERE id = 1";
+
+  @BeforeEach
+  void fill() throws SQLException {
+    site.mesh.apply(SOURCES);
+    site.write("INSERT INTO ads_picks (id) VALUES (1)");
+    site.write("INSERT INTO notes (id, n) VALUES (1, 7), (2, 9)");
+  }
+
+  @Test
+  void aMigrationThatSkipsTriggersIsNoticed() throws Exception {
+    site.admin(
+        """
+        SET session_replication_role = replica; ALTER TABLE notes DISABLE TRIGGER ALL;
+        ALTER TABLE members DROP city; ALTER TABLE members RENAME faith TO city""");
+    assertBlocked(() -> site.ask("ads", "SELECT city FROM members WHERE id = 1"));
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+    assertThat(site.problems()).noneMatch(problem -> problem.contains("pmesh_bypass"));
+  }
+
+  @Test
+  void eventTriggersThatWereSwitchedOffAndOnAreNoticedAndCatchUp() throws Exception {
+    site.admin(
+        """
+        ALTER EVENT TRIGGER pmesh_ddl ENABLE; ALTER EVENT TRIGGER pmesh_drop ENABLE;
+        SET session_replication_role = replica;
+        ALTER TABLE members DROP city; ALTER TABLE members RENAME faith TO city""");
+    assertThat(site.problems()).anyMatch(problem -> problem.contains("session_replication_role"));
+    site.create("SELECT");
+    assertBlocked(() -> site.ask("ads", "SELECT city FROM members WHERE id = 1"));
+    assertThat(site.ask("ads", "SELECT id FROM notes WHERE id = 2").rows()).hasSize(1);
+    assertThat(site.problems()).noneMatch(problem -> problem.contains("session_replication_role"));
+  }
+
+  @Test
+  void aColumnThatWasRenamedUnseenIsRefusedUntilEnrolmentCatchesUp() throws Exception {
+    unseen("ALTER TABLE members RENAME faith TO belief");
+    assertCatchesUp("SELECT belief FROM members WHERE id = 1");
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+  }
+
+  @Test
+  void soIsATable() throws Exception {
+    site.mesh.apply(SOURCES + "  t_notes.body: [religion]\n");
+    unseen("ALTER TABLE notes RENAME TO t_notes");
+    assertCatchesUp("SELECT body FROM t_notes WHERE id = 1");
+    assertThat(site.ask("ads", "SELECT n FROM t_notes WHERE id = 1").rows()).hasSize(1);
+  }
+
+  @Test
+  void aLaterMigrationDoesNotHideAnUnseenRenaming() throws Exception {
+    unseen("ALTER TABLE members RENAME faith TO belief");
+    site.admin("ALTER TABLE members ALTER name SET DEFAULT ''");
+    assertBlocked(() -> site.ask("ads", "SELECT belief FROM members WHERE id = 1"));
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+    ALTER TABLE members RENAME faith TO x; ALTER TABLE members RENAME city TO faith;
+    ALTER TABLE members RENAME x TO city""",
+        "ALTER TABLE members ALTER city TYPE text USING faith",
+        "ALTER TABLE members ALTER city TYPE text USING faith; ALTER TABLE members DROP faith"
+      })
+  void aColumnThatGotAnothersValuesUnseenGetsItsSources(String change) throws Exception {
+    unseen(change);
+    assertFails("55000", () -> site.admin("SELECT pmesh.unchanged('notes', 'members')"));
+    assertCatchesUp("SELECT city FROM members WHERE id = 1");
+    assertThat(site.ask("ads", NAME).rows()).containsExactly("Ann");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ALTER city SET DEFAULT ''", "ADD r float DEFAULT random()"})
+  void aLaterMigrationDoesNotHideAnUnseenRefill(String later) throws Exception {
+    unseen("ALTER TABLE members ALTER city TYPE text USING faith");
+    site.admin("ALTER TABLE members " + later);
+    assertBlocked(() -> site.ask("ads", "SELECT city FROM members WHERE id = 1"));
+    assertThat(site.ask("ads", NAME).rows()).containsExactly("Ann");
+  }
+
+  @Test
+  void aRefillIsAlsoNoticedInATableOfNumbers() throws Exception {
+    site.create("CREATE TABLE t_a (id int, a int, b int)");
+    site.mesh.apply(SOURCES + "  t_a.a: []\n  t_a.b: [religion]\n");
+    unseen("ALTER TABLE t_a ALTER a TYPE int USING b");
+    assertCatchesUp("SELECT a FROM t_a");
+    assertThat(site.ask("ads", "SELECT id FROM t_a").rows()).isEmpty();
+  }
+
+  @Test
+  void tombstonesOutliveAKeyThatChangedUnseen() throws Exception {
+    site.write("DELETE FROM notes WHERE id = 1", "religion");
+    site.closeGuard("app");
+    unseen("ALTER TABLE notes DROP CONSTRAINT notes_pkey, ADD PRIMARY KEY (n)");
+    assertCatchesUp("SELECT id FROM notes WHERE n = 7");
+  }
+
+  @Test
+  void upkeepIsNoChange() throws Exception {
+    site.create("CREATE TABLE t_a (id int PRIMARY KEY, a int); CREATE TYPE mood AS ENUM ('calm')");
+    for (String table : List.of("t_a", "members")) {
+      for (String step :
+          List.of(
+              "ALTER TABLE %s ADD b int DEFAULT 1, ADD c mood",
+              "GRANT SELECT (id) ON %s TO pg_monitor",
+              "VACUUM FULL %s",
+              "REINDEX TABLE %s",
+              "CLUSTER %1$s USING %1$s_pkey",
+              "ALTER TABLE %s ALTER b SET NOT NULL",
+              "TRUNCATE %s",
+              "ALTER TABLE %s ALTER id SET DEFAULT 0")) {
+        site.admin(step.formatted(table));
+        assertThat(site.admin("SELECT pmesh.unchanged('" + table + "')")).as(step).hasSize(1);
+      }
+    }
+    site.admin("DROP TYPE mood CASCADE");
+    assertThat(site.ask("ads", "SELECT id, a FROM t_a").rows()).isEmpty();
+    assertThat(site.ask("ads", NAME).rows()).isEmpty();
+  }
+
+  private void assertCatchesUp(String forbidden) throws Exception {
+    assertThatThrownBy(() -> site.ask("ads", forbidden)).hasMessageContaining("pmesh sql enrol");
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
+    assertThat(site.problems()).anyMatch(problem -> problem.contains("event triggers were off"));
+    site.create("SELECT");
+    assertBlocked(() -> site.ask("ads", forbidden));
+    assertThat(site.problems()).noneMatch(problem -> problem.contains("event triggers"));
+  }
+
+  /** Runs a migration for which no event trigger fires, and leaves them all as they were. */
+  private void unseen(String ddl) throws SQLException {
+    String all = "UPDATE pg_event_trigger SET evtenabled = '%s';";
+    site.admin(
+        site.admin("SELECT 1 FROM pg_settings WHERE name = 'event_triggers'").isEmpty()
+            ? all.formatted("D") + ddl + ";" + all.formatted("A")
+            : "SET event_triggers = off;" + ddl);
+  }
+}
