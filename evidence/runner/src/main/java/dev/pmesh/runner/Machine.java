@@ -17,7 +17,7 @@ final class Machine {
   private static final int LIMIT_MINUTES = 30;
 
   /** The shell's count includes the children that a job has waited for. */
-  private static final String TIMED = "TIMEFORMAT='%0U %0S'; { time \"$@\" 2>&1; } 2>\"$0\"";
+  private static final String TIMED = "TIMEFORMAT='%0U\n%0S'; { time \"$@\" 2>&1; } 2>\"$0\"";
 
   private static final List<String> OWN_NETWORK =
       List.of("unshare", "--net", "sh", "-c", "ip link set lo up && exec \"$@\"", "-");
@@ -65,9 +65,10 @@ final class Machine {
   }
 
   private static int cpuSeconds(Path file) throws IOException {
-    List<String> lines = Files.readAllLines(file);
-    String[] times = lines.get(lines.size() - 1).split(" ", -1);
-    return Integer.parseInt(times[0]) + Integer.parseInt(times[1]);
+    return Files.readAllLines(file).stream()
+        .filter(line -> line.matches("\\d+"))
+        .mapToInt(Integer::parseInt)
+        .sum();
   }
 
   static void endDescendants(ProcessHandle process) {
