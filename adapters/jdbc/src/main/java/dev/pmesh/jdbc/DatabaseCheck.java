@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc;
 
+import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
@@ -53,16 +54,25 @@ public final class DatabaseCheck {
   /** The same, and also tries to read and write through some clients that have no guard. */
   public static List<String> problems(Connection operator, Policy policy, List<DataSource> clients)
       throws SQLException {
+    return problems(operator, policy, clients, null);
+  }
+
+  /** The same, and takes the control plane's word on what else the policy's sources may name. */
+  public static List<String> problems(
+      Connection operator, Policy policy, List<DataSource> clients, @Nullable Registry registry)
+      throws SQLException {
     boolean empty =
         !Installation.exists(Access.on(operator)) && Queries.run(operator, ANY_TABLE).isEmpty();
-    List<String> problems = new ArrayList<>(empty ? List.of() : readers(operator, policy, clients));
+    List<String> problems =
+        new ArrayList<>(empty ? List.of() : readers(operator, policy, clients, registry));
     StandbyCheck.problem(operator).ifPresent(problems::add);
     problems.addAll(Queries.run(operator, OPEN_DOORS));
     problems.addAll(Queries.run(operator, SETTINGS));
     return problems;
   }
 
-  private static List<String> readers(Connection operator, Policy policy, List<DataSource> clients)
+  private static List<String> readers(
+      Connection operator, Policy policy, List<DataSource> clients, @Nullable Registry registry)
       throws SQLException {
     List<String> problems = new ArrayList<>();
     try {
@@ -102,7 +112,7 @@ public final class DatabaseCheck {
     }
     open.ifPresent(problems::add);
     Triggers.problem(operator).ifPresent(problems::add);
-    problems.addAll(MisspeltSources.find(operator, policy));
+    problems.addAll(new SourceNames(operator).problems(registry, policy));
     return problems;
   }
 }

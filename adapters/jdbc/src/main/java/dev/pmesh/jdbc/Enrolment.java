@@ -114,7 +114,8 @@ public final class Enrolment {
 
   /**
    * The same, and asks the control plane what tables from a dump have held. That also covers those
-   * of another database, and those that were dropped under an earlier release.
+   * of another database, and those that were dropped under an earlier release. It enrols no table
+   * unless it can {@linkplain #registerNames register their names}.
    */
   @CanIgnoreReturnValue
   public static List<Enrolled> enrol(
@@ -144,7 +145,20 @@ public final class Enrolment {
       new Renamings(registry, origin.getKey()).recall(Access.on(operator), origin.getValue());
     }
     new Renamings(registry, name).registerAll(Access.on(operator));
+    registerNames(operator, registry, policy);
     return enrolWaiting(operator, operators);
+  }
+
+  /**
+   * Tells the control plane which tables, views and columns an enrolled database has, and has had.
+   *
+   * @throws IllegalArgumentException if one of the policy's sources misses them
+   */
+  public static void registerNames(Connection operator, Registry registry, Policy policy)
+      throws SQLException {
+    if (Installation.exists(Access.on(operator))) {
+      new SourceNames(operator).register(registry, policy);
+    }
   }
 
   private static List<Enrolled> enrolWaiting(Connection operator, Work<Connection> operators)

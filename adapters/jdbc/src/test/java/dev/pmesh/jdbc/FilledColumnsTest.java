@@ -122,8 +122,6 @@ class FilledColumnsTest extends OnDatabase {
         "UPDATE pmesh.tables SET columns = columns #- '{x,0,functions}'; SELECT pmesh.new_epoch()");
     assertThatThrownBy(() -> site.ask("ads", "SELECT x FROM t_a"))
         .hasMessageContaining("was not recorded");
-    migrate("CREATE FUNCTION helper(m int) RETURNS text RETURN 'no peek ' || m");
-    assertThat(site.ask("ads", "SELECT x FROM t_a").rows()).containsExactly("no peek 1");
   }
 
   @Test

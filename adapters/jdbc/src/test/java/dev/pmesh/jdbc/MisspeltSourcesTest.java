@@ -1,8 +1,8 @@
 package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Policy;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -11,42 +11,74 @@ import org.junit.jupiter.api.Test;
 
 class MisspeltSourcesTest extends OnDatabase {
   @Test
-  void aSourceThatNearlyNamesAColumnIsAProblemUntilThatColumnIsListed() throws SQLException {
+  void aSourceThatNearlyNamesAColumnOrATableIsAProblem() throws SQLException {
     for (String slip :
-        List.of("members.City", "members.citty", "Members.city", "public.members.city")) {
-      assertThat(problems(slip))
-          .singleElement()
-          .asString()
-          .contains(slip, "members.city has no source");
-      assertThat(problems(slip, "members.city")).isEmpty();
+        List.of(
+            "members.City",
+            "members.citty",
+            "Members.city",
+            "public.members.city",
+            "public.notes")) {
+      assertThat(problems(slip)).singleElement().asString().contains(slip + " names nothing");
     }
-    assertThat(problems("public.notes"))
-        .singleElement()
-        .asString()
-        .contains(" notes has no source");
+    assertThat(problems("members.city", "notes")).isEmpty();
   }
 
   @Test
-  void aWhollyWrongColumnIsAProblemUntilItExistsOrEveryColumnIsListed() throws SQLException {
+  void aWhollyWrongColumnIsAProblemUntilItExists() throws SQLException {
     assertThat(problems("notes.creed"))
         .singleElement()
         .asString()
-        .contains("notes.creed names nothing", "notes.body, notes.id, notes.n");
-    assertThat(problems("notes.creed", "notes.body", "notes.id", "notes.n")).isEmpty();
+        .contains("notes has no such column");
     site.admin("ALTER TABLE notes ADD creed text");
     assertThat(problems("notes.creed")).isEmpty();
   }
 
   @Test
-  void aFormerNameAndAnotherDatabasesTableAreNone() throws SQLException {
-    site.admin("ALTER TABLE notes RENAME body TO creed");
-    assertThat(problems("notes.body", "notes.creed", "orders.city")).isEmpty();
+  void aFormerNameAViewAndAnotherDatabasesTableAreNone() throws SQLException {
+    site.admin("ALTER TABLE notes RENAME body TO creed; CREATE VIEW v AS SELECT city FROM members");
+    assertThat(problems("notes.body", "notes.creed", "v.city", "orders.town")).isEmpty();
   }
 
   @Test
-  void aWhollyWrongTable() throws SQLException {
-    List<String> found = problems("memos.body");
-    ExpectedFailure.of("K28", () -> assertThat(found).isNotEmpty());
+  void aWhollyWrongTableIsOne() throws SQLException {
+    assertThat(problems("users.city")).singleElement().asString().contains("members.city");
+  }
+
+  @Test
+  void enrolmentOpensNoTableWhileASourceMissesItsColumn() throws SQLException {
+    String read = "SELECT creed FROM t_new";
+    site.admin("CREATE TABLE t_new AS SELECT 1 AS id, 'sikh' AS creed");
+    site.mesh.apply(Site.POLICY + "  t_new: []\n  t_new.creed: [religion]\n");
+    Policy slip = Policy.EMPTY.next(Site.POLICY + "  t_new: []\n  t_new.cred: [religion]\n");
+    assertThatThrownBy(() -> enrol(slip)).hasMessageContaining("t_new.cred names nothing");
+    assertThatThrownBy(() -> site.ask("matcher", read)).hasMessageContaining("not enrolled");
+    enrol(site.mesh.policy());
+    assertBlocked(() -> site.ask("ads", read));
+    assertThat(site.ask("matcher", read).rows()).containsExactly("sikh");
+    // The source of a dropped column cannot be taken back.
+    site.admin("ALTER TABLE t_new DROP creed");
+    enrol(site.mesh.policy());
+  }
+
+  @Test
+  void aSourceForOneDatabaseOrATopicLabelsOnlyThat() throws SQLException {
+    site.mesh.apply(
+        Site.POLICY
+            + """
+              "table:%s/members.city": [religion]
+              "table:other/members.name": [religion]
+              "topic:members": [religion]
+            """
+                .formatted(site.database));
+    assertBlocked(() -> site.ask("ads", "SELECT city FROM members"));
+    assertThat(site.ask("ads", "SELECT name FROM members").rows()).contains("Ann");
+  }
+
+  private void enrol(Policy policy) throws SQLException {
+    try (Connection operator = site.operator()) {
+      Enrolment.enrol(operator, site.database, site::operator, site.mesh.registry(), policy);
+    }
   }
 
   private List<String> problems(String... sources) throws SQLException {

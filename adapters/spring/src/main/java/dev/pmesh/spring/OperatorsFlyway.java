@@ -1,6 +1,7 @@
 package dev.pmesh.spring;
 
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.jdbc.Enrolment;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.protocol.tls.Credentials;
@@ -28,10 +29,12 @@ final class OperatorsFlyway extends BaseCallback {
 
   private final DataSource operator;
   private final String database;
+  private final Gate gate;
 
-  private OperatorsFlyway(DataSource operator, String database) {
+  private OperatorsFlyway(DataSource operator, String database, Gate gate) {
     this.operator = operator;
     this.database = database;
+    this.gate = gate;
   }
 
   static Flyway of(Flyway stock, Environment environment, Supplier<Enforcer> enforcer) {
@@ -57,7 +60,10 @@ final class OperatorsFlyway extends BaseCallback {
     String service = enforcer.get().service();
     callbacks.add(new MigrationLabels(operator, enforcer.get(), environment));
     callbacks.add(
-        new OperatorsFlyway(operator, Objects.requireNonNullElse(settings.database(), service)));
+        new OperatorsFlyway(
+            operator,
+            Objects.requireNonNullElse(settings.database(), service),
+            enforcer.get().gate()));
     return Flyway.configure(configuration.getClassLoader())
         .configuration(configuration)
         .dataSource(operator)
@@ -73,7 +79,8 @@ final class OperatorsFlyway extends BaseCallback {
   @Override
   public void handle(Event event, Context context) {
     try (Connection connection = operator.getConnection()) {
-      Enrolment.enrol(connection, database);
+      Enrolment.enrol(
+          connection, database, operator::getConnection, gate.registry(), gate.policy());
     } catch (SQLException e) {
       throw new IllegalStateException(
           "cannot enrol the tables under the name " + database + ", which pmesh.database sets", e);

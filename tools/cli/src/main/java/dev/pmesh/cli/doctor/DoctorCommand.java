@@ -5,6 +5,7 @@ import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.cli.kafka.BrokerOptions;
 import dev.pmesh.cli.sql.Databases;
+import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.jdbc.DatabaseCheck;
 import dev.pmesh.jdbc.UnusableTables;
 import dev.pmesh.kafka.admin.Brokers;
@@ -103,7 +104,9 @@ public final class DoctorCommand implements Subcommand {
                         .filter(client -> client.identity().role() == Role.SERVICE)
                         .map(client -> shard.primary(Databases.source(servers, client)))
                         .toList();
-                List<String> found = DatabaseCheck.problems(operator, policy, unguarded);
+                List<String> found =
+                    DatabaseCheck.problems(
+                        operator, policy, unguarded, new RemoteRegistry(admin.registry()));
                 unusable.addAll(UnusableTables.find(operator, policy));
                 return found;
               });

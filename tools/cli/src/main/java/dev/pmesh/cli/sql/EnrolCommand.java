@@ -13,6 +13,7 @@ import dev.pmesh.jdbc.Enrolment.Enrolled;
 import dev.pmesh.jdbc.Roles;
 import dev.pmesh.jdbc.UnusableTables;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
@@ -88,18 +89,28 @@ public final class EnrolCommand implements Subcommand {
       if (schema != null) {
         run(schema, operator);
       }
-      List<Enrolled> tables =
-          Enrolment.enrol(operator, name, primary::getConnection, registry, policy);
+      List<Enrolled> tables;
+      try {
+        tables = Enrolment.enrol(operator, name, primary::getConnection, registry, policy);
+      } catch (IllegalArgumentException | SQLException e) {
+        if (schema != null) {
+          output.note(schema + " has run, so leave out --schema when you try again.");
+        }
+        throw e;
+      }
       Roles.admit(operator, services);
       return new Report(
           tables.stream().map(Enrolled::table).toList(),
           tables.stream()
-              .filter(table -> table.hadRows() && policy.source(table.table()).isEmpty())
+              .filter(
+                  table ->
+                      table.hadRows()
+                          && policy.source(Qualifier.database(name), table.table()).isEmpty())
               .map(Enrolled::table)
               .toList(),
           Roles.follow(operator, policy),
           UnusableTables.find(operator, policy),
-          DatabaseCheck.problems(operator, policy));
+          DatabaseCheck.problems(operator, policy, List.of(), registry));
     }
   }
 

@@ -4,9 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.pmesh.cli.JsonLines;
+import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Names;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analyzer;
 import dev.pmesh.sql.Relation;
@@ -23,12 +27,21 @@ final class Explanations {
   private final Analyzer analyzer;
   private final @Nullable Policy policy;
 
+  /** By bare name. The database is not known, so those of every database count. */
+  private final ListMultimap<String, String> sources = ArrayListMultimap.create();
+
   /** A table or column that the policy may label, and how the statement comes to touch it. */
   private record Entry(String source, String through) {}
 
   Explanations(Analyzer analyzer, @Nullable Policy policy) {
     this.analyzer = analyzer;
     this.policy = policy;
+    for (String source : policy == null ? List.<String>of() : policy.rules().sources().names()) {
+      Qualifier kind = Qualifier.of(source);
+      if (kind.equals(Qualifier.NONE) || kind.kind() == Kind.TABLE) {
+        sources.put(Qualifier.bare(source), source);
+      }
+    }
   }
 
   @Nullable JsonNode answer(byte[] line) {
@@ -54,9 +67,9 @@ final class Explanations {
     }
   }
 
-  private static ObjectNode categories(Policy policy, Analysis analysis) {
+  private ObjectNode categories(Policy policy, Analysis analysis) {
     ObjectNode categories = JsonNodeFactory.instance.objectNode();
-    for (Entry entry : entries(policy, analysis)) {
+    for (Entry entry : entries(analysis)) {
       for (String category :
           policy.source(entry.source).map(policy::categories).orElse(List.of())) {
         ArrayNode places = categories.withArrayProperty(category);
@@ -66,11 +79,11 @@ final class Explanations {
     return categories;
   }
 
-  private static List<Entry> entries(Policy policy, Analysis analysis) {
+  private List<Entry> entries(Analysis analysis) {
     List<Entry> entries = new ArrayList<>();
     for (Relation view : analysis.views()) {
       // As in the guard, the sources of all its columns count, whichever are read.
-      policy.rules().sources().names().stream()
+      sources.keySet().stream()
           .filter(name -> Names.within(name, view.displayName()))
           .forEach(name -> entries.add(new Entry(name, "from")));
     }
@@ -88,7 +101,11 @@ final class Explanations {
       entries.add(new Entry(table, "write"));
       analysis.write().columns().forEach(c -> entries.add(new Entry(table + "." + c, "write")));
     }
-    return entries.stream().distinct().sorted(Comparator.comparing(Entry::source)).toList();
+    return entries.stream()
+        .flatMap(bare -> sources.get(bare.source).stream().map(s -> new Entry(s, bare.through)))
+        .distinct()
+        .sorted(Comparator.comparing(Entry::source))
+        .toList();
   }
 
   private static String words(Scan.Clause clause) {

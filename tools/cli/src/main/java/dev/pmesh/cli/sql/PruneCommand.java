@@ -4,8 +4,11 @@ import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.jdbc.Pruning;
+import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -40,8 +43,10 @@ public final class PruneCommand implements Subcommand {
   @Override
   public Integer call() throws SQLException {
     Policy policy = control.policy();
-    Label tolerated = policy.label(categories).join(policy.source(table).orElse(Label.PUBLIC));
+    Label named = policy.label(categories);
     try (Connection operator = database.connect(control)) {
+      Qualifier own = Qualifier.database(Installation.read(Access.on(operator)).name());
+      Label tolerated = named.join(policy.source(own, table).orElse(Label.PUBLIC));
       long count = Pruning.prune(operator, table, tolerated);
       output.result(Map.of("pruned", count), "Tombstones removed from " + table + ": " + count);
     }

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.sql.UntraceableException;
 import java.sql.SQLException;
 import java.util.Collection;
@@ -37,6 +38,7 @@ public final class Schema {
 
   private final String stamp;
   private final String database;
+  private final Qualifier qualifier;
   private final Dependencies dependencies;
   private final Purity purity;
   private final Consumer<Renamings.Alias> onAlias;
@@ -56,6 +58,7 @@ public final class Schema {
     this.onAlias = onAlias;
     this.stamp = stamp;
     this.database = database;
+    this.qualifier = Qualifier.database(database);
     this.dependencies = new Dependencies(stamp);
     this.purity = new Purity(dependencies, stamp);
   }
@@ -114,7 +117,7 @@ public final class Schema {
     List<Table> found =
         access.list(
             RELATION,
-            row -> new Table(schema, row.getString("relname"), row),
+            row -> new Table(qualifier, schema, row.getString("relname"), row),
             definitions,
             stamp,
             wanted,

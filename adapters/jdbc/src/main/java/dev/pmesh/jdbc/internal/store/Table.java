@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.sql.Column;
 import dev.pmesh.sql.Relation;
 import java.sql.Array;
@@ -37,6 +38,7 @@ public final class Table {
   private Relation relation;
   private Dependencies.Reach reach = Dependencies.Reach.NONE;
 
+  private final Qualifier database;
   private final long oid;
   private final boolean plain;
   private final String displayName;
@@ -61,7 +63,8 @@ public final class Table {
   private final boolean updateCascades;
 
   /** From a row of {@code relation.sql}. */
-  Table(String schema, String name, ResultSet row) throws SQLException {
+  Table(Qualifier database, String schema, String name, ResultSet row) throws SQLException {
+    this.database = database;
     List<String> columnNames = strings(row.getArray("columns"));
     List<String> types = strings(row.getArray("types"));
     List<String> exact = strings(row.getArray("exact"));
@@ -139,7 +142,8 @@ public final class Table {
                 ? "the default that filled column %s of %s before enrolment (for which you can list the sources of all that it read)"
                 : "the migration that filled column %s of %s (which you can drop, and fill anew through the guard)")
             .formatted(column, displayName);
-    Call.Past past = new Call.Past(noted.get(5), early ? displayName + "." + column : null);
+    Call.Past past =
+        new Call.Past(noted.get(5), early ? database.name(displayName + "." + column) : null);
     return Boolean.parseBoolean(noted.get(3)) && Dependencies.isListed(function)
         ? Stream.empty()
         : Stream.of(new Call(function, caller, column, past));
@@ -182,6 +186,11 @@ public final class Table {
 
   public String name() {
     return displayName;
+  }
+
+  /** Tells it from a topic, and from another database's table of that name. */
+  public String qualifiedName() {
+    return database.name(displayName);
   }
 
   /** Names it in the database's own records. */
@@ -260,7 +269,9 @@ public final class Table {
 
   /** The policy's label for the table, under every name that it has had. */
   public Optional<Label> source(Policy policy) {
-    return names.stream().flatMap(name -> policy.source(name).stream()).reduce(Label::join);
+    return names.stream()
+        .flatMap(name -> policy.source(database, name).stream())
+        .reduce(Label::join);
   }
 
   /**
@@ -284,7 +295,8 @@ public final class Table {
       }
       labels.addAll(own);
       formerNamesOf(column).forEach(former -> labels.addAll(sources(policy, former)));
-      pairedWith(column, borrowed).forEach(name -> policy.source(name).ifPresent(labels::add));
+      pairedWith(column, borrowed)
+          .forEach(name -> policy.source(database, name).ifPresent(labels::add));
     }
     return Label.joinAll(labels);
   }
@@ -343,7 +355,9 @@ public final class Table {
   }
 
   private List<Label> sources(Policy policy, String column) {
-    return names.stream().flatMap(name -> policy.source(name + "." + column).stream()).toList();
+    return names.stream()
+        .flatMap(name -> policy.source(database, name + "." + column).stream())
+        .toList();
   }
 
   private static List<String> strings(Array array) throws SQLException {
