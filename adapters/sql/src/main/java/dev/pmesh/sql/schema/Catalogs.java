@@ -52,7 +52,10 @@ final class Catalogs {
 
   private static final String OWN_SCHEMA = "'pmesh'::regnamespace";
 
-  /** Queries that stand in for catalogs, without counts of rows and without the guard's objects. */
+  /**
+   * Queries that stand in for catalogs, without the guard's objects and without what was computed
+   * from rows: their counts, and the value that a new column's default gave to the old ones.
+   */
   private static final Map<String, String> SCREENS =
       Map.of(
           "pg_class",
@@ -64,11 +67,17 @@ final class Catalogs {
           reloptions, relpartbound FROM pg_catalog.pg_class WHERE relnamespace <>\s"""
               + OWN_SCHEMA,
           "pg_attribute",
-          "* FROM pg_catalog.pg_attribute WHERE attname <> 'pmesh_label'",
+          """
+          attrelid, attname, atttypid, attstattarget, attlen, attnum, attndims, -1 AS attcacheoff,
+          atttypmod, attbyval, attalign, attstorage, attcompression, attnotnull, atthasdef,
+          false AS atthasmissing, attidentity, attgenerated, attisdropped, attislocal, attinhcount,
+          attcollation, attacl, attoptions, attfdwoptions, NULL::text[] AS attmissingval
+          FROM pg_catalog.pg_attribute WHERE attname <> 'pmesh_label'""",
           "pg_namespace",
           "* FROM pg_catalog.pg_namespace WHERE nspname <> 'pmesh'",
           "pg_trigger",
-          "* FROM pg_catalog.pg_trigger WHERE tgname NOT IN ('pmesh_bypass', 'pmesh_bypass_row')",
+          "* FROM pg_catalog.pg_trigger"
+              + " WHERE tgname NOT IN ('pmesh_bypass', 'pmesh_bypass_new', 'pmesh_bypass_row')",
           "pg_settings",
           "* FROM pg_catalog.pg_settings WHERE context = 'internal'",
           "pg_tables",
