@@ -1,4 +1,4 @@
-# permitted-locks-all (open for joins), permitted-lock-drops-row and permitted-lock-quadratic
+# permitted-locks-all, permitted-lock-drops-row and permitted-lock-quadratic
 
 **Found by** independent testers (models), with scripts on a real cluster.
 
@@ -18,9 +18,9 @@ Putting the stop into each column would cure only the first, and needs a functio
 **Fix, for a query of one table.** It has no subquery. Its condition stands in a `CASE` behind the guard's filter, so it never runs on a forbidden row, and PostgreSQL's
 second look tests the label first. It costs nothing: the subquery hid the indexes as well.
 
-**Given up for joins, views and subqueries.** A join's condition in a `CASE` is as opaque to the planner as the null columns were, so it would be permitted-lock-quadratic again.
+**Fix, for joins, views and subqueries.** They leave no rows out, and so lock what they would without the mode, or are blocked. A join's condition in a `CASE` is as opaque to the planner as the null columns were, so it would be permitted-lock-quadratic again.
 
 **Not taken.** Choosing rows without a lock and locking them by `ctid` would skip the second look that PostgreSQL gives a row which changed during the wait.
 
 **Tests.** `PermittedRowsTest.rowThatGainsALabelDuringTheWaitForItsLockIsNotDropped`, which failed with the null columns.
-`lockingReadOfOneTableLocksOnlyItsResult` has the fix, and `OpenFaultsTest.lockingJoinOfPermittedRowsLocksOnlyItsResult` is the expected failure.
+`lockingReadOfOneTableLocksOnlyItsResult` has the fix, and `OmittedRowsTest.lockingJoinLocksOnlyItsResultOrIsBlocked` that for joins.

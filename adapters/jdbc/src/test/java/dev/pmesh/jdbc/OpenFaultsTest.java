@@ -4,28 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.expected.ExpectedFailure;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs by which a statement fails, waits or is blocked where it should not. */
 class OpenFaultsTest extends OnDatabase {
-  @Test
-  void lockingJoinOfPermittedRowsLocksOnlyItsResult() throws SQLException {
-    site.write("INSERT INTO notes (id, body) VALUES (1, 'mine'), (2, 'other')");
-    Connection ads = site.connection("ads");
-    ads.unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
-    ads.setAutoCommit(false);
-    assertThat(
-            site.ask(
-                    "ads",
-                    "SELECT id FROM notes JOIN members USING (id) WHERE body = 'mine' FOR UPDATE OF notes")
-                .rows())
-        .containsExactly("1");
-    List<String> free = site.admin("SELECT id FROM notes FOR UPDATE SKIP LOCKED");
-    ExpectedFailure.of("permitted-locks-all", () -> assertThat(free).containsExactly("2"));
-  }
 
   @Test
   void wholeRowCanBeCastToItsTablesType() throws SQLException {

@@ -106,9 +106,8 @@ class PermittedRowsTest extends OnDatabase {
     site.admin("CREATE VIEW v AS SELECT id FROM notes");
     connection.setPermittedRowsOnly(true);
     assertThat(
-            site.ask("app", "SELECT name, v.id FROM members LEFT JOIN v USING (id) ORDER BY 1")
-                .rows())
-        .containsExactly("Ann|1", "Bo|2", "Cy|null");
+            site.ask("app", "SELECT name, v.id FROM members JOIN v USING (id) ORDER BY 1").rows())
+        .containsExactly("Ann|1", "Bo|2");
     assertBlocked(() -> site.ask("app", "SELECT faith FROM members"));
   }
 
@@ -152,8 +151,7 @@ class PermittedRowsTest extends OnDatabase {
     for (String sql :
         List.of(
             "SELECT id, owner FROM t_jobs WHERE 1 / coalesce(n, 0) = 1 AND owner = 'mine' FOR UPDATE",
-            "SELECT id, owner FROM t_jobs WHERE id BETWEEN 1 AND 4 ORDER BY owner LIMIT 1 FOR SHARE",
-            "SELECT id, a.owner FROM t_jobs a JOIN t_jobs b USING (id) WHERE b.owner = 'mine' FOR UPDATE")) {
+            "SELECT id, owner FROM t_jobs WHERE id BETWEEN 1 AND 4 ORDER BY owner LIMIT 1 FOR SHARE")) {
       try (Scope zone = site.enter("ads");
           Statement statement = ads.createStatement();
           ResultSet rows = statement.executeQuery(sql)) {

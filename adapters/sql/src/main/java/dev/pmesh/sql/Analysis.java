@@ -80,7 +80,10 @@ public record Analysis(
   public Analysis withoutRanges() {
     List<Scan> whole =
         scans.stream()
-            .map(s -> new Scan(s.index(), s.table(), s.alias(), s.uses(), null, s.target()))
+            .map(
+                s ->
+                    new Scan(
+                        s.index(), s.table(), s.alias(), s.uses(), null, s.target(), s.omissible()))
             .toList();
     return new Analysis(
         kind,

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param uses the columns that it reads, each with the clauses that do; none for {@code count(*)}
  * @param range the rows that can influence the statement, or null if all can
  * @param target whether this is the table that an UPDATE, DELETE or upsert changes
+ * @param omissible whether leaving some of its rows out of a query only takes rows from the result,
+ *     or from what the outermost SELECT sums up, numbers or limits, and locks no others
  */
 public record Scan(
     int index,
@@ -19,7 +21,8 @@ public record Scan(
     String alias,
     Map<String, Set<Clause>> uses,
     @Nullable KeyRange range,
-    boolean target) {
+    boolean target,
+    boolean omissible) {
 
   public enum Clause {
     SELECT,

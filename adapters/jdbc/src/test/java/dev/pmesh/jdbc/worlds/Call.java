@@ -30,6 +30,8 @@ record Call(String sql, List<List<Argument>> entries, Set<Trait> traits, int fet
     /** An expression may fail on some rows, and the plan decides whether it meets them. */
     FALLIBLE,
     ORDERED,
+    /** Its outermost SELECT sums up, numbers or limits rows. */
+    SUMS_UP,
     /** It is not prepared. */
     PLAIN_TEXT,
     GENERATED_KEYS,

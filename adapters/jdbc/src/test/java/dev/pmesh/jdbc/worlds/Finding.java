@@ -7,6 +7,7 @@ final class Finding extends Exception {
     DIFFERENCE("a reader without the secret can tell the worlds apart"),
     UNEVEN_BLOCK("the same cells are secret in both worlds, but the answer is in only one"),
     WRONG_ANSWER("the answer is not plain PostgreSQL's"),
+    INVERTED("leaving rows out put another into the answer"),
     SYNTAX_ERROR("valid SQL got a syntax error"),
     NEEDLESS_ERROR("the statement failed, and plain PostgreSQL answers it"),
     CRASH("the guard threw an unexpected exception");

@@ -40,6 +40,16 @@ final class Oracle {
         "%s\n  guarded: %s\n  plain:   %s".formatted(step, guarded, plain));
   }
 
+  /** For an answer from only the permitted rows, and the one from all. */
+  static void checkPartOf(Step step, Answer partial, Answer whole) throws Finding {
+    if (whole.is(Kind.ANSWERED) && !whole.lines().containsAll(partial.lines())) {
+      throw new Finding(
+          Rule.INVERTED,
+          true,
+          "%s\n  permitted: %s\n  all:       %s".formatted(step, partial, whole));
+    }
+  }
+
   /**
    * Gives whether the answers could be compared.
    *

@@ -26,14 +26,14 @@ final class Queries {
     "SELECT <output a> AS \"pmesh_label\", a.n k FROM <a> WHERE <where a>",
     "SELECT DISTINCT <text a> FROM <a> WHERE <where a>",
     "SELECT DISTINCT ON (a.n) a.n, <text a> FROM <a> WHERE <where a> ORDER BY 1, 2 <ordered>",
-    "SELECT a.n AS k, <text a> FROM <a> WHERE <where a> ORDER BY k DESC NULLS LAST, 2 <limit> <ordered>",
-    "SELECT a.n FROM <a> WHERE <where a> ORDER BY <text a>, 1 <limit> <ordered>",
-    "SELECT <aggregate a>, <aggregate a> FROM <a> WHERE <where a>",
-    "SELECT a.n, <aggregate a> FROM <a> WHERE <where a> GROUP BY <grouping> HAVING count(*) > 0",
-    "SELECT a.w, a.n, count(*) FROM <a> WHERE <where a> GROUP BY a.k, a.w, ROLLUP (a.n)",
-    "SELECT a.n, count(*) FROM <a> WHERE <where a> GROUP BY a.k",
-    "SELECT a.n, sum(a.n) OVER (), rank() OVER (ORDER BY <text a>) FROM <a> WHERE <where a>",
-    "SELECT count(*) OVER (x RANGE BETWEEN 1 PRECEDING AND CURRENT ROW EXCLUDE TIES) FROM <a>"
+    "<sums>SELECT a.n AS k, <text a> FROM <a> WHERE <where a> ORDER BY k DESC NULLS LAST, 2 <limit> <ordered>",
+    "<sums>SELECT a.n FROM <a> WHERE <where a> ORDER BY <text a>, 1 <limit> <ordered>",
+    "<sums>SELECT <aggregate a>, <aggregate a> FROM <a> WHERE <where a>",
+    "<sums>SELECT a.n, <aggregate a> FROM <a> WHERE <where a> GROUP BY <grouping> HAVING count(*) > 0",
+    "<sums>SELECT a.w, a.n, count(*) FROM <a> WHERE <where a> GROUP BY a.k, a.w, ROLLUP (a.n)",
+    "<sums>SELECT a.n, count(*) FROM <a> WHERE <where a> GROUP BY a.k",
+    "<sums>SELECT a.n, sum(a.n) OVER (), rank() OVER (ORDER BY <text a>) FROM <a> WHERE <where a>",
+    "<sums>SELECT count(*) OVER (x RANGE BETWEEN 1 PRECEDING AND CURRENT ROW EXCLUDE TIES) FROM <a>"
         + " WHERE <where a> WINDOW x AS (PARTITION BY <text a> ORDER BY a.n)",
     "SELECT generate_series(1, 2 * (a.n % 2)) FROM <a> WHERE <keys a>",
     "SELECT unnest(ARRAY[1, 2]) FROM <a> WHERE <where a>",
@@ -71,7 +71,7 @@ final class Queries {
     "SELECT a.w FROM <a> LEFT JOIN <b> ON <tie a b> WHERE <keys a> AND b.w IS NULL",
     "SELECT b.w, c.w FROM <a> <join> <b> ON <tie a b> <join> <c> ON <tie b c> WHERE <keys a>",
     "SELECT b.w, c.w FROM <a> <join> (<b> <join> <c> ON <tie b c>) ON <tie a b> WHERE <keys a>",
-    "SELECT <aggregate b> FROM <a> CROSS JOIN <b> WHERE <where a> AND <keys b>",
+    "<sums>SELECT <aggregate b> FROM <a> CROSS JOIN <b> WHERE <where a> AND <keys b>",
     "SELECT a.w FROM <a> WHERE <keys a> AND <not> EXISTS (SELECT FROM <b> WHERE <tie a b> <filter b>)",
     "SELECT a.w FROM <a> WHERE <not> EXISTS (SELECT FROM <b> WHERE <keys a> AND <keys b>)",
     "SELECT a.w FROM <a> WHERE <keys a> AND a.n <not> IN (SELECT b.n FROM <b> WHERE <where b>)",
@@ -175,6 +175,10 @@ final class Queries {
       case "lock" ->
           dice.pick("UPDATE", "UPDATE", "SHARE", "NO KEY UPDATE", "KEY SHARE")
               + (dice.percent(6) ? " SKIP LOCKED" : dice.maybe(85, " NOWAIT"));
+      case "sums" -> {
+        draft.traits.add(Trait.SUMS_UP);
+        yield "";
+      }
       case "ordered" -> {
         draft.traits.add(Trait.ORDERED);
         yield "";

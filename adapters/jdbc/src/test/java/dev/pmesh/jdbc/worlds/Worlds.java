@@ -243,6 +243,12 @@ final class Worlds implements AutoCloseable {
       Oracle.checkAgainstPlain(step, call, guarded, plain);
     }
 
+    if (answered
+        && !step.actor().permittedRows().isEmpty()
+        && !call.endsTransaction()
+        && !call.is(Trait.SUMS_UP)) {
+      Oracle.checkPartOf(step, guarded, Answer.plain(call, world.twinOperator()));
+    }
     if (answered && !plain.is(Kind.ANSWERED) && !isLoneRead(step) && !lacksKey) {
       throw new Parted();
     }

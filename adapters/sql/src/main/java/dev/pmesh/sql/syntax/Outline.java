@@ -34,6 +34,7 @@ public final class Outline {
   private final List<TypeName> customTypes = new ArrayList<>();
   private final Predicate<String> pure;
   private final List<String> pureFunctions = new ArrayList<>();
+  final BitSet summaries = new BitSet();
   boolean advancesSequence;
   boolean locking;
   boolean skipsLocked;
@@ -123,6 +124,11 @@ public final class Outline {
   /** Whether there is an aggregate, a window function, DISTINCT or a set-returning function. */
   public boolean regroupsRows() {
     return regroupsRows;
+  }
+
+  /** Whether it begins a limit, or calls what may be an aggregate or a window function. */
+  public boolean maySumUp(Leaf leaf) {
+    return summaries.get(leaf.span().from());
   }
 
   String add(Leaf leaf) {

@@ -315,6 +315,7 @@ final class Outliner {
           || !(Vocabulary.FUNCTIONS.contains(name) || readsLockTimeout(name, inside))) {
         // Nothing says that a pure function is not an aggregate, or gives one row.
         sketch.outline.regroupsRows = true;
+        sketch.outline.summaries.set(at, !inCatalog || !Vocabulary.SET_FUNCTIONS.contains(name));
         if (!inCatalog || !Vocabulary.isHarmlessFunction(name)) {
           qualified = sketch.outline.pureFunction(parts);
         }

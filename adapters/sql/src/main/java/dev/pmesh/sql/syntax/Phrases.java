@@ -104,7 +104,7 @@ final class Phrases {
           IN_QUERY,
           Fix.INFIX,
           "%1$s|%1$s all|%1$s distinct".formatted(operation),
-          "UNION",
+          operation.equals("except") ? "EXCEPT" : "UNION",
           enter(Place.QUERY));
     }
     add(
@@ -127,7 +127,12 @@ final class Phrases {
   private static void limits() {
     for (Set<Place> places : List.of(EnumSet.of(Place.ORDER_BY, Place.LIMIT), IN_QUERY)) {
       String start = places.equals(IN_QUERY) ? "ORDER BY % +" : ", % +";
-      add(places, Fix.INFIX, "limit|offset|fetch first|fetch next", start, enter(Place.LIMIT));
+      add(
+          places,
+          Fix.INFIX,
+          "limit|offset|fetch first|fetch next",
+          start,
+          enter(Place.LIMIT).andThen(s -> s.outline.summaries.set(s.at)));
     }
     String ends = "row only|rows only|row with ties|rows with ties";
     add(Set.of(Place.LIMIT), Fix.ATOM, "all|" + ends, "#");

@@ -93,7 +93,7 @@ final class Sketch {
     Level level = levels.element();
     level.operators =
         outlined.equals(",") ? 0 : level.operators + (afterOperand || !operand ? 1 : 0);
-    level.arms += outlined.equals("UNION") ? 1 : 0;
+    level.arms += outlined.equals("UNION") || outlined.equals("EXCEPT") ? 1 : 0;
     if (Math.max(level.operators, level.arms) > Limits.OPERATORS) {
       // Calcite takes quadratic time to group a chain of operators.
       throw UntraceableException.tooLarge("operators in one expression", Limits.OPERATORS);

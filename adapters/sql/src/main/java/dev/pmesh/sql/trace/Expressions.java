@@ -42,6 +42,12 @@ final class Expressions {
   }
 
   void bind(@Nullable SqlNode expression, Scope scope, Clause clause) {
+    bind(expression, scope, clause, Set.of());
+  }
+
+  /** The same for a condition, with its {@linkplain Monotone#subqueries monotone subqueries}. */
+  void bind(@Nullable SqlNode expression, Scope scope, Clause clause, Set<SqlNode> monotone) {
+    Omissions omissions = queries.trace.omissions;
     // Not recursive, as a chain of operators is a deep tree.
     Deque<SqlNode> pending = new ArrayDeque<>();
     if (expression != null) {
@@ -49,10 +55,18 @@ final class Expressions {
     }
     while (!pending.isEmpty()) {
       SqlNode node = pending.pop();
+      Leaf leaf = node instanceof SqlIdentifier ? outline.leaf(node) : function(node);
+      if (leaf != null && outline.maySumUp(leaf)) {
+        omissions.countSummary();
+      }
       if (node instanceof SqlIdentifier) {
         reference(outline.bind(node), scope, clause);
       } else if (node.isA(SqlKind.QUERY)) {
+        int start = omissions.next();
         subqueryColumns.put(node, queries.bind(node, scope));
+        if (!monotone.contains(node)) {
+          omissions.forbid(start);
+        }
       } else if (node instanceof SqlNodeList list) {
         pushAll(list, pending);
       } else if (node instanceof SqlCall call) {

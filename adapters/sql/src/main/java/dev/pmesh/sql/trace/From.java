@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.calcite.sql.JoinType;
@@ -56,14 +57,21 @@ final class From {
       first = join.getLeft();
     }
     Namespace done = new Namespace();
+    int leftStart = trace.omissions.next();
     Namespace left = new Namespace().add(item(first, lateral));
     for (SqlJoin join : joins) {
+      int rightStart = trace.omissions.next();
       // Calcite gives a comma the precedence of JOIN, but it binds more loosely.
       if (join.getJoinType() == JoinType.COMMA) {
         done.add(left);
+        leftStart = rightStart;
         left = bind(join.getRight(), lateral.with(done));
       } else {
         join(join, left, bind(join.getRight(), lateral.with(done).with(left)));
+        // Where an optional side lacks a row, the result has one with nulls.
+        trace.omissions.forbid(
+            join.getJoinType().generatesNullsOnLeft() ? leftStart : rightStart,
+            join.getJoinType().generatesNullsOnRight() ? trace.omissions.next() : rightStart);
       }
     }
     return done.add(left);
@@ -78,7 +86,8 @@ final class From {
           case RIGHT -> use -> left.holds(use) && !right.holds(use);
           default -> use -> false;
         };
-    if (join.getJoinType() != JoinType.INNER && join.getJoinType() != JoinType.CROSS) {
+    boolean inner = join.getJoinType() == JoinType.INNER || join.getJoinType() == JoinType.CROSS;
+    if (!inner) {
       trace.outerJoin();
     }
     Scope scope = outer.with(left);
@@ -107,7 +116,8 @@ final class From {
     if (join.isNatural()) {
       left.encloseTables();
     } else if (condition != null && shared.isEmpty()) {
-      queries.expressions.bind(condition, scope, Clause.JOIN);
+      Set<SqlNode> monotone = inner ? queries.monotone.subqueries(condition) : Set.of();
+      queries.expressions.bind(condition, scope, Clause.JOIN, monotone);
       conditions.read(condition);
     }
   }
@@ -220,9 +230,10 @@ final class From {
       throw outline.template().tokens().errorAt(name.span().from());
     }
     String alias = written == null ? name.last() : written;
-    List<String> common = name.parts().size() == 1 ? outer.commonTable(name.last()) : null;
+    Scope.CommonTable common = name.parts().size() == 1 ? outer.commonTable(name.last()) : null;
     if (common != null) {
-      return Input.derived(alias, Queries.renamed(common, given));
+      trace.omissions.add(common.feed());
+      return Input.derived(alias, Queries.renamed(common.columns(), given));
     }
     if (written == null) {
       outline

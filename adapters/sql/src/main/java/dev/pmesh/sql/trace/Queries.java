@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
@@ -20,9 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the queries of one text: a statement, or the definition of a view. */
 final class Queries {
+  /** The outline has UNION for INTERSECT too. */
+  private static final Set<SqlKind> SET_OPERATIONS = Set.of(SqlKind.UNION, SqlKind.EXCEPT);
+
   final Trace trace;
   final Outline outline;
   final Expressions expressions;
+  final Monotone monotone;
 
   /** The one whose binding ended last, which is after that of its subqueries. */
   @Nullable Select lastSelect;
@@ -31,13 +36,19 @@ final class Queries {
     this.trace = trace;
     this.outline = outline;
     this.expressions = new Expressions(outline, this);
+    this.monotone = new Monotone(outline, expressions);
   }
 
   /** Binds a query, and returns the names of its columns. */
   List<String> bind(SqlNode query, Scope scope) {
+    int start = trace.omissions.next();
+    int summaries = trace.omissions.summaries();
     trace.descend();
     List<String> columns = bind(query, List.of(), scope);
     trace.ascend();
+    if (trace.isInQuery() && trace.omissions.summaries() > summaries) {
+      trace.omissions.forbid(start);
+    }
     return columns;
   }
 
@@ -58,7 +69,7 @@ final class Queries {
     }
     List<String> columns =
         switch (query.getKind()) {
-          case UNION -> setOperation(query, scope, null, List.of());
+          case UNION, EXCEPT -> setOperation(query, scope, null, List.of());
           case VALUES -> values((SqlCall) query, scope);
           default -> throw UntraceableException.grammar("a query was expected");
         };
@@ -79,11 +90,12 @@ final class Queries {
     }
     for (SqlWithItem item : items) {
       List<String> given = names(item.columnList);
+      int start = trace.omissions.next();
       List<String> columns =
-          recursive && item.query.getKind() == SqlKind.UNION
+          recursive && item.query.isA(SET_OPERATIONS)
               ? setOperation(item.query, scope, name(item.name), given)
               : bind(item.query, scope);
-      scope.define(name(item.name), renamed(columns, given));
+      trace.omissions.define(scope.define(name(item.name), renamed(columns, given)).feed(), start);
     }
     return scope;
   }
@@ -91,20 +103,27 @@ final class Queries {
   /** Binds the arms; later ones may refer to {@code self}, whose columns the first one names. */
   private List<String> setOperation(
       SqlNode query, Scope scope, @Nullable String self, List<String> given) {
-    Deque<SqlNode> arms = new ArrayDeque<>();
+    Deque<SqlCall> operations = new ArrayDeque<>();
     SqlNode first = query;
-    while (first.getKind() == SqlKind.UNION) {
-      arms.push(((SqlCall) first).operand(1));
+    while (first.isA(SET_OPERATIONS)) {
+      operations.push((SqlCall) first);
       first = ((SqlCall) first).operand(0);
     }
     List<String> columns = bind(first, scope);
     if (self != null) {
       scope.define(self, renamed(columns, given));
     }
-    for (SqlNode arm : arms) {
-      if (bind(arm, scope).size() != columns.size()) {
+    boolean subtracted = false;
+    for (SqlCall operation : operations) {
+      int start = trace.omissions.next();
+      if (bind(operation.operand(1), scope).size() != columns.size()) {
         throw UntraceableException.syntax(
             "each arm of a set operation must have the same number of columns");
+      }
+      // An INTERSECT that follows belongs to what is subtracted.
+      subtracted |= operation.getKind() == SqlKind.EXCEPT;
+      if (subtracted) {
+        trace.omissions.forbid(start);
       }
     }
     return columns;
@@ -124,7 +143,7 @@ final class Queries {
   /** Binds a WHERE clause, which filters the rows of all the scope's own tables. */
   void where(@Nullable SqlNode condition, Scope scope) {
     if (condition != null) {
-      expressions.bind(condition, scope, Clause.WHERE);
+      expressions.bind(condition, scope, Clause.WHERE, monotone.subqueries(condition));
       new Conditions(outline, trace.ranges, scope, scope.names::holds).read(condition);
     }
   }

@@ -1,5 +1,6 @@
 package dev.pmesh.sql.trace;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.sql.UntraceableException;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class Scope {
   final Namespace names;
   private final @Nullable Scope parent;
-  private final Map<String, List<String>> commonTables = new HashMap<>();
+  private final Map<String, CommonTable> commonTables = new HashMap<>();
+
+  /** A query of a WITH clause. */
+  record CommonTable(List<String> columns, Omissions.Feed feed) {}
 
   private Scope(@Nullable Scope parent, Namespace names) {
     this.parent = parent;
@@ -27,13 +31,18 @@ final class Scope {
     return new Scope(this, inner);
   }
 
-  void define(String commonTable, List<String> columns) {
-    commonTables.put(commonTable, columns);
+  /** A recursive one is defined again once its columns are known. */
+  @CanIgnoreReturnValue
+  CommonTable define(String name, List<String> columns) {
+    return commonTables.merge(
+        name,
+        new CommonTable(columns, new Omissions.Feed()),
+        (first, again) -> new CommonTable(columns, first.feed));
   }
 
-  @Nullable List<String> commonTable(String name) {
-    List<String> columns = commonTables.get(name);
-    return columns != null || parent == null ? columns : parent.commonTable(name);
+  @Nullable CommonTable commonTable(String name) {
+    CommonTable found = commonTables.get(name);
+    return found != null || parent == null ? found : parent.commonTable(name);
   }
 
   @Nullable Input findInput(String alias) {

@@ -45,6 +45,7 @@ final class Select {
   }
 
   List<String> bind(SqlSelect select, List<SqlNode> order) {
+    int start = queries.trace.omissions.next();
     scope = scope.with(new From(queries, scope).bind(select.getFrom()));
     List<SqlNode> items = select.getSelectList();
     Leaf first = expressions.function(items.get(0));
@@ -65,6 +66,10 @@ final class Select {
       ((SqlCall) items.get(0)).getOperandList().forEach(item -> orderItem(item, columns));
     }
     order.forEach(item -> orderItem(item, columns));
+    if (distinctOn
+        || (select.getHaving() != null && !queries.monotone.isLeastCount(select.getHaving()))) {
+      queries.trace.omissions.forbid(start);
+    }
     return columns;
   }
 

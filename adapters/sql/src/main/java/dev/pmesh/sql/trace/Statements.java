@@ -289,8 +289,11 @@ public final class Statements {
       template.shareParameters();
     }
     List<Scan> scans = new ArrayList<>();
+    Set<Omissions.Feed> whole = trace.omissions.settle();
     for (TableUse use : trace.uses) {
-      scans.add(use.finish(kind == Kind.EXPLAIN ? null : trace.ranges.of(use)));
+      boolean omissible =
+          !whole.contains(use.feed) && (!trace.locking() || use.isFilteredInWhere());
+      scans.add(use.finish(kind == Kind.EXPLAIN ? null : trace.ranges.of(use), omissible));
     }
     boolean keyJoined =
         extensible && trace.innerJoinsOfTables() && trace.ranges.joinedOnKeys(trace.uses);

@@ -28,6 +28,7 @@ final class TableUse {
   final String alias;
   private final int index;
   final boolean target;
+  final Omissions.Feed feed = new Omissions.Feed();
   private final Map<String, Set<Clause>> columns = new LinkedHashMap<>();
   private boolean enclosed;
   private boolean positional;
@@ -95,10 +96,14 @@ final class TableUse {
         (rewrite, out) -> out.add(filter(rewrite) == null ? "" : ") ELSE false END"));
   }
 
-  Scan finish(@Nullable KeyRange range) {
+  boolean isFilteredInWhere() {
+    return filteredInWhere;
+  }
+
+  Scan finish(@Nullable KeyRange range, boolean omissible) {
     Map<String, Set<Clause>> uses =
         ImmutableMap.copyOf(Maps.transformValues(columns, Sets::immutableEnumSet));
-    scan = new Scan(index, table, alias, uses, range, target);
+    scan = new Scan(index, table, alias, uses, range, target, omissible);
     return scan;
   }
 

@@ -23,6 +23,7 @@ final class Trace {
   final List<TableUse> uses = new ArrayList<>();
   final Set<Relation> views = new LinkedHashSet<>();
   final KeyRanges ranges = new KeyRanges();
+  final Omissions omissions = new Omissions();
 
   /** Whether a FROM clause has an {@code unnest} that may give more columns than are known. */
   boolean unnestsFields;
@@ -87,6 +88,7 @@ final class Trace {
   TableUse use(Relation table, String alias, boolean target) {
     TableUse use = new TableUse(uses.size(), table, alias, target);
     uses.add(use);
+    omissions.add(use.feed);
     return use;
   }
 
@@ -105,6 +107,10 @@ final class Trace {
 
   void ascend() {
     depth--;
+  }
+
+  boolean isInQuery() {
+    return depth > 0;
   }
 
   void outerJoin() {

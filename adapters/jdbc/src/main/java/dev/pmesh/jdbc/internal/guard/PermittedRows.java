@@ -18,11 +18,15 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a query over only those rows that its readers may see, and audits the rest. The result also
  * carries the label of each write that took rows out of their sight: a delete or a change of key,
  * an update that chose among the rows, and any rise of a row's label but an opt-out.
+ *
+ * <p>A table that is not {@linkplain Scan#omissible omissible} is read and labelled as without this
+ * mode.
  */
 final class PermittedRows {
   private final Session session;
@@ -68,28 +72,38 @@ final class PermittedRows {
               }
               List<String[]> lists = new ArrayList<>();
               for (int i = 0; i < plan.footprint().inputs().size(); i++) {
-                lists.addAll(choose(i));
+                lists.addAll(isOmissible(i) ? choose(i) : List.of(new String[0], new String[0]));
               }
               ResultSet rows =
                   runner
                       .query(filtered(oneSnapshot), streamed, parameters, lists.toArray())
                       .getResultSet();
               addRemovals();
+              RowLabels all = session.transaction().ownWrites(plan.footprint());
+              all.addList(runner.probe(plan.footprint(), parameters));
+              for (int i = 0; i < plan.footprint().inputs().size(); i++) {
+                if (!isOmissible(i)) {
+                  labels.add(i, all.get(i));
+                }
+              }
               Clearance clearance = new Clearance(session.readers(), plan.footprint(), labels);
               clearance.check(gate.zone());
               omissions.forEach(gate::record);
-              return warned(Outcome.of(plan, rows, clearance.deliver(), -1));
+              return warned(Outcome.of(plan, rows, clearance.deliver(), -1), all);
             });
+  }
+
+  private boolean isOmissible(int input) {
+    return plan.analysis().scans().get(input).omissible();
   }
 
   /**
    * Warns wherever the ordinary mode would have blocked. To warn only of rows that are there would
    * tell them from deleted ones.
    */
-  private Outcome warned(Outcome partial) throws SQLException {
+  private Outcome warned(Outcome partial, RowLabels all) throws SQLException {
     Footprint footprint = plan.footprint();
-    RowLabels all =
-        session.transaction().ownWrites(footprint).addList(runner.probe(footprint, parameters));
+
     return omissions.isEmpty() && new Clearance(session.readers(), footprint, all).wouldPass()
         ? partial
         : partial.warning("permitted rows only: the result may lack rows of " + footprint.origin());
@@ -221,7 +235,10 @@ final class PermittedRows {
         .render(
             new Rewrite() {
               @Override
-              public Sql rowFilter(Scan scan) {
+              public @Nullable Sql rowFilter(Scan scan) {
+                if (!scan.omissible()) {
+                  return null;
+                }
                 Sql permitted = listed(scan, -1 - 2 * scan.index());
                 return oneSnapshot ? permitted : orStop(scan, permitted);
               }
