@@ -35,8 +35,14 @@ public final class ServeCommand implements Subcommand {
       paramLabel = "HOST:PORT",
       split = ",",
       description =
-          "The database's servers, of which the primary is used (default: the cluster's first shard).")
+          "The database's servers, of which the primary is used (default: the cluster's shard).")
   private @Nullable List<String> warehouse;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "N",
+      description = "The cluster's shard to serve, if it has several.")
+  private @Nullable Integer shard;
 
   @Option(
       names = "--service",
@@ -59,7 +65,7 @@ public final class ServeCommand implements Subcommand {
   public Integer call() throws IOException, InterruptedException {
     Preconditions.checkArgument(connections > 0, "--connections must be at least 1");
     HostAndPort at = HostAndPort.fromString(listen).withDefaultPort(6432);
-    List<String> servers = warehouse != null ? warehouse : control.cluster().shard(0);
+    List<String> servers = servers();
     Credentials credentials = control.credentials(new Identity(Role.SERVICE, service));
     Enforcer enforcer = Enforcer.connect(credentials.dir(), control.addresses());
     QueryEngine engine =
@@ -80,5 +86,18 @@ public final class ServeCommand implements Subcommand {
     output.result(Map.of("listening", address), "listening on " + address);
     Thread.currentThread().join();
     return OK;
+  }
+
+  private List<String> servers() {
+    if (warehouse != null) {
+      Preconditions.checkArgument(shard == null, "give --shard or --warehouse, not both");
+      return warehouse;
+    }
+    int shards = control.cluster().topology().shape().shards();
+    Preconditions.checkArgument(
+        shard != null || shards < 2,
+        "the cluster has %s shards, and a node answers from only one: choose it with --shard",
+        shards);
+    return control.cluster().shard(shard == null ? 0 : shard);
   }
 }
