@@ -67,11 +67,11 @@ public final class GuardedDataSource implements DataSource, AutoCloseable {
   }
 
   private Connection guarded(Connection connection) throws SQLException {
-    GuardRole.take(connection);
+    GuardRole.Taken taken = GuardRole.takeOver(connection);
     if (!standby) {
-      database.check(connection);
+      database.check(taken.connection());
     }
-    return guard.guard(connection);
+    return guard.guard(taken);
   }
 
   private DataSource source() {

@@ -1,8 +1,9 @@
 package dev.pmesh.jdbc;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Splitter;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import dev.pmesh.jdbc.internal.store.Recent;
 import dev.pmesh.policy.Label;
 import dev.pmesh.sql.syntax.LabelColumn;
@@ -34,26 +35,26 @@ public record StoredLabel(Label label, boolean predates, boolean damaged) {
   private static final int ENTRY_BYTES = 200;
 
   private static final LoadingCache<String, StoredLabel> PARSED =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
           .maximumWeight(CACHE_BYTES)
           .<String, StoredLabel>weigher((text, label) -> ENTRY_BYTES + 2 * text.length())
-          .build(StoredLabel::decode);
+          .build(CacheLoader.from(StoredLabel::decode));
 
   private static final LoadingCache<Label, String> WRITTEN =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
           .maximumWeight(CACHE_BYTES)
           .<Label, String>weigher((label, text) -> ENTRY_BYTES + 2 * text.length())
-          .build(StoredLabel::encode);
+          .build(CacheLoader.from(StoredLabel::encode));
 
   private static final int SHORT = 200;
 
   private static final Recent<String, StoredLabel> LAST_PARSED =
-      new Recent<>(PARSED::get, (text, label) -> text.length() <= SHORT);
+      new Recent<>(PARSED::getUnchecked, (text, label) -> text.length() <= SHORT);
 
   private static final Recent<Label, String> LAST_WRITTEN =
-      new Recent<>(WRITTEN::get, (label, text) -> text.length() <= SHORT);
+      new Recent<>(WRITTEN::getUnchecked, (label, text) -> text.length() <= SHORT);
 
   /** What to put in a row's {@link #COLUMN}. */
   public static String text(Label label) {

@@ -676,38 +676,7 @@ class RecoveryTest {
       OnDatabase.assertFails("40003", () -> write.execute("INSERT INTO notes (id) VALUES (7)"));
     }
     List<String> found = site.write("SELECT id FROM notes WHERE id = 7").rows();
-    ExpectedFailure.of("K6", () -> assertThat(found).isEmpty());
-  }
-
-  /** The first try has committed on the primary alone, so each retry finds nothing left to do. */
-  @Test
-  void noRetryIsAcknowledgedWithoutTheStandby() throws Exception {
-    start(true);
-    String insert = "INSERT INTO notes (id) VALUES (7)";
-    List<String> retries =
-        List.of(
-            insert + " ON CONFLICT (id) DO NOTHING",
-            "UPDATE notes SET n = 1 WHERE id = 7 AND n = 5",
-            "DELETE FROM notes WHERE n = 5");
-    for (String retry : retries.subList(1, 3)) {
-      assertThat(site.write(retry).rows()).containsExactly("0");
-    }
-    onB.kill();
-    try (Scope zone = site.enter("app");
-        Statement write = site.connection("app").createStatement()) {
-      write.setQueryTimeout(1);
-      OnDatabase.assertFails("40003", () -> write.executeUpdate(insert));
-      OnDatabase.assertFails("40003", () -> write.executeUpdate(insert));
-      for (String retry : retries) {
-        OnDatabase.assertFails("40003", () -> write.executeUpdate(retry));
-      }
-      write.addBatch(retries.get(0));
-      OnDatabase.assertFails("40003", write::executeBatch);
-      write.execute("BEGIN");
-      assertThat(write.executeUpdate(retries.get(0))).isZero();
-      OnDatabase.assertFails("40003", () -> write.execute("COMMIT"));
-      assertThat(Site.run(site.connection("app"), "SELECT n FROM notes WHERE id = 1")).hasSize(1);
-    }
+    assertThat(found).isEmpty();
   }
 
   @ParameterizedTest

@@ -2,7 +2,6 @@ package dev.pmesh.jdbc.failover;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.jdbc.failover.PrimaryFinder.Server;
-import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.jdbc.internal.store.Servers;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -35,6 +34,11 @@ public final class ShardDataSource extends PGSimpleDataSource {
       throws SQLException {
     if (!"primary".equals(getTargetServerType())) {
       return super.getConnection(user, password);
+    }
+    if (getSocketFactory() != null) {
+      throw new SQLException(
+          "socketFactory cannot be set for three copies, whose sockets are watched for a failover",
+          "42000");
     }
     Routes known = routes(user, password);
     int seconds = getLoginTimeout() > 0 ? getLoginTimeout() : PATIENCE_SECONDS;
@@ -80,10 +84,7 @@ public final class ShardDataSource extends PGSimpleDataSource {
         any.setTargetServerType("any");
         any.setConnectTimeout(1);
         any.setSocketTimeout(PATIENCE_SECONDS);
-        Server server =
-            new Server(
-                () -> GuardRole.markProbe(any.getConnection(user, password)),
-                WatchedSockets.watch());
+        Server server = new Server(() -> any.getConnection(user, password), WatchedSockets.watch());
         PGSimpleDataSource primary = Servers.copy(this, i, 1);
         primary.setHostRecheckSeconds(0);
         primary.setSocketFactory(WatchedSockets.class.getName());

@@ -140,14 +140,12 @@ final class Conversation {
       case EMPTY -> replies.signal(Replies.Signal.EMPTY_QUERY);
       case READ, WRITE -> {
         in(portal, () -> portal.send(limit));
-        if (command.label() != null) {
+        if (command.label() != null || client.isPlain()) {
           transaction.noteTold(portal.zone.label());
         }
       }
       case TRANSACTION -> {
-        if (command.label() != null) {
-          client.receive(command, zone);
-        }
+        client.receiveChoice(command, zone);
         replies.complete(transaction.control(command));
       }
       case SETTING -> setting(command);

@@ -32,7 +32,7 @@ final class Transaction {
   private boolean explicit;
   private boolean failed;
 
-  /** The label of all that a client with an enforcer has been sent, and may end it by. */
+  /** The label of all that the client has been sent, and may end it by. */
   private Label told = Label.PUBLIC;
 
   Transaction(

@@ -12,8 +12,9 @@ public final class Replies {
   private ByteBuf buffer = Unpooled.buffer();
   private int start;
 
-  /** One column of a result. */
-  public record Column(String name, int oid, int size, int modifier, boolean binary) {}
+  /** One column of a result. Its table and its position there are 0 if it is computed. */
+  public record Column(
+      String name, int table, int position, int oid, int size, int modifier, boolean binary) {}
 
   /** The messages that have no fields. */
   public enum Signal {
@@ -73,7 +74,8 @@ public final class Replies {
     begin('T').writeShort(columns.size());
     for (Column column : columns) {
       string(column.name);
-      buffer.writeInt(0).writeShort(0).writeInt(column.oid).writeShort(column.size);
+      buffer.writeInt(column.table).writeShort(column.position);
+      buffer.writeInt(column.oid).writeShort(column.size);
       buffer.writeInt(column.modifier).writeShort(column.binary ? 1 : 0);
     }
     end();

@@ -2,7 +2,7 @@ package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.jdbc.internal.store.Access;
-import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.GuardRole;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -50,13 +50,6 @@ record Beside(Access spare, int process) implements Access {
   }
 
   private static <T> T briefly(Connection idle, String limit, Task<T> task) throws SQLException {
-    Queries.run(idle, "SET " + limit + " = '250ms'");
-    try {
-      return task.run(idle);
-    } finally {
-      if (!idle.isClosed()) {
-        Queries.run(idle, "RESET " + limit);
-      }
-    }
+    return GuardRole.with(idle, limit, "250ms", () -> task.run(idle));
   }
 }

@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.jdbc.internal.store.Isolation;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.sql.Analyzer;
 import dev.pmesh.sql.Relation;
@@ -15,7 +16,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -41,23 +41,31 @@ final class ConnectionFacade extends Facade {
   private final Session session;
   private final Connection physical;
   private final Runner runner;
+  private final int fetchSize;
+  private final int timeoutSeconds;
   private @Nullable String timeZone;
   private boolean timeZoneIsOver;
   private int isolation;
   private volatile boolean closedByCaller;
 
-  /** Takes the server's name for the level at which the connection's transactions start. */
-  ConnectionFacade(Session session, Connection physical, String isolation) {
+  /** Takes the level at which the connection's transactions start. */
+  ConnectionFacade(Session session, Connection physical, Isolation isolation) throws SQLException {
     this.session = session;
     this.physical = physical;
     this.runner = new Runner(physical);
-    noteIsolation(
-        switch (isolation) {
-          case "serializable" -> Connection.TRANSACTION_SERIALIZABLE;
-          case "repeatable read" -> Connection.TRANSACTION_REPEATABLE_READ;
-          case "read uncommitted" -> Connection.TRANSACTION_READ_UNCOMMITTED;
-          default -> Connection.TRANSACTION_READ_COMMITTED;
-        });
+    noteIsolation(isolation.level());
+    try (Statement usual = physical.createStatement()) {
+      fetchSize = usual.getFetchSize();
+      timeoutSeconds = usual.getQueryTimeout();
+    }
+  }
+
+  /** For a new statement, with the defaults that the driver would give it. */
+  Runner newRunner() {
+    Runner made = new Runner(physical);
+    made.fetchSize = fetchSize;
+    made.timeoutSeconds = timeoutSeconds;
+    return made;
   }
 
   Connection proxy() {
@@ -193,7 +201,7 @@ final class ConnectionFacade extends Facade {
       }
       case "setTimeZone" -> setTimeZone((String) arguments[0]);
       case "getMetaData" -> {
-        return Descriptions.database(physical.getMetaData(), session.visibleSchema(), self);
+        return Descriptions.database(physical, session.visibleSchema(), self);
       }
       case "createArrayOf" -> {
         // The driver looks on the search path, which lacks the default schema.
@@ -210,7 +218,7 @@ final class ConnectionFacade extends Facade {
       }
       case "setSchema" -> {
         if (!Relation.DEFAULT_SCHEMA.equals(arguments[0])) {
-          throw unsupported("a default schema other than public");
+          throw unsupported("setSchema with another than public");
         }
       }
       // Other sessions and the server's log would show it.
@@ -218,13 +226,12 @@ final class ConnectionFacade extends Facade {
           throw new SQLClientInfoException(
               "client info is refused, as other sessions would see it: set ApplicationName in the JDBC URL",
               Map.of());
-      case "getClientInfo" -> {
-        return arguments.length == 0 ? new Properties() : null;
-      }
+
       case "getTypeMap" -> {
         return new HashMap<String, Class<?>>();
       }
       case "isValid",
+          "getClientInfo",
           "getAutoCommit",
           "setReadOnly",
           "isReadOnly",

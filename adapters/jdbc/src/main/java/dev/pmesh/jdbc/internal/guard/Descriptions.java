@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.sql.Sql;
 import java.lang.reflect.Method;
 import java.sql.Array;
@@ -11,15 +12,18 @@ import java.sql.ParameterMetaData;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.jdbc.PgResultSetMetaData;
 
 /** Metadata and arrays. They need no check, but the driver's own lead back to its connection. */
 final class Descriptions {
   private Descriptions() {}
 
-  static DatabaseMetaData database(
-      DatabaseMetaData physical, VisibleSchema visible, Connection guarded) {
+  static DatabaseMetaData database(Connection taken, VisibleSchema visible, Connection guarded)
+      throws SQLException {
+    DatabaseMetaData physical = taken.getMetaData();
     return new Detached(physical) {
       @Override
       @Nullable Object call(Object proxy, Method method, Object[] arguments) throws SQLException {
@@ -31,15 +35,19 @@ final class Descriptions {
           case "supportsStoredProcedures", "supportsRefCursors", "supportsMultipleResultSets" ->
               false;
           case "getIndexInfo" -> throw unsupported("getIndexInfo, which counts rows,");
-          default -> {
-            Object result = forward(physical, method, arguments);
-            if (result instanceof ResultSet found) {
-              boolean columns = method.getName().equals("getColumns");
-              result = columns ? visible.columns(physical, found, arguments) : visible.rows(found);
-            }
-            yield value(result);
-          }
+          default ->
+              value(
+                  method.getReturnType() == ResultSet.class
+                      ? GuardRole.during(taken, () -> list(method, arguments))
+                      : forward(physical, method, arguments));
         };
+      }
+
+      private ResultSet list(Method method, Object[] arguments) throws SQLException {
+        ResultSet found = (ResultSet) Objects.requireNonNull(forward(physical, method, arguments));
+        return method.getName().equals("getColumns")
+            ? visible.columns(physical, found, arguments)
+            : visible.rows(found);
       }
     }.as(DatabaseMetaData.class);
   }
@@ -49,7 +57,7 @@ final class Descriptions {
     return physical == null
         ? null
         : new Renumbered(physical, Math.min(width, physical.getColumnCount()), column -> column)
-            .as(ResultSetMetaData.class);
+            .as(RelayedColumns.class);
   }
 
   static ParameterMetaData parameters(ParameterMetaData physical, Plan plan, Sql sql) {
@@ -67,6 +75,17 @@ final class Descriptions {
       return new Detached(rows).as(ResultSet.class);
     }
     return value;
+  }
+
+  /** The driver's public methods give only names, for which they query the catalog. */
+  private static Method driversField() {
+    try {
+      Method field = PgResultSetMetaData.class.getDeclaredMethod("getField", int.class);
+      field.setAccessible(true);
+      return field;
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError("this version of the driver hides its fields", e);
+    }
   }
 
   private static class Detached extends Facade {
@@ -116,7 +135,10 @@ final class Descriptions {
       if (number > count) {
         throw new SQLException(number + " is out of range", "22023");
       }
-      return forward(physical, method, position.applyAsInt(number));
+      return forward(
+          physical,
+          method.getDeclaringClass() == RelayedColumns.class ? driversField() : method,
+          position.applyAsInt(number));
     }
   }
 }

@@ -1,11 +1,9 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.base.Throwables;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.jdbc.internal.store.Forwarding;
 import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.SQLWarning;
@@ -15,9 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Stands in for one of the driver's objects. A facade names the calls that it passes on and refuses
  * all others, so a method that JDBC gains later is not a way round the guard.
  */
-abstract class Facade implements InvocationHandler {
-  private static final Object[] NO_ARGUMENTS = {};
-  private static final ClassLoader LOADER = Facade.class.getClassLoader();
+abstract class Facade extends Forwarding {
 
   abstract @Nullable Object call(Object proxy, Method method, Object[] arguments)
       throws SQLException;
@@ -66,24 +62,6 @@ abstract class Facade implements InvocationHandler {
   }
 
   void clearWarnings() throws SQLException {}
-
-  final <T> T as(Class<T> type) {
-    return type.cast(Proxy.newProxyInstance(LOADER, new Class<?>[] {type}, this));
-  }
-
-  @CanIgnoreReturnValue
-  static @Nullable Object forward(Object target, Method method, Object... arguments)
-      throws SQLException {
-    try {
-      return method.invoke(target, arguments);
-    } catch (InvocationTargetException e) {
-      Throwables.throwIfInstanceOf(e.getTargetException(), SQLException.class);
-      Throwables.throwIfUnchecked(e.getTargetException());
-      throw new SQLException(e.getTargetException());
-    } catch (IllegalAccessException e) {
-      throw new LinkageError("JDBC's methods are public", e);
-    }
-  }
 
   /** Not with the usual code 0A000, on which HikariCP discards the connection. */
   static SQLException unsupported(String what) {

@@ -59,7 +59,8 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
     this.probe =
         Suppliers.memoize(
             () -> {
-              Sql labels = labelList(stamp, inputs.stream().map(Input::label).toList());
+              Sql labels =
+                  labelList(check(stamp, inputs), inputs.stream().map(Input::label).toList());
               return Sql.builder().add("SELECT ").add(labels).build();
             });
     this.highWaterProbe =
@@ -71,7 +72,7 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
                             inputs.stream()
                                 .map(input -> "" + input.table().id())
                                 .collect(Collectors.joining(", ")),
-                            stampCheck(stamp))));
+                            check(stamp, inputs))));
   }
 
   private static String describe(List<String> tables) {
@@ -86,9 +87,26 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
     return "pmesh.at('" + stamp + "')";
   }
 
+  /**
+   * The same, and if a table was changed while event triggers were off. The server evaluates it
+   * only when it plans, which it does again after a change to a table that such a constant names.
+   */
+  static String check(String stamp, List<Input> inputs) {
+    return inputs.isEmpty()
+        ? stampCheck(stamp)
+        : inputs.stream()
+            .map(input -> "'" + input.table().oid() + "'::regclass")
+            .distinct()
+            .collect(
+                Collectors.joining(
+                    ", ",
+                    "coalesce(" + stampCheck(stamp) + ", pmesh.unchanged(VARIADIC ARRAY[",
+                    "]))"));
+  }
+
   /** An expression that lists one label for each input, as {@link RowLabels} reads it. */
-  private static Sql labelList(String stamp, List<Sql> labels) {
-    Sql.Builder list = Sql.builder().add("coalesce(" + stampCheck(stamp) + ", ");
+  private static Sql labelList(String check, List<Sql> labels) {
+    Sql.Builder list = Sql.builder().add("coalesce(" + check + ", ");
     // Concatenation is cheaper for a few, but its cost grows with the square.
     if (!labels.isEmpty() && labels.size() <= FEW) {
       return list.join(" || ';' || ", labels).add(", '')").build();

@@ -37,9 +37,14 @@ final class GeneratedKeys {
     }
     List<String> columns =
         wanted instanceof String[] named ? List.of(named) : write.table().primaryKey();
+    boolean asWritten = wanted instanceof String[] && !session.runner().quotesKeys();
     String list =
         columns.stream()
-            .map(column -> write.alias() + "." + (column.equals("*") ? "*" : Sql.quote(column)))
+            .map(
+                column ->
+                    write.alias()
+                        + "."
+                        + (asWritten || column.equals("*") ? column : Sql.quote(column)))
             .collect(Collectors.joining(", "));
     return END.trimTrailingFrom(sql) + "\nRETURNING " + (list.isEmpty() ? "*" : list);
   }

@@ -1,7 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Origin;
 import dev.pmesh.jdbc.internal.store.Access;
@@ -51,8 +51,8 @@ final class Plans {
   private final String stamp;
   private final LockLabels locks;
   private final Cache<String, Entry> plans =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
           .maximumWeight(CACHE_BYTES)
           .<String, Entry>weigher(
               (sql, plan) -> BYTES_PER_PLAN + BYTES_PER_CHARACTER * Math.min(sql.length(), 1 << 24))

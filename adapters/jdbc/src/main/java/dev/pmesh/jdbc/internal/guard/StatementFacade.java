@@ -2,6 +2,7 @@ package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.primitives.Ints;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Sql;
 import java.lang.reflect.Method;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class StatementFacade extends Facade {
   private final Session session;
   private final ConnectionFacade owner;
+  private final Connection physical;
   private final Connection connection;
   private final Runner runner;
   private final @Nullable String prepared;
@@ -53,8 +55,9 @@ final class StatementFacade extends Facade {
       int holdability) {
     this.session = session;
     this.owner = owner;
+    this.physical = physical;
     this.connection = connection;
-    this.runner = new Runner(physical);
+    this.runner = owner.newRunner();
     this.prepared = prepared;
     this.preparedKeys = preparedKeys;
     this.preparer = prepared == null ? null : Author.now();
@@ -193,6 +196,8 @@ final class StatementFacade extends Facade {
     } catch (SQLException | RuntimeException e) {
       session.reject(e);
       throw e;
+    } finally {
+      session.raiseWriter();
     }
     executor = Author.now();
     warning = outcome.warning();
@@ -255,6 +260,8 @@ final class StatementFacade extends Facade {
     } catch (SQLException | RuntimeException e) {
       session.reject(e);
       throw e;
+    } finally {
+      session.raiseWriter();
     }
     if (!entries.keys().isEmpty()) {
       executor = Author.now();
@@ -273,23 +280,27 @@ final class StatementFacade extends Facade {
             (plans, plan) -> {
               session.requireListedTypes(plans, parameters);
               session.awaitReplayIfIdle();
-              Sql sql = plan.analysis().render(Rewrite.NONE);
-              PreparedStatement statement = runner.describe(sql, parameters);
               // The driver does not count a description as a statement that can be cancelled.
               runner.fetching.set(true);
               try {
-                Object description =
-                    columns
-                        ? Descriptions.columns(
-                            plan.width() == 0 ? null : statement.getMetaData(), plan.width())
-                        : Descriptions.parameters(statement.getParameterMetaData(), plan, sql);
+                Optional<Object> description =
+                    GuardRole.during(physical, () -> describe(plan, columns));
                 session.requireStamp(plans);
-                return Optional.ofNullable(description);
+                return description;
               } finally {
                 runner.fetching.set(false);
               }
             })
         .orElse(null);
+  }
+
+  private Optional<Object> describe(Plan plan, boolean columns) throws SQLException {
+    Sql sql = plan.analysis().render(Rewrite.NONE);
+    PreparedStatement statement = runner.describe(sql, parameters);
+    return Optional.ofNullable(
+        columns
+            ? Descriptions.columns(plan.width() == 0 ? null : statement.getMetaData(), plan.width())
+            : Descriptions.parameters(statement.getParameterMetaData(), plan, sql));
   }
 
   private String text(Object[] arguments) throws SQLException {

@@ -93,10 +93,6 @@ final class Transaction {
     return !labels.isEmpty();
   }
 
-  boolean hasWritten(Input table) {
-    return labels.containsKey(table.store());
-  }
-
   /** Whether a statement would commit by itself. */
   boolean isAbsent() throws SQLException {
     return isUntouched() && physical.getAutoCommit();
@@ -283,10 +279,20 @@ final class Transaction {
     if (isAbsent()) {
       guards = true;
       limited = false;
+      // In auto-commit mode, the driver leaves it to the session's setting to refuse a write.
+      boolean hinted =
+          physical.isReadOnly()
+              && "off".equals(driver.getParameterStatus("default_transaction_read_only"));
       try {
+        if (hinted) {
+          physical.setReadOnly(false);
+        }
         return Queries.inTransaction(physical, work, commit);
       } finally {
         guards = false;
+        if (hinted && !physical.isClosed()) {
+          physical.setReadOnly(true);
+        }
       }
     }
     if (!guards && !hasFailed() && driver.getAutosave() == AutoSave.ALWAYS) {
@@ -395,11 +401,12 @@ final class Transaction {
             holdings.checkAgain(gate);
             session
                 .runner()
-                .runOwn(
+                .commit(
                     deadline.isInfinite()
                         ? Sql.of(confirm + statement)
                         : Sql.of(confirm + "SELECT pmesh.before(?); " + statement, -1),
-                    deadline);
+                    deadline,
+                    session.database()::noteAbandonedCommit);
             return Outcome.count(0);
           });
     } catch (SQLException | RuntimeException e) {

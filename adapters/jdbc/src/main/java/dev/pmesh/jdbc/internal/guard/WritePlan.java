@@ -73,6 +73,16 @@ final class WritePlan implements Plan {
         }
       };
 
+  private final PerVersion<Label, SQLException> given =
+      new PerVersion<>() {
+        @Override
+        protected Label lookUp(Policy policy) throws SQLException {
+          return write.columns().isEmpty()
+              ? Label.PUBLIC
+              : writtenSources(policy).join(table().source(policy).orElse(Label.PUBLIC));
+        }
+      };
+
   /**
    * Plans a write.
    *
@@ -162,6 +172,11 @@ final class WritePlan implements Plan {
    */
   Label writtenSources(Policy policy) throws SQLException {
     return written.under(policy);
+  }
+
+  /** The same with the table's own source, which speaks for each of its columns. */
+  Label givenSources(Policy policy) throws SQLException {
+    return given.under(policy);
   }
 
   /** Whether each row's new content depends on no other row. */
@@ -285,7 +300,8 @@ final class WritePlan implements Plan {
       Sql tombstone = tombstones.labelOf(write.alias());
       label = Sql.concat(label, " || ',' || ", tombstone, " || ',' || " + whole.floor());
     }
-    Sql result = Sql.concat("coalesce(" + Footprint.stampCheck(stamp) + ", ", label, ")" + cast);
+    Sql result =
+        Sql.concat("coalesce(" + Footprint.check(stamp, List.of(whole)) + ", ", label, ")" + cast);
     return analysis.render(
         new Rewrite() {
           @Override

@@ -229,6 +229,31 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /**
+   * Call when a caller has left its commit waiting on the server. Each such commit keeps a
+   * connection, so no write begins until one is confirmed.
+   */
+  public void noteAbandonedCommit() {
+    Known now = known;
+    synchronized (timer) {
+      if (now != null && !isClosed() && stall.begin(server(now.schema.stamp()))) {
+        timer.execute(
+            () -> {
+              try {
+                sitOutStall(now.schema);
+              } catch (SQLException | RuntimeException e) {
+                forTokens.close();
+                log.debug("Could not wait for the standby", e);
+              }
+            });
+      }
+    }
+  }
+
+  private void sitOutStall(Schema schema) throws SQLException {
+    stall.sitOut(forTokens, server(schema.stamp()), () -> !isClosed() && leadsTo(schema));
+  }
+
   /** Has the table's high-water label cover a label that is about to be written. */
   public void raise(Access access, Schema schema, Table table, Label label) throws SQLException {
     // A statement that was planned for an outdated schema must leave no trace.
@@ -349,7 +374,7 @@ public final class Database implements AutoCloseable {
       return renewToken(TICK_SECONDS - 1);
     } catch (SQLException e) {
       if (Queries.OUTCOME_UNKNOWN.equals(e.getSQLState()) && !isClosed()) {
-        stall.sitOut(forTokens, server(schema().stamp()), () -> !isClosed() && leadsTo(schema()));
+        sitOutStall(schema());
       }
       throw e;
     }

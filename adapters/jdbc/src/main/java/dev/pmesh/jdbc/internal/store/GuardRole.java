@@ -1,46 +1,71 @@
 package dev.pmesh.jdbc.internal.store;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.jdbc.internal.store.Queries.Work;
 import java.io.IOException;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.postgresql.PGConnection;
 import org.postgresql.jdbc.PgConnection;
 
 /**
  * The role that has the rights on enrolled tables. A service may switch to it but does not inherit
  * from it, so a connection that no guard has taken over can read and write nothing.
+ *
+ * <p>The role and the guard's {@linkplain Setting settings} last for a session only if that is the
+ * connection's own. Behind a pooler they last for {@linkplain SharedSession one transaction}.
  */
 public final class GuardRole {
-  /** The key of a shared advisory lock, by which an operator can tell a guard's sessions. */
-  public static final int MARK = 0x706d6574;
 
-  /** The same for a guard that would write no table with the trigger {@code pmesh_bypass}. */
-  public static final int EARLIER_MARK = 0x706d6573;
+  private static final String ISOLATION = "default_transaction_isolation";
+  private static final String READ_ONLY = "default_transaction_read_only";
 
-  private static final String TAKE_MARK = "SELECT pg_advisory_lock_shared(" + MARK + ")";
+  private static final String INSPECT =
+      Arrays.stream(Setting.values())
+          .map(Setting::query)
+          .collect(
+              Collectors.joining(
+                  ", ", "SELECT pg_backend_pid(), current_setting('" + ISOLATION + "'), ", ""));
+
+  /** The server frees a silent client's locks after 10 s, also if it was sending just then. */
+  private static final String KEEP_ALIVE =
+      "SET tcp_keepalives_idle = 4; SET tcp_keepalives_interval = 1;"
+          + " SET tcp_keepalives_count = 6; SET tcp_user_timeout = 10000";
+
+  private static final String RESET =
+      Arrays.stream(Setting.values())
+          .map(Setting::key)
+          .collect(
+              Collectors.joining("; RESET ", "RESET ROLE; RESET " + READ_ONLY + "; RESET ", ""));
+
+  /** A connection that has the role, and the level at which its transactions start. */
+  public record Taken(Connection connection, Isolation isolation) {}
 
   private GuardRole() {}
 
-  /** Marks a connection that only asks a server about itself, and closes it if that fails. */
-  public static Connection markProbe(Connection connection) throws SQLException {
-    try {
-      Queries.run(connection, TAKE_MARK);
-      return connection;
-    } catch (SQLException e) {
-      connection.close();
-      throw e;
-    }
+  /** Switches a new connection to the role, and closes it if that fails. Use only the result. */
+  public static Connection take(Connection connection) throws SQLException {
+    return takeOver(connection, Map.of(READ_ONLY, "off")).connection();
   }
 
-  /** Switches a new connection to the role, and closes it if that fails. */
-  @CanIgnoreReturnValue
-  public static Connection take(Connection connection) throws SQLException {
+  /** The same for a connection that a caller will get, which may be read-only. */
+  public static Taken takeOver(Connection connection) throws SQLException {
+    return takeOver(connection, Map.of());
+  }
+
+  private static Taken takeOver(Connection connection, Map<String, String> more)
+      throws SQLException {
     try {
       boolean autoCommit = connection.getAutoCommit();
       connection.setAutoCommit(true);
-      Queries.run(connection, "SET ROLE pmesh_guard; " + TAKE_MARK);
+      Taken taken =
+          Queries.list(connection, INSPECT, found -> takeAs(connection, found, more)).get(0);
       connection.setAutoCommit(autoCommit);
-      return connection;
+      return taken;
     } catch (SQLException e) {
       connection.close();
       String state = String.valueOf(e.getSQLState());
@@ -55,6 +80,60 @@ public final class GuardRole {
     }
   }
 
+  private static Taken takeAs(Connection connection, ResultSet found, Map<String, String> more)
+      throws SQLException {
+    PGConnection driver = connection.unwrap(PGConnection.class);
+    if (driver.getPrepareThreshold() < 0) {
+      // The driver would describe a query by the columns of the probe that shares its text.
+      throw new SQLException(
+          "prepareThreshold must not be negative under the guard: use 1", "42000");
+    }
+    Isolation isolation = Isolation.named(found.getString(2));
+    Map<String, String> settings = new LinkedHashMap<>(more);
+    settings.put("role", "pmesh_guard");
+    int column = 3;
+    for (Setting setting : Setting.values()) {
+      settings.put(setting.key(), setting.choose(connection, found.getString(column++)));
+    }
+    // A pooler makes up the id that it tells its client, so as to pass cancellations on.
+    if (found.getInt(1) != driver.getBackendPID()) {
+      Connection shared = new SharedSession(connection, settings, isolation).as(Connection.class);
+      Queries.run(shared, "SHOW role");
+      return new Taken(shared, isolation);
+    }
+    settings.put(ISOLATION, isolation.sql());
+    StringBuilder all = new StringBuilder(KEEP_ALIVE);
+    settings.forEach((name, value) -> all.append("; SET " + name + " = '" + value + "'"));
+    Queries.run(connection, all.toString());
+    return new Taken(connection, isolation);
+  }
+
+  /** Does work under one more setting, on a taken connection that is in no transaction. */
+  public static <T> T with(Connection idle, String name, String value, Work<T> work)
+      throws SQLException {
+    SharedSession shared = SharedSession.behind(idle);
+    if (shared != null) {
+      shared.settings().put(name, value);
+    } else {
+      Queries.run(idle, "SET " + name + " = '" + value + "'");
+    }
+    try {
+      return work.run();
+    } finally {
+      if (shared != null) {
+        shared.settings().remove(name);
+      } else if (!idle.isClosed()) {
+        Queries.run(idle, "RESET " + name);
+      }
+    }
+  }
+
+  /** For a description or a call for metadata, whose SQL the driver sends by itself. */
+  public static <T> T during(Connection taken, Work<T> work) throws SQLException {
+    SharedSession shared = SharedSession.behind(taken);
+    return shared == null ? work.run() : shared.within(taken, work);
+  }
+
   /** Closes a connection. If a pool lent it, the next borrower does not get the role. */
   public static void close(Connection connection) throws SQLException {
     if (connection instanceof PgConnection) {
@@ -65,7 +144,9 @@ public final class GuardRole {
       if (!connection.isClosed()) {
         Queries.run(connection, "ROLLBACK");
         connection.setAutoCommit(true);
-        Queries.run(connection, "RESET ROLE; SELECT pg_advisory_unlock_all()");
+        if (SharedSession.behind(connection) == null) {
+          Queries.run(connection, RESET);
+        }
       }
     }
   }

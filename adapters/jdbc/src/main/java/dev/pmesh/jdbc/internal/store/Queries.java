@@ -52,6 +52,7 @@ public final class Queries {
         statement.setObject(i + 1, arguments[i]);
       }
       statement.setQueryTimeout(seconds);
+      statement.setFetchSize(0);
       List<T> mapped = new ArrayList<>();
       // A query may follow a setting that is just for it.
       if (statement.execute() || statement.getMoreResults()) {

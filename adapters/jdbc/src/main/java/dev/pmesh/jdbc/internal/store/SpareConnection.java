@@ -71,10 +71,8 @@ final class SpareConnection implements Access {
     try {
       fresh.setAutoCommit(true);
       fresh.setNetworkTimeout(Runnable::run, 2_000 * TIMEOUT_SECONDS);
-      GuardRole.take(fresh);
-      // As on a guarded connection, so that views and types are printed with their schemas.
-      Queries.run(fresh, "SET search_path = pg_catalog");
-      return fresh;
+      fresh.setReadOnly(false);
+      return GuardRole.take(fresh);
     } catch (SQLException e) {
       GuardRole.close(fresh);
       throw e;

@@ -39,6 +39,13 @@ final class Stall {
     return someServer.equals(server);
   }
 
+  /** Whether this starts it, so that it must be {@linkplain #sitOut sat out}. */
+  boolean begin(String itsName) {
+    boolean starts = !isOn(itsName);
+    server = itsName;
+    return starts;
+  }
+
   boolean isOn() {
     return server != null;
   }

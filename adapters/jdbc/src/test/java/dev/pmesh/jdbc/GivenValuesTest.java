@@ -1,0 +1,75 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Scope;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Who gives a value to a column with a source holds data of that source. */
+class GivenValuesTest extends OnDatabase {
+  private static final String FAITH =
+      "INSERT INTO members (id, city, faith) VALUES (%s, 'Oslo', 'jain')";
+  private static final String OUTBOX = "INSERT INTO notes (id, body) VALUES (%s, 'jain')";
+
+  @Test
+  void laterWritesOfTheZoneHaveTheColumnsSource() throws SQLException {
+    request(FAITH.formatted(7), OUTBOX.formatted(7));
+    request("INSERT INTO members (id, city) VALUES (8, 'Oslo')", OUTBOX.formatted(8));
+
+    assertBlocked(() -> site.ask("ads", "SELECT body FROM notes WHERE id = 7"));
+    assertThat(site.ask("ads", "SELECT body FROM notes WHERE id = 8").label())
+        .containsExactly("profile");
+    assertThat(site.ask("ads", "SELECT city FROM members WHERE id = 7").rows())
+        .containsExactly("Oslo");
+  }
+
+  @Test
+  void soHaveEarlierWritesOfItsTransaction() throws SQLException {
+    request(
+        "BEGIN", OUTBOX.formatted(7), "UPDATE members SET faith = 'jain' WHERE id = 3", "COMMIT");
+    assertThat(site.labelOf("notes", 7)).contains("religion");
+  }
+
+  @Test
+  void writeThatFailsRaisesTheZoneToo() throws SQLException {
+    try (Scope zone = site.enter("app")) {
+      assertFails("22012", () -> Site.run(site.connection("app"), FAITH.formatted("1 / 0")));
+      assertThat(site.zoneLabel()).contains("religion");
+    }
+  }
+
+  @Test
+  void batchRaisesItsZoneBetweenStatementsAndNotBetweenTheirEntries() throws SQLException {
+    try (Scope zone = site.enter("app");
+        PreparedStatement insert =
+            site.connection("app").prepareStatement(FAITH.formatted("?"), new String[] {"id"})) {
+      for (int id : List.of(7, 8)) {
+        insert.setInt(1, id);
+        insert.addBatch();
+      }
+      insert.executeBatch();
+      assertThat(site.zoneLabel()).contains("religion");
+    }
+    assertThat(site.labelOf("members", 8)).containsExactly("profile");
+
+    try (Scope zone = site.enter("app");
+        Statement mixed = site.connection("app").createStatement()) {
+      mixed.addBatch(FAITH.formatted(9));
+      mixed.addBatch(OUTBOX.formatted(9));
+      mixed.executeBatch();
+    }
+    assertThat(site.labelOf("notes", 9)).contains("religion");
+  }
+
+  private void request(String... statements) throws SQLException {
+    try (Scope zone = site.enter("app")) {
+      for (String sql : statements) {
+        Site.run(site.connection("app"), sql);
+      }
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.local.Ports;
+import dev.pmesh.protocol.tls.Role;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** The guard behind PgBouncer in transaction mode, whose clients all share two sessions. */
+class PoolerTest extends OnDatabase {
+  private static final String STATE =
+      "SELECT current_user, current_setting('search_path'), current_setting('lock_timeout'),"
+          + " current_setting('transaction_isolation'), (SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid())";
+
+  private final PGSimpleDataSource pooled = new PGSimpleDataSource();
+  private Process pooler;
+  private GuardedDataSource guarded;
+
+  @BeforeEach
+  void startPooler(@TempDir Path dir) throws Exception {
+    int port = Ports.free();
+    Path keys = server.credentials(Role.SERVICE, "app").dir();
+    for (String name : List.of("ca.pem", "cert.pem", "key.pem")) {
+      Files.write(dir.resolve(name), Files.readAllBytes(keys.resolve(name)));
+    }
+    Files.writeString(dir.resolve("users"), "\"service:app\" \"\"\n");
+    Files.writeString(
+        dir.resolve("pool.ini"),
+        """
+        [databases]
+        * = host=127.0.0.1 port=%d
+        [pgbouncer]
+        listen_addr = 127.0.0.1
+        listen_port = %d
+        unix_socket_dir =
+        auth_type = trust
+        auth_file = users
+        pool_mode = transaction
+        default_pool_size = 2
+        server_round_robin = 1
+        server_tls_sslmode = verify-ca
+        server_tls_ca_file = ca.pem
+        server_tls_cert_file = cert.pem
+        server_tls_key_file = key.pem
+        """
+            .formatted(site.plain(Role.SERVICE, "app").getPortNumbers()[0], port));
+    List<String> command = new ArrayList<>(List.of("/usr/sbin/pgbouncer", "pool.ini"));
+    if (System.getProperty("user.name").equals("root")) {
+      Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxr-xr-x"));
+      command.add("--user=nobody");
+    }
+    pooler =
+        new ProcessBuilder(command)
+            .directory(dir.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(dir.resolve("log").toFile())
+            .start();
+    pooled.setUrl(
+        "jdbc:postgresql://127.0.0.1:%d/%s?user=service:app&sslmode=disable&prepareThreshold=0"
+            .formatted(port, site.database));
+    Site.patiently().ignoreExceptions().until(() -> !statesOfSessions().isEmpty());
+    guarded = new GuardedDataSource(site.mesh.enforcer("app"), pooled);
+  }
+
+  @AfterEach
+  void stopPooler() throws InterruptedException {
+    try {
+      guarded.close();
+    } finally {
+      pooler.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void guardLeavesNothingInTheSessions() throws SQLException {
+    List<String> before = statesOfSessions();
+    try (Connection connection = guarded.getConnection();
+        Scope zone = site.enter("app")) {
+      assertThat(Site.run(connection, "SELECT faith FROM members WHERE id = ?", 1))
+          .containsExactly("quaker");
+      assertThat(statesOfSessions()).isEqualTo(before);
+      assertFails("22012", () -> Site.run(connection, "SELECT 1 / (id - 1) FROM members"));
+      connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
+      connection.setAutoCommit(false);
+      Site.run(connection, "INSERT INTO notes (id) VALUES (1)");
+      connection.commit();
+      assertThat(statesOfSessions()).isEqualTo(before);
+      try (Connection stranger = pooled.getConnection()) {
+        assertFails("42501", () -> Site.run(stranger, "SELECT faith FROM public.members"));
+      }
+    }
+    assertThat(site.labelOf("notes", 1)).contains("religion");
+  }
+
+  @Test
+  void eachWayToBeginATransactionHasTheRole() throws SQLException {
+    try (Connection connection = guarded.getConnection();
+        Scope zone = site.enter("app");
+        PreparedStatement query = connection.prepareStatement("SELECT id FROM members ORDER BY 1");
+        PreparedStatement insert =
+            connection.prepareStatement("INSERT INTO notes (id) VALUES (?)")) {
+      assertThat(query.getMetaData().getColumnTypeName(1)).isEqualTo("int8");
+      assertThat(Site.rows(connection.getMetaData().getColumns(null, null, "notes", null)))
+          .hasSize(3);
+      for (String sql : List.of("BEGIN", "INSERT INTO notes (id) VALUES (9)", "ROLLBACK")) {
+        Site.run(connection, sql);
+      }
+
+      connection.setAutoCommit(false);
+      query.setFetchSize(1);
+      assertThat(Site.rows(query.executeQuery())).containsExactly("1", "2", "3");
+      connection.commit();
+
+      Savepoint start = connection.setSavepoint();
+      Site.run(connection, "INSERT INTO notes (id) VALUES (8)");
+      connection.rollback(start);
+      Site.run(connection, "INSERT INTO notes (id) VALUES (1)");
+      connection.commit();
+
+      for (int id : List.of(2, 3)) {
+        insert.setInt(1, id);
+        insert.addBatch();
+      }
+      assertThat(insert.executeBatch()).containsExactly(1, 1);
+      connection.commit();
+    }
+    assertThat(site.admin("SELECT id FROM notes ORDER BY 1")).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void rollbackLabelsItsRowsAndPermittedRowsAreRead() throws SQLException {
+    site.write("INSERT INTO notes (id) VALUES (1)");
+    site.write("INSERT INTO notes (id) VALUES (2)", "no_ads");
+    try (Connection connection = guarded.getConnection();
+        Scope zone = site.enter("app")) {
+      connection.unwrap(GuardedConnection.class).setReader("ads");
+      connection.unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+      assertThat(Site.run(connection, "SELECT id FROM notes")).containsExactly("1");
+      connection.endRequest();
+      connection.setAutoCommit(false);
+      Site.run(connection, "INSERT INTO notes (id) VALUES (3)");
+      Site.run(connection, "SELECT faith FROM members");
+      connection.rollback();
+    }
+    assertThat(site.labelOf("notes", 3)).contains("religion");
+  }
+
+  @Test
+  void levelOfIsolationHoldsInEverySession() throws SQLException {
+    try (Connection connection = guarded.getConnection()) {
+      connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      connection.setAutoCommit(false);
+      for (int i = 0; i < 3; i++) {
+        Site.run(connection, "SELECT 1");
+        assertThat(connection.getTransactionIsolation())
+            .isEqualTo(Connection.TRANSACTION_REPEATABLE_READ);
+        connection.commit();
+      }
+    }
+  }
+
+  private List<String> statesOfSessions() throws SQLException {
+    try (Connection one = pooled.getConnection();
+        Connection other = pooled.getConnection()) {
+      one.setAutoCommit(false);
+      List<String> states = List.of(Site.run(one, STATE).get(0), Site.run(other, STATE).get(0));
+      one.rollback();
+      return states;
+    }
+  }
+}
