@@ -338,7 +338,8 @@ class CopiesTest {
 
   @Test
   void aSourceOpensNoCountOfATableThatIsNotListed() {
-    FlowCount count = flow("table:main/old", "app", "").with(Outcome.UNSOURCED, 2).namedBy(POLICY);
+    FlowCount count =
+        new FlowCount("table:main/old", "app", Label.PUBLIC, Outcome.UNSOURCED, 2).namedBy(POLICY);
     String text = TEXT + "  old: [religion]\n";
     String carrier = text.replace("sources:", "  old: {kind: table, carrier: true}\nsources:");
     assertThat(ends(replay(carrier, count).opened())).containsExactly("table:main/old -> app 2");
@@ -554,11 +555,12 @@ class CopiesTest {
   }
 
   private static FlowCount read(String column, String to, String categories) {
-    return new FlowCount("surveys", List.of(column), to, label(categories), Outcome.ALLOWED, 1);
+    return new FlowCount("surveys", List.of(column), to, label(categories), Outcome.ALLOWED, 1)
+        .namedBy(POLICY);
   }
 
   private static FlowCount flow(String from, String to, String categories) {
-    return new FlowCount(from, to, label(categories), Outcome.ALLOWED, 1);
+    return new FlowCount(from, to, label(categories), Outcome.ALLOWED, 1).namedBy(POLICY);
   }
 
   private static Label label(String categories) {

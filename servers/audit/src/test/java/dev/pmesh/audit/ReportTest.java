@@ -16,7 +16,6 @@ import dev.pmesh.audit.report.Moments;
 import dev.pmesh.audit.report.RecordView;
 import dev.pmesh.audit.report.Replay;
 import dev.pmesh.audit.report.Why;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
@@ -63,10 +62,10 @@ class ReportTest {
               1,
               1,
               List.of(
-                  new FlowCount("geo", "ads", CITY, Outcome.ALLOWED, 70),
-                  new FlowCount("geo", "ads", CITY, Outcome.SHADOW_BLOCKED, 70),
+                  new FlowCount("geo", "ads", CITY, Outcome.ALLOWED, 70).namedBy(POLICY),
+                  new FlowCount("geo", "ads", CITY, Outcome.SHADOW_BLOCKED, 70).namedBy(POLICY),
                   new FlowCount("clicks", "ads", Label.PUBLIC, Outcome.ALLOWED, 20),
-                  new FlowCount("geo", "ads", RELIGION, Outcome.BLOCKED, 10)),
+                  new FlowCount("geo", "ads", RELIGION, Outcome.BLOCKED, 10).namedBy(POLICY)),
               0,
               Map.of()),
           List.of(),
@@ -174,10 +173,10 @@ class ReportTest {
 
   @Test
   void idsThatNowHaveOtherNamesShowAsNumbers() {
-    AuditRecord bare = found(Kind.BLOCK, ALL, "ads", "categories/religion", "");
-    var block = new AuditRecord(bare.id(), bare.time(), "geo", bare.event().namedBy(POLICY));
-    assertThat(RecordView.of(block, POLICY.next(TEXT))).isEqualTo(RecordView.of(bare, POLICY));
-    assertThat(Why.of(block, version -> POLICY, () -> POLICY)).isEqualTo(Why.of(bare, POLICY));
+    AuditRecord block = found(Kind.BLOCK, ALL, "ads", "categories/religion", "");
+    assertThat(RecordView.of(block, POLICY.next(TEXT)).categories())
+        .isEqualTo(POLICY.categories(ALL));
+    assertThat(Why.of(block, version -> POLICY, () -> POLICY)).isEqualTo(Why.of(block, POLICY));
 
     Policy other = Policy.EMPTY.next(TEXT.replace("religion", "health"));
     Why why = Why.of(block, version -> other, () -> other);
@@ -186,21 +185,24 @@ class ReportTest {
   }
 
   @Test
-  void flowsWhoseIdsKeptTheirNamesAreOneRowWithOrWithoutAFingerprint() {
+  void aFlowWithNoFingerprintIsARowOfItsOwnInNumbers() {
     FlowCount bare = new FlowCount("geo", "ads", PRECISE, FlowCount.Outcome.ALLOWED, 1);
     Tally tally = new Tally(0, 1, 1, List.of(bare, bare.namedBy(POLICY)), 0, Map.of());
     var report = new FlowReport(tally, List.of(), List.of(), 0, Completeness.FULL);
     assertThat(FlowsView.of(report, POLICY.next(TEXT), null, null).flows())
-        .singleElement()
-        .matches(row -> row.count() == 2 && row.categories().equals(POLICY.categories(PRECISE)));
+        .map(row -> row.categories() + " " + row.count())
+        .containsExactlyInAnyOrder("[#1] 1", "[location.precise] 1");
   }
 
   @Test
   void aRecordOfAReleaseThatKeptNoFingerprint() {
-    AuditRecord bare = found(Kind.BLOCK, ALL, "ads", "categories/religion", "");
+    var event =
+        new AuditEvent(Kind.BLOCK, ALL, "geo", "ads", "categories/religion", 1, "", List.of(), 1);
+    var bare = new AuditRecord(new AuditId(1, 2), Instant.EPOCH, "geo", event);
+    assertThat(Why.of(bare, version -> POLICY, () -> POLICY).reason())
+        .contains("blocked by categories/religion", "an earlier release");
     RecordView view = RecordView.of(bare, Policy.EMPTY.next(TEXT.replace("religion", "health")));
-    ExpectedFailure.of(
-        "K36", () -> assertThat(view.categories()).noneMatch(name -> name.contains("health")));
+    assertThat(view.categories()).isNotEmpty().allMatch(name -> name.startsWith("#"));
   }
 
   @Test
@@ -219,6 +221,6 @@ class ReportTest {
         new AuditId(1, 2),
         Instant.EPOCH,
         "geo",
-        new AuditEvent(kind, label, "geo", to, rule, 1, ref, trail, 1));
+        new AuditEvent(kind, label, "geo", to, rule, 1, ref, trail, 1).namedBy(POLICY));
   }
 }

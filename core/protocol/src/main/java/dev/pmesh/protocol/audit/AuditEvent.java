@@ -76,9 +76,15 @@ public record AuditEvent(
         meaningIn(policy));
   }
 
-  /** False if the policy may have other names for its ids, as after the roots lost their state. */
+  /**
+   * False if the policy may have other names for its ids, as after the roots lost their state. With
+   * no fingerprint, nobody can tell that it has not.
+   */
   public boolean canBeNamedBy(Policy policy) {
-    return meaning == null || meaning.equals(meaningIn(policy));
+    if (meaning == null) {
+      return label == null || label.equals(Label.PUBLIC) || !waived().isEmpty();
+    }
+    return meaning.equals(meaningIn(policy));
   }
 
   private @Nullable Integer meaningIn(Policy policy) {

@@ -74,9 +74,14 @@ public record FlowCount(
         .anyMatch(destination::startsWith);
   }
 
-  /** False if the policy may have other names for its ids, as after the roots lost their state. */
+  /**
+   * False if the policy may have other names for its ids, as after the roots lost their state. With
+   * no fingerprint, nobody can tell that it has not.
+   */
   public boolean canBeNamedBy(Policy policy) {
-    return meaning == null || (policy.knows(label) && policy.keepsMeaning(label, meaning));
+    return meaning == null
+        ? label.equals(Label.PUBLIC)
+        : policy.knows(label) && policy.keepsMeaning(label, meaning);
   }
 
   /** What became of the transfers. Shadow outcomes are counted beside the real one. */

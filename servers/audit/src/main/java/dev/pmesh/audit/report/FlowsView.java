@@ -44,12 +44,11 @@ public record FlowsView(List<FlowRow> flows, Map<String, Long> refusals, FlowGap
                 flow ->
                     category == null
                         || !flow.canBeNamedBy(names)
-                        || wanted.stream().anyMatch(flow.label()::covers)),
-        names);
+                        || wanted.stream().anyMatch(flow.label()::covers)));
   }
 
   /** Adds up the flows that differ only in the columns that they read. */
-  static Stream<FlowCount> byTable(Stream<FlowCount> flows, Policy names) {
+  static Stream<FlowCount> byTable(Stream<FlowCount> flows) {
     Map<FlowCount, Long> sums = new LinkedHashMap<>();
     flows.forEach(
         flow ->
@@ -61,7 +60,7 @@ public record FlowsView(List<FlowRow> flows, Map<String, Long> refusals, FlowGap
                     flow.label(),
                     flow.outcome(),
                     0,
-                    flow.canBeNamedBy(names) ? null : flow.meaning()),
+                    flow.meaning()),
                 flow.count(),
                 Long::sum));
     return sums.entrySet().stream()

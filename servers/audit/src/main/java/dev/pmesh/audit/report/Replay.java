@@ -157,7 +157,7 @@ public record Replay(
     return byReason.entrySet().stream()
         .flatMap(
             alike ->
-                FlowsView.byTable(alike.getValue().stream(), names)
+                FlowsView.byTable(alike.getValue().stream())
                     .map(flow -> new Change(FlowRow.of(flow, names), alike.getKey())))
         .sorted(Comparator.comparingLong(change -> -change.flow.count()))
         .toList();

@@ -51,9 +51,11 @@ public record Why(
         throw e;
       }
     }
-    String reason =
-        "%s; version %d, which decided, was lost in a restore of the roots"
-            .formatted(otherReason(found.event()), version);
+    String doubt =
+        found.event().meaning() == null && !found.event().canBeNamedBy(Policy.EMPTY)
+            ? "an earlier release wrote it, and kept nothing that ties its ids to names"
+            : "version %d, which decided, was lost in a restore of the roots".formatted(version);
+    String reason = otherReason(found.event()) + "; " + doubt;
     return new Why(RecordView.of(found, current.get()), reason, null, 0, "", List.of());
   }
 
