@@ -144,7 +144,6 @@ public final class Enrolment {
           .expectBack(Access.on(operator), origin.getValue());
       new Renamings(registry, origin.getKey()).recall(Access.on(operator), origin.getValue());
     }
-    new Renamings(registry, name).registerAll(Access.on(operator));
     registerNames(operator, registry, policy);
     return enrolWaiting(operator, operators);
   }
@@ -156,7 +155,10 @@ public final class Enrolment {
    */
   public static void registerNames(Connection operator, Registry registry, Policy policy)
       throws SQLException {
-    if (Installation.exists(Access.on(operator))) {
+    Access access = Access.on(operator);
+    if (Installation.exists(access)) {
+      // First: once a name is known it can get a source, whose copies are under the former names.
+      new Renamings(registry, Installation.read(access).name()).registerAll(access);
       new SourceNames(operator).register(registry, policy);
     }
   }

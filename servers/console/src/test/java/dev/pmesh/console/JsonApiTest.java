@@ -228,10 +228,12 @@ class JsonApiTest {
   @Test
   void oneIdMakesOneVersionAndCannotStandForAnotherText() throws Exception {
     String text = mesh.admin.stored(PolicyQuery.getDefaultInstance()).getYaml();
-    Object change = Map.of("id", "77", "change", Map.of("yaml", text));
+    long current = mesh.admin.version();
+    Object change = Map.of("id", "77", "replaces", current, "change", Map.of("yaml", text));
     JsonNode first = json(admin.post("/api/v1/policy/apply", change));
     assertThat(json(admin.post("/api/v1/policy/apply", change))).isEqualTo(first);
-    Object other = Map.of("id", "77", "change", Map.of("yaml", text + "# other\n"));
+    Object other =
+        Map.of("id", "77", "replaces", current, "change", Map.of("yaml", text + "# other\n"));
     assertThat(admin.post("/api/v1/policy/apply", other).body()).contains("another change");
     assertThat(mesh.admin.policy().version()).isEqualTo(first.get("version").asLong());
   }

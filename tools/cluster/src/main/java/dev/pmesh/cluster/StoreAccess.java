@@ -15,6 +15,8 @@ import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a cluster's broker ACLs and database roles follow a policy. */
 public final class StoreAccess {
@@ -22,7 +24,7 @@ public final class StoreAccess {
 
   /** Brings the databases that an earlier release enrolled up to date, and counts them. */
   public static int migrate(ClusterFolder folder) throws SQLException {
-    return onEachPrimary(folder, Enrolment::migrate);
+    return onEachPrimary(folder, (database, registry) -> Enrolment.migrate(database));
   }
 
   public static void follow(Policy policy, ClusterFolder folder) throws SQLException {
@@ -33,11 +35,21 @@ public final class StoreAccess {
         brokers.applyAcls(policy);
       }
     }
-    onEachPrimary(folder, database -> !Roles.follow(database, policy).isEmpty());
+    onEachPrimary(folder, (database, registry) -> !Roles.follow(database, policy).isEmpty());
+  }
+
+  /** Tells the roots what the databases have now, which a policy's new sources must name. */
+  public static void registerNames(Policy policy, ClusterFolder folder) throws SQLException {
+    onEachPrimary(
+        folder,
+        (database, registry) -> {
+          Enrolment.registerNames(database, Objects.requireNonNull(registry), policy);
+          return true;
+        });
   }
 
   private interface Change {
-    boolean makeIn(Connection database) throws SQLException;
+    boolean makeIn(Connection database, @Nullable Registry registry) throws SQLException;
   }
 
   /** Counts the shards that changed. One that fails does not keep the change from the others. */
@@ -53,7 +65,7 @@ public final class StoreAccess {
       for (int shard = 0; shard < topology.shape().shards(); shard++) {
         var servers = Postgres.dataSource(folder.shard(shard), operator);
         try (Connection database = new ShardCheck(servers, registry).primary().getConnection()) {
-          changed += change.makeIn(database) ? 1 : 0;
+          changed += change.makeIn(database, registry) ? 1 : 0;
         } catch (SQLException e) {
           failure = new SQLException("shard " + shard + ": " + e.getMessage(), e.getSQLState(), e);
         }

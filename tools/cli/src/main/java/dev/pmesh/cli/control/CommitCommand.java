@@ -3,7 +3,9 @@ package dev.pmesh.cli.control;
 import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.cluster.StoreAccess;
 import dev.pmesh.control.NodeConfig;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.PolicyException;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.wire.Change;
 import dev.pmesh.protocol.wire.CommitReply;
@@ -58,6 +60,9 @@ abstract class CommitCommand extends AdminCommand {
     var request =
         CommitRequest.newBuilder().setChange(change()).setComment(comment).setResume(resume);
     request.setReplaces(replaces != null ? replaces : admin.version());
+    if (control.local() && request.getChange().hasYaml()) {
+      registerNames(admin.policy(), request.getChange().getYaml());
+    }
     CommitReply reply = admin.commit(request.build());
     long start = System.nanoTime();
     output.note(
@@ -79,6 +84,19 @@ abstract class CommitCommand extends AdminCommand {
             .formatted(reply.getVersion(), reply.getReplaced(), millis));
     updateStores(admin);
     return OK;
+  }
+
+  /** A migration may have added or renamed what the change gives a source. */
+  private void registerNames(Policy current, String text) {
+    try {
+      if (!current.rules().sources().saysTheSameAs(current.next(text).rules().sources())) {
+        StoreAccess.registerNames(current, control.cluster());
+      }
+    } catch (PolicyException invalid) {
+      // The roots reject it too, and say why.
+    } catch (SQLException | IllegalArgumentException | RefusedException e) {
+      output.note("warning: the roots go by the names of the last enrolment: " + e.getMessage());
+    }
   }
 
   /** The version is in force whatever happens here, since enforcers check without the stores. */
