@@ -1,4 +1,4 @@
-# K26 (open for a rename that no guard has seen)
+# K26 (open from a rename to the next enrolment, for a table with an entry of its own)
 
 **Found by** the developers, and listed as known. It is four ways in which the search for earlier copies missed some.
 
@@ -20,4 +20,10 @@ catches the first also holds up the second, which is every new table or column t
 
 Asking the guards at each roll call would help only while one runs, and would have every guard open a connection to its database at once, for each preview. That was not built.
 
-`CopiesTest.copyOfATableThatWasRenamedAndNotUsedSince` is expected to fail.
+## Narrowed
+
+A new source [must now name something](../source-names.md) that enrolment has registered, and enrolment registers the renaming first. That closes it for columns, for tables under a prefix, and on a local cluster, where `apply` reads the names.
+`SourceSlipsTest` shows it on a database.
+
+A table with an entry of its own may still get its source before it exists, since that is how a new table is introduced. If it turns out to be a renamed one, the next enrolment fails until the old name has the source too
+(`SourceNamesTest`). For the time between, `CopiesTest.copyOfATableThatWasRenamedAndNotUsedSince` is expected to fail.

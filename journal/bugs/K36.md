@@ -1,4 +1,4 @@
-# K36, second-restore-renames-records (open for what release 0.1 wrote)
+# K36, second-restore-renames-records
 
 **Found by** the developers. An independent tester (a model) showed it after a second restore of one backup.
 
@@ -14,7 +14,8 @@ Such records and flows match every search by category, as those with ids that a 
 **Test.** `ReportTest.idsThatNowHaveOtherNamesShowAsNumbers`, and `OpenBugsTest.aRecordOfAnEarlierControlPlaneShowsNoOtherCategory`. That had expected the old flows to be left out of a search
 for the new name. It now asks that both names find them, as numbers. That form was not run without the fix.
 
-## Given up
+## The second fix
 
 What release 0.1 wrote has only ids, and the names went with the roots. Judging by the time of the first policy would trust clocks, miss a second restore, and hide names that are right.
-`ReportTest.aRecordOfAReleaseThatKeptNoFingerprint` is expected to fail.
+So a labelled record or flow with no fingerprint always shows numbers, and matches every search by category. That also hides names that are right, of 0.1 and of 0.2.0's decisions on topics, but it gives no wrong one.
+`ReportTest.aRecordOfAReleaseThatKeptNoFingerprint` was expected to fail before.

@@ -1,4 +1,4 @@
-# K51 (open where a table's name passes for a route or a column)
+# K51
 
 **Found by** the developers, and listed as known.
 
@@ -22,7 +22,8 @@ A waiver of purposes for a version that is still unsettled at the upgrade must b
 **Test.** `ApprovalsTest.looseningWhatADeclassifierAddsAsksTheOwnerOfWhatItRemoves`, `CopiesTest.narrowerPurposesAreForEachOwnerOfTheSourceToWaive`, and in `ReviewTest`
 `aFirstSourceShowsWhereItLetsUnlabelledDataGo`, which was expected to fail, and the two after it.
 
-## Given up
+## The second fix
 
-A source also applies to a table that once had its name, and `a.b` may be a table in a schema or a column of `a`. The policy is the same in each case, and only the database can tell. Closing
-these means asking for every route and column, which is the attempt above. `ReviewTest.aFirstSourceUnderANameThatItsTableHadBefore` is expected to fail.
+A source also applies to a table that once had its name, and `a.b` may be a table in a schema or a column of `a`. The policy is the same in each case, and only the database can tell.
+So every first source now needs the owners of what it lacks, as in the attempt above. A new route or column waits for them, even where it only tightens.
+`ReviewTest.aFirstSourceUnderANameThatItsTableHadBefore` was expected to fail before. The test that routes and columns ask nobody now asks the opposite.

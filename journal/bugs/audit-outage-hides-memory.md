@@ -14,3 +14,5 @@
 **Test.** `CopiesTest.anyServiceMayHoldTheDataWhileTheAuditIsOutOfReach`.
 
 It was not run without the fix, and the finder's script was not run again.
+
+The waiver has since been deleted, so only bringing the wardens back ends such a wait.

@@ -6,9 +6,10 @@
 
 **Cause.** `Ledger` keeps the last 20,000 outcomes, of commits and registry writes together.
 
-**Fix.** None: the bug is open, and no fix was tried. Keeping the id with its version changes the stored state. Keeping commits longer in the present list changes which commands a root
-skips as repeats, so old and new roots could apply one log differently during an upgrade. A request with `replaces`, which the commands always set, fails with `ABORTED` instead.
+**Fix.** A commit must have `replaces`, so a late repeat fails with `ABORTED`.
 
-**Cost.** None.
+**Not taken.** Keeping the id with its version changes the stored state. Keeping commits longer changes which commands a root skips as repeats, so old and new roots could apply one log differently.
 
-**Test.** `LedgerTest.aCommitsIdOutlastsWritesToTheRegistry`, expected to fail.
+**Cost.** A client that sets its own id must set `replaces` too. For others, `AdminClient` makes one more read.
+
+**Test.** `AdminApiTest.aCommitThatCouldBeRepeatedMustSayWhatItReplaces`, seen to fail without the fix. `LedgerTest.aCommitWhoseIdIsForgottenMakesNoSecondVersion` replaces a test that asked for the id to be kept.

@@ -10,7 +10,7 @@
 
 **Cost.** None.
 
-**Still open.** A read of no column of a table that neither policy lists is still said to open. The read itself stays blocked. Its count has the same fields as a route's, so the replay cannot tell
-them apart: enforcers would have to report the kind of the source. That changes the audit's records, and was not tried. `CopiesTest.aSourceOpensNoCountOfATableThatIsNotListed` is the expected failure.
+**Second fix.** A read of no column of a table that neither policy listed was still said to open, as its count looked like a route's. Such a count now keeps the table's
+[qualifier](../source-names.md). `CopiesTest.aSourceOpensNoCountOfATableThatIsNotListed` was expected to fail before, with a bare name in its count.
 
 **Test.** `CopiesTest.aSourceOpensNoTableThatMayNotHoldItsLabel`, seen to fail without the fix. It was not run against a database.

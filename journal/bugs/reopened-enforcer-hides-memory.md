@@ -17,3 +17,5 @@ Data that a process hands from one service's enforcer to another's is in no flow
 Three cases there had taken a close within the test's JVM for a stop. Two now use a service that runs only in a process of its own, and one waives memory.
 
 The finder's script was not run again.
+
+The report of a process's end has since been deleted, with its test. [The process's label](../process-label.md) passes from one enforcer to the next, and the second test shows that.
