@@ -11,5 +11,6 @@ whose key was set to itself took the label.
 
 **What failed.** (a) is open. A fix let a later row be born with the label if the inserting zone had been public, since the key then seemed hidden whichever way the secret went.
 That [leaked](free-keys-hide-public-rows.md), and was taken out.
+It would be sound for the part of the label that the policy's sources alone give. That needs a new kind of stored tombstone, since the numbers that marked it are in ordinary use since, and was not built.
 
 **Test.** `FreeKeysTest.rowWhoseKeyIsSetToItselfKeepsItsLabel` failed without the fix of (b). `permittedRowsStayOpenAfterALaterInsert` is expected to fail.

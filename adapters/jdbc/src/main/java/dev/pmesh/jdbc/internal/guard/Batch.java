@@ -123,7 +123,7 @@ final class Batch {
     long[] counts = new long[entries.size()];
     for (int i = 0; i < counts.length; i++) {
       if (i > 0 && !texts.get(i).equals(texts.get(i - 1))) {
-        session.raiseWriter();
+        session.given().raiseWriter();
       }
       Outcome outcome = session.execute(texts.get(i), entries.get(i));
       counts[i] = Math.max(0, outcome.count());

@@ -17,7 +17,6 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
@@ -30,14 +29,12 @@ final class Session {
   private final Gate gate;
   private final Connection physical;
   private final Transaction transaction;
+  private final GivenValues given = new GivenValues();
   private final @Nullable Replay replay;
   private Runner runner;
   private @Nullable Kind kind;
   private Readers readers;
   private boolean permittedRowsOnly;
-
-  /** The write whose values the zone has yet to answer for, and their label. */
-  private Map.@Nullable Entry<String, Label> given;
 
   interface Step<T> {
     T run(Plans plans, Plan plan) throws SQLException;
@@ -175,23 +172,8 @@ final class Session {
     }
   }
 
-  /** Call before a write, with the policy's label for the values that it gives to a table. */
-  void noteGiven(Table table, Label values) {
-    if (!values.equals(Label.PUBLIC)) {
-      given = Map.entry(table.name(), given == null ? values : values.join(given.getValue()));
-    }
-  }
-
-  /**
-   * Call after a statement, whatever its outcome: who gives a value to a column still holds it. No
-   * sooner, or a second try or a batch's next entry would give its whole row that label.
-   */
-  void raiseWriter() {
-    if (given != null) {
-      Map.Entry<String, Label> last = given;
-      given = null;
-      Zone.find().ifPresent(zone -> zone.join(last.getValue(), last.getKey()));
-    }
+  GivenValues given() {
+    return given;
   }
 
   double serverTime(long deadlineNanos) throws SQLException {

@@ -197,7 +197,7 @@ final class StatementFacade extends Facade {
       session.reject(e);
       throw e;
     } finally {
-      session.raiseWriter();
+      session.given().raiseWriter();
     }
     executor = Author.now();
     warning = outcome.warning();
@@ -261,7 +261,7 @@ final class StatementFacade extends Facade {
       session.reject(e);
       throw e;
     } finally {
-      session.raiseWriter();
+      session.given().raiseWriter();
     }
     if (!entries.keys().isEmpty()) {
       executor = Author.now();

@@ -54,7 +54,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     Policy policy = gate.policy();
 
     Label label = sent.join(influence).join(plan.footprint().sources(policy).columns());
-    session.noteGiven(plan.table(), plan.givenSources(policy));
+    session.given().note(plan.table(), plan.givenSources(policy));
     Label held = plan.whole().held(policy, label.join(plan.writtenSources(policy)));
     if (plan.whole().store().under(policy).check(held) != Verdict.ALLOW) {
       session.requireFresh(plans);
