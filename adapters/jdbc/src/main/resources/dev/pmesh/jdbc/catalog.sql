@@ -91,6 +91,7 @@ BEGIN
   IF has_rows OR came_labelled THEN
     PERFORM pmesh.inherit(target, came_labelled, passport);
   END IF;
+  PERFORM pmesh.mark_new_columns(target) WHERE has_rows;
   RETURN has_rows;
 END $$;
 
@@ -111,6 +112,8 @@ CREATE OR REPLACE FUNCTION pmesh.forget(dropped int[]) RETURNS void LANGUAGE plp
 BEGIN
   PERFORM pmesh.remember(names, columns, pmesh.merge(high_water, floor || ',' || doubt))
   FROM pmesh.tables WHERE id = ANY (dropped);
+  UPDATE pmesh.absent SET had = ARRAY(SELECT jsonb_object_keys(t.columns))
+  FROM pmesh.tables t WHERE id = ANY (dropped) AND name = ANY (t.names);
   DELETE FROM pmesh.tombstones WHERE tbl = ANY (dropped || ARRAY(SELECT -unnest(dropped)));
   DELETE FROM pmesh.shapes WHERE tbl = ANY (dropped);
   DELETE FROM pmesh.copied USING pmesh.tables WHERE table_key = key AND id = ANY (dropped);

@@ -9,6 +9,9 @@ CREATE TABLE IF NOT EXISTS pmesh.absent (
   columns jsonb NOT NULL,
   label text NOT NULL);
 
+-- The names of all columns that such a table had when it was dropped.
+ALTER TABLE pmesh.absent ADD IF NOT EXISTS had text[];
+
 CREATE INDEX IF NOT EXISTS tables_names ON pmesh.tables USING gin (names) WITH (fastupdate = off);
 
 -- The keys of tables into which an operator has put rows that came with labels.
@@ -130,6 +133,21 @@ BEGIN
       columns = pmesh.with_past(columns, past.columns)
     WHERE rel = target AND came_labelled;
   END LOOP;
+END $$;
+
+-- The sources that owners gave a table say nothing about a column which only its successor has, and
+-- which was filled unseen. So that counts as added.
+CREATE OR REPLACE FUNCTION pmesh.mark_new_columns(target regclass) RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  own text := pmesh.name_of(target);
+  known text[] := ARRAY(SELECT unnest(had) FROM pmesh.absent WHERE name = own
+    UNION ALL SELECT jsonb_object_keys(columns) FROM pmesh.tables WHERE names && ARRAY[own] AND rel <> target);
+BEGIN
+  UPDATE pmesh.tables SET columns = columns || (
+    SELECT coalesce(jsonb_object_agg(c.key, c.value || to_jsonb(c.key)), '{}')
+    FROM jsonb_each(columns - known) c WHERE NOT c.value ? c.key)
+  WHERE rel = target AND known <> '{}';
 END $$;
 
 -- Takes in the names that the control plane knows, which a backup from before a renaming lacks. Each

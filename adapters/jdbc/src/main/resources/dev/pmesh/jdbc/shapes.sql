@@ -3,10 +3,20 @@
 
 CREATE TABLE IF NOT EXISTS pmesh.shapes (tbl int PRIMARY KEY, shape jsonb NOT NULL);
 
+-- Differs if the shape does, and costs a fraction of it.
+CREATE OR REPLACE FUNCTION pmesh.fingerprint(target regclass) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT concat_ws('/', c.oid, relnamespace::regnamespace, relname, relfilenode,
+      ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum),
+      (SELECT indexrelid FROM pg_index WHERE indrelid = c.oid AND indisprimary))
+    FROM pg_class c WHERE c.oid = target);
+END $$;
+
 -- A dump keeps only 'key', and the columns' order, 'name', 'type' and 'generated'.
 CREATE OR REPLACE FUNCTION pmesh.shape(target regclass) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (SELECT jsonb_build_object('oid', c.oid, 'file', relfilenode, 'toast', nullif(reltoastrelid, 0),
+    'fingerprint', pmesh.fingerprint(target),
     'born', (SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1),
     -- Only one whose every change leaves a tombstone.
     'key', (SELECT CASE WHEN bool_and(attgenerated = '') THEN jsonb_agg(attname ORDER BY place) END
@@ -71,15 +81,15 @@ CREATE OR REPLACE FUNCTION pmesh.changed_unseen(target regclass) RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
   past record;
-  present jsonb := pmesh.shape(target);
+  present jsonb;
 BEGIN
   SELECT names, shape INTO past FROM pmesh.tables JOIN pmesh.shapes ON tbl = id WHERE rel = target;
-  IF NOT FOUND OR present IS NULL THEN
+  IF NOT FOUND OR past.shape ->> 'fingerprint' = pmesh.fingerprint(target) THEN
     RETURN false;
-  ELSIF pmesh.name_of(target) <> ALL (past.names) THEN
-    RETURN true;
-  ELSIF past.shape = present THEN
-    RETURN false;
+  END IF;
+  present := pmesh.shape(target);
+  IF present IS NULL OR pmesh.name_of(target) <> ALL (past.names) THEN
+    RETURN present IS NOT NULL;
   END IF;
   RETURN past.shape -> 'key' <> present -> 'key' OR pmesh.refilled(target) <> '{}' OR EXISTS (
     SELECT FROM pmesh.column_pairs(target)
@@ -92,8 +102,8 @@ DECLARE
   target regclass;
 BEGIN
   FOREACH target IN ARRAY targets LOOP
-    IF pmesh.changed_unseen(target) OR EXISTS (SELECT FROM pg_class WHERE oid = target
-      AND NOT EXISTS (SELECT FROM pmesh.tables WHERE rel = target)) THEN
+    IF pmesh.changed_unseen(target) OR NOT EXISTS (SELECT FROM pmesh.tables WHERE rel = target)
+      AND EXISTS (SELECT FROM pg_class WHERE oid = target) THEN
       RAISE object_not_in_prerequisite_state USING MESSAGE = format(
         '%s was changed while event triggers were off: run pmesh sql enrol', target);
     END IF;

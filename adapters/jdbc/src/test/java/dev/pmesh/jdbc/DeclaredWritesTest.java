@@ -14,6 +14,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Nothing writes past the guard without a declared label. */
@@ -72,6 +74,17 @@ class DeclaredWritesTest extends OnDatabase {
     Site.run(operator, "CREATE TEMP TABLE x AS TABLE members");
     assertRefused(operator, COPY.replace("members", "x"));
     assertThat(site.ask("ads", "SELECT city FROM members").rows()).contains("Oslo");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE members", "ALTER TABLE members RENAME TO t_old"})
+  void aTableThatIsRebuiltBeforeItsEnrolmentNeedsSourcesForItsNewColumns(String retirement)
+      throws SQLException {
+    Site.run(operator, "CREATE TABLE t_new AS SELECT name, faith AS belief FROM members");
+    site.create(retirement + "; ALTER TABLE t_new RENAME TO members");
+    assertThatThrownBy(() -> site.ask("ads", "SELECT belief FROM members"))
+        .hasMessageContaining("members.belief is new or renamed");
+    assertThat(site.ask("ads", "SELECT name FROM members").rows()).contains("Ann");
   }
 
   @Test
