@@ -3,6 +3,8 @@
 A handler's call has three effects: records sent, keyed state written, and its input's offset. Small programs on a real cluster showed each
 going its own way. The figures below are from one broker on a machine with a load of over 100 on 32 cores, so only large ratios count.
 
+Two choices below have been replaced: the copies by [an abort](bugs/K37.md), and the limit on tasks by [no limit](kafka-no-clock.md).
+
 ## A commit is a write
 
 A program sent each member's name to an ads topic in a transaction, looked up the faith, and committed only for quakers. Ads read exactly

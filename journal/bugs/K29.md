@@ -1,4 +1,13 @@
-# Kafka headers other than pm are outside the checksum (open)
+# Kafka headers other than pm are outside the checksum
+
+**Fixed** by format 3, whose checksum covers the other headers. It costs one byte a record. Formats 1 and 2 are still read.
+Earlier consumers read it as damaged and stop, so they must be gone before the first new producer sends.
+
+The seal is now made by the serializer inside Kafka's client. That runs after a tracing agent has added its header, which answers the last objection below.
+
+**Test.** `UnlabelledRecordTest.aHeaderThatIsAddedToASealedRecordStopsItsPartition`, which was the expected failure, and `FormatsTest`, whose sample was computed apart from the code.
+
+## Before that
 
 **Found by.** It was a known limit at 175101c.
 

@@ -1,4 +1,11 @@
-# An input was committed before its handler's task had sent (partly open)
+# An input was committed before its handler's task had sent
+
+**Fixed.** Nothing is committed because time ran out: see [the design](../kafka-no-clock.md). Periodic tasks and sealed items are work like any other, and `Zones.detach` exempts.
+A bare item in a queue still holds nothing back. A handler that needs that returns a stage.
+
+**Test.** `AwaitedWorkTest.aYearBringsAnErrorAndNoCommit`, `SharedPoolTest`, `QueuedItemsTest` and `AsyncHandlerTest`.
+
+## Before that
 
 **Found by.** It was a known limit at 175101c. An independent tester (a model) reproduced it.
 

@@ -1,4 +1,21 @@
-# Keyed state without transactions counted twice after a crash (partly open)
+# Keyed state without transactions counted twice after a crash
+
+**Fixed.** A commit whose label has risen aborts and throws `TransactionAbortableException`, so no offset that was told belongs to a transaction that seems to have committed.
+The copies, their cap of 32 MB and the reading back from brokers are deleted.
+
+A caller that tries again in its zone succeeds. A handler's next call starts low again and would abort for ever, which is why this was once turned down. Three cures were weighed:
+
+| Option | Why not |
+| --- | --- |
+| The producer gives its next transaction the label | That may be another request's, whose public records would then miss ads. |
+| The next call's zone starts with the label | A handler that calls ads before it reads the secret would be blocked. |
+| **The next call's records in a transaction get the label, by topic** | Chosen. |
+
+**Cost.** A handler that sends and then reads runs twice. A transaction that several requests fill under different labels, outside a consumer, no longer commits.
+
+**Test.** `DecisionTest`. Its two tests of the copies went with them.
+
+## Before that
 
 **Found by.** It was a known limit at 175101c.
 

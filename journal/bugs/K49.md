@@ -1,4 +1,11 @@
-# Services could change topics' settings (partly open)
+# Services could change topics' settings
+
+**Fixed,** but for posing as the adapter, which is outside the promises. Services have `DESCRIBE_CONFIGS` in place of `ALTER_CONFIGS`, so this holds on stock brokers too, and `SettingsHook` is deleted.
+An operator runs `pmesh kafka create --changelog`, and a state refuses a topic that expires with that command. Changelogs that an earlier release opened are unlimited already.
+
+**Test.** `AccessTest.anAdapterCannotChangeATopicsSettingsAndAnOperatorCan`, which has the case that was expected to fail, and `KeyedStateTest.aStateOpensOnlyOnceAnOperatorHasKeptItsChangelogFromExpiring`.
+
+## Before that
 
 **Found by.** It was a known limit at 175101c.
 

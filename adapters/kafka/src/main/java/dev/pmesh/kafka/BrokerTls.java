@@ -1,5 +1,6 @@
 package dev.pmesh.kafka;
 
+import dev.pmesh.kafka.internal.client.Clients;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.KafkaAdapterMark;
 import dev.pmesh.protocol.tls.KafkaTls;
@@ -9,23 +10,13 @@ import org.apache.kafka.common.security.auth.SslEngineFactory;
 
 /** TLS for Kafka clients. Public only so that Kafka can create it. */
 public final class BrokerTls extends KafkaTls implements SslEngineFactory {
-  static final String PROOF = "pmesh.proof";
-
-  /** How one of the adapter's clients shows that it is one. No text in a setting stands for it. */
-  enum Proof {
-    /** The service's own certificate, with the {@link KafkaAdapterMark}. */
-    MARK,
-    /** A certificate that only adapters use. */
-    CERTIFICATE
-  }
-
   private boolean marked;
 
   public BrokerTls() {}
 
   @Override
   protected void configure(Credentials own, Map<String, ?> settings) {
-    marked = settings.get(PROOF) == Proof.MARK;
+    marked = settings.get(Clients.PROOF) == Clients.Proof.MARK;
   }
 
   @Override

@@ -1,10 +1,18 @@
 package dev.pmesh.kafka;
 
+import dev.pmesh.kafka.internal.client.Overrides;
+import dev.pmesh.kafka.internal.consume.Batching;
+import dev.pmesh.kafka.internal.consume.PollLoop;
+import dev.pmesh.kafka.internal.consume.Subscription;
+import dev.pmesh.kafka.internal.label.Guard;
+import dev.pmesh.kafka.internal.produce.Writer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -14,13 +22,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Describes a consumer and starts it. Each permitted record reaches the handler at least once.
  *
- * <p>When a handler has returned and what it sent is stored, its input is done. So is a single
- * record whose handler lets an audited block escape; the records of a batch are then handed over
- * again, one at a time. After a refusal it gets the same input again. So it does after any other
- * failure, unless there is a {@link #deadLetters dead-letter topic}.
+ * <p>When a handler has returned, its tasks have ended and what they sent is stored, its input is
+ * done. So is a single record whose handler lets an audited block escape; the records of a batch
+ * are then handed over again, one at a time. After a refusal it gets the same input again. So it
+ * does after any other failure, unless there is a {@link #deadLetters dead-letter topic}.
  */
 public final class ConsumerBuilder<K, V> {
-  private final GuardedKafka kafka;
+  private static final int MAX_CALLS = 10_000;
+
+  private final Guard kafka;
   private final String group;
   private final Deserializer<K> keys;
   private final Deserializer<V> values;
@@ -32,9 +42,9 @@ public final class ConsumerBuilder<K, V> {
   private @Nullable String retryTopic;
   private int retries;
   private @Nullable String deadLetterTopic;
-  private @Nullable GuardedProducer<?, ?> transactions;
+  private @Nullable Writer transactions;
 
-  ConsumerBuilder(GuardedKafka kafka, String group, Deserializer<K> keys, Deserializer<V> values) {
+  ConsumerBuilder(Guard kafka, String group, Deserializer<K> keys, Deserializer<V> values) {
     this.kafka = kafka;
     this.group = group;
     this.keys = keys;
@@ -95,13 +105,32 @@ public final class ConsumerBuilder<K, V> {
    * offsets. Call its {@code initTransactions} first, and use it from the handler only.
    */
   public ConsumerBuilder<K, V> transactions(GuardedProducer<?, ?> producer) {
-    transactions = producer;
+    if (!producer.writer.usesBrokersOf(kafka.clients())) {
+      throw new IllegalArgumentException(
+          "a producer on other brokers cannot commit this consumer's offsets: make both from one GuardedKafka");
+    }
+    transactions = producer.writer;
     return this;
   }
 
   /** Starts a thread that hands over one record at a time, each in a zone of its own. */
   public GuardedConsumer start(Handler<ConsumerRecord<K, V>> handler) {
-    return launch(new Batching(1, 0, false), Map.of(), batch -> handler.handle(batch.get(0)));
+    return launchSingles(
+        MAX_CALLS,
+        batch -> {
+          handler.handle(batch.get(0));
+          return null;
+        });
+  }
+
+  /**
+   * As {@link #start}, for a handler that returns a stage.
+   *
+   * @param maxCalls how many calls may be unfinished at once, up to 10,000. With transactions or
+   *     keyed state there is one.
+   */
+  public GuardedConsumer startAsync(int maxCalls, AsyncHandler<ConsumerRecord<K, V>> handler) {
+    return launchSingles(maxCalls, batch -> stageOf(handler, batch.get(0)));
   }
 
   /**
@@ -110,6 +139,35 @@ public final class ConsumerBuilder<K, V> {
    */
   public GuardedConsumer startBatches(
       int maxRecords, Duration maxWait, Handler<List<ConsumerRecord<K, V>>> handler) {
+    return launchBatches(
+        maxRecords,
+        maxWait,
+        MAX_CALLS,
+        batch -> {
+          handler.handle(batch);
+          return null;
+        });
+  }
+
+  /** As {@link #startBatches} and {@link #startAsync} together. */
+  public GuardedConsumer startBatchesAsync(
+      int maxRecords,
+      Duration maxWait,
+      int maxCalls,
+      AsyncHandler<List<ConsumerRecord<K, V>>> handler) {
+    return launchBatches(maxRecords, maxWait, maxCalls, batch -> stageOf(handler, batch));
+  }
+
+  private static <T> CompletionStage<?> stageOf(AsyncHandler<T> handler, T input) throws Exception {
+    return Objects.requireNonNull(handler.handle(input), "the handler returned no stage");
+  }
+
+  private GuardedConsumer launchSingles(int maxCalls, Subscription.Call<K, V> handler) {
+    return launch(new Batching(1, 0, false, maxCalls), Map.of(), handler);
+  }
+
+  private GuardedConsumer launchBatches(
+      int maxRecords, Duration maxWait, int maxCalls, Subscription.Call<K, V> handler) {
     if (maxRecords < 1 || maxWait.isNegative()) {
       throw new IllegalArgumentException("a batch needs a size of 1 or more, and no negative wait");
     }
@@ -117,34 +175,33 @@ public final class ConsumerBuilder<K, V> {
     if (!Collections.disjoint(settings.keySet(), pacing.settings().keySet())) {
       pacing = new FetchPacing(Map.of(), maxWait);
     }
-    Batching batching = new Batching(maxRecords, pacing.waitAfterFetch().toNanos(), true);
+    Batching batching = new Batching(maxRecords, pacing.waitAfterFetch().toNanos(), true, maxCalls);
     return launch(batching, pacing.settings(), handler);
   }
 
   private GuardedConsumer launch(
-      Batching batching,
-      Map<String, Object> fetching,
-      Handler<List<ConsumerRecord<K, V>>> handler) {
+      Batching batching, Map<String, Object> fetching, Subscription.Call<K, V> handler) {
+    if (batching.maxCalls() < 1 || batching.maxCalls() > MAX_CALLS) {
+      throw new IllegalArgumentException("maxCalls must be in 1.." + MAX_CALLS);
+    }
     if (topics.isEmpty()) {
       throw new IllegalArgumentException("group " + group + " names no topic");
     }
     if (retryTopic != null && deadLetterTopic == null) {
       throw new IllegalArgumentException("retries need a dead-letter topic to end in");
     }
-    Map<String, Object> chosen = new HashMap<>(settings);
+    Map<String, Object> chosen = Overrides.ofConsumer(kafka.clients(), group, settings);
     chosen.putAll(fetching);
-    var start = Positions.startOf(chosen);
-    Lanes lanes = new Lanes(kafka, group, chosen, transactions);
-    LabelReader labels = kafka.labelReader();
-    Backlog backlog = new Backlog(kafka.gate(), labels, lanes, onBlocked, onStopped);
-    Parking parking =
-        deadLetterTopic == null ? null : new Parking(lanes, retryTopic, retries, deadLetterTopic);
-    Delivery<K, V> delivery =
-        new Delivery<>(kafka.gate(), backlog, lanes, batching, keys, values, handler, parking);
     List<String> all =
         Stream.concat(topics.stream(), Stream.ofNullable(retryTopic)).distinct().toList();
-    Positions positions = new Positions(lanes, backlog, start);
-    return new GuardedConsumer(
-        group, new PollLoop(all, lanes, labels, backlog, delivery, positions, partitions));
+    var failures =
+        deadLetterTopic == null
+            ? null
+            : new Subscription.Failures(retryTopic, retries, deadLetterTopic);
+    var listeners = new Subscription.Listeners(onBlocked, onStopped, partitions);
+    var wanted =
+        new Subscription<>(
+            group, all, chosen, keys, values, batching, handler, transactions, failures, listeners);
+    return new GuardedConsumer(group, new PollLoop(kafka, wanted));
   }
 }

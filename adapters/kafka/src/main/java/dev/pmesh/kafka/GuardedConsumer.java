@@ -1,6 +1,7 @@
 package dev.pmesh.kafka;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.kafka.internal.consume.PollLoop;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;

@@ -2,26 +2,19 @@ package dev.pmesh.kafka;
 
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.kafka.internal.client.Clients;
+import dev.pmesh.kafka.internal.client.Overrides;
+import dev.pmesh.kafka.internal.label.Guard;
 import dev.pmesh.protocol.tls.Credentials;
-import java.util.HashMap;
 import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serializer;
 
 /** Makes a service's producers, consumers and keyed state for one Kafka cluster. */
 public final class GuardedKafka {
-  private static final int MAX_TOPICS_KEPT = 10_000;
-  private static final int OWN_WAIT_MILLIS = 15_000;
-
-  private final Gate gate;
-  private final Clients clients;
-  private final Map<String, Topic> topics = new ConcurrentHashMap<>();
+  private final Guard guard;
 
   /** Connects to nothing yet, so there is nothing to close. */
   public GuardedKafka(Enforcer enforcer, String bootstrap) {
@@ -35,16 +28,15 @@ public final class GuardedKafka {
    * @param adapter what {@code pmesh cert service .kafka} issued. Give it to no other client.
    */
   public GuardedKafka(Enforcer enforcer, String bootstrap, Credentials adapter) {
-    this(enforcer.gate(), new Clients(adapter, bootstrap, BrokerTls.Proof.CERTIFICATE));
+    this(enforcer.gate(), new Clients(adapter, bootstrap, Clients.Proof.CERTIFICATE));
   }
 
   GuardedKafka(Gate gate, Credentials service, String bootstrap) {
-    this(gate, new Clients(service, bootstrap, BrokerTls.Proof.MARK));
+    this(gate, new Clients(service, bootstrap, Clients.Proof.MARK));
   }
 
   private GuardedKafka(Gate gate, Clients clients) {
-    this.gate = gate;
-    this.clients = clients;
+    this.guard = new Guard(gate, clients);
   }
 
   /** A producer that owns the serializers, which must be configured already. */
@@ -55,31 +47,23 @@ public final class GuardedKafka {
   /** As above, with Kafka settings on top of {@link KafkaSettings#producer}. */
   public <K, V> GuardedProducer<K, V> producer(
       Serializer<K> keys, Serializer<V> values, Map<String, ?> overrides) {
-    Map<String, Object> settings = new HashMap<>(overrides);
-    return new GuardedProducer<>(this, () -> clients.producer(settings), settings, keys, values);
+    return new GuardedProducer<>(
+        guard, Overrides.ofProducer(guard.clients(), overrides), keys, values);
   }
 
   /**
-   * A producer for the adapter's own transactions. Its waits are short, as a consumer shares them.
+   * For a framework that makes its producers late.
+   *
+   * @throws IllegalArgumentException naming a setting that a guarded producer cannot have
    */
-  GuardedProducer<byte[], byte[]> ownProducer(String transactionalId, Map<String, ?> overrides) {
-    Map<String, Object> settings = new HashMap<>(overrides);
-    settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
-    settings.put(ProducerConfig.LINGER_MS_CONFIG, 0);
-    settings.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, OWN_WAIT_MILLIS);
-    settings.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, OWN_WAIT_MILLIS);
-    return producer(new ByteArraySerializer(), new ByteArraySerializer(), settings);
-  }
-
-  /** One that no rival can have. */
-  static String newTransactionalId() {
-    return "pmesh/" + UUID.randomUUID();
+  public void checkProducerSettings(Map<String, ?> overrides) {
+    var unused = Overrides.ofProducer(guard.clients(), overrides);
   }
 
   /** Begins to describe a member of a consumer group. The deserializers must be configured. */
   public <K, V> ConsumerBuilder<K, V> consumer(
       String group, Deserializer<K> keys, Deserializer<V> values) {
-    return new ConsumerBuilder<>(this, group, keys, values);
+    return new ConsumerBuilder<>(guard, group, keys, values);
   }
 
   /**
@@ -91,29 +75,10 @@ public final class GuardedKafka {
    * @throws StoppedPartitionException if a record's label is missing or damaged
    */
   public <K, V> KeyedState<K, V> state(TopicPartition changelog, Serde<K> keys, Serde<V> values) {
-    return new KeyedState<>(this, changelog, keys, values);
-  }
-
-  Gate gate() {
-    return gate;
-  }
-
-  Topic topic(String name) {
-    Topic known = topics.get(name);
-    if (known != null) {
-      return known;
-    }
-    if (topics.size() >= MAX_TOPICS_KEPT) {
-      topics.clear();
-    }
-    return topics.computeIfAbsent(name, n -> new Topic(n, gate.target(n).asStore()));
-  }
-
-  LabelReader labelReader() {
-    return new LabelReader(gate, clients);
+    return new KeyedState<>(guard, changelog, keys, values);
   }
 
   Clients clients() {
-    return clients;
+    return guard.clients();
   }
 }

@@ -9,17 +9,18 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.kafka.admin.Probe;
-import dev.pmesh.policy.Label;
-import dev.pmesh.policy.Policy;
+import dev.pmesh.kafka.internal.call.Attempt;
+import dev.pmesh.kafka.internal.label.Guard;
+import dev.pmesh.kafka.internal.produce.Interceptors;
+import dev.pmesh.kafka.internal.produce.Writer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
@@ -33,6 +34,7 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.metrics.KafkaMetric;
@@ -44,36 +46,29 @@ import org.jspecify.annotations.Nullable;
  * The check comes before Kafka's client sees the record, since an interceptor cannot stop a send.
  */
 public final class GuardedProducer<K, V> implements Producer<K, V> {
-  private final GuardedKafka kafka;
+  private static final AtomicInteger UNNAMED = new AtomicInteger();
+
+  final Writer writer;
   private final Gate gate;
-  private final Supplier<Producer<byte[], byte[]>> clients;
-  private final Map<String, Object> settings;
   private final Serializer<K> keys;
   private final Serializer<V> values;
-  private final Interceptors interceptors;
-  private volatile Producer<byte[], byte[]> wire;
-  private volatile @Nullable Uncommitted uncommitted;
-
-  /** Whether a commit has aborted the transaction, so that the caller's abort has nothing to do. */
-  private volatile boolean abortedInCommit;
-
-  private volatile boolean initialised;
-  private boolean closed;
+  private final Interceptors<K, V> interceptors;
 
   GuardedProducer(
-      GuardedKafka kafka,
-      Supplier<Producer<byte[], byte[]>> clients,
-      Map<String, Object> settings,
-      Serializer<K> keys,
-      Serializer<V> values) {
-    this.kafka = kafka;
+      Guard kafka, Map<String, Object> settings, Serializer<K> keys, Serializer<V> values) {
+    if (settings.containsKey(ProducerConfig.INTERCEPTOR_CLASSES_CONFIG)) {
+      // Kafka promises them the client's id, and they are made before the client.
+      Object name =
+          settings.getOrDefault(
+              ProducerConfig.TRANSACTIONAL_ID_CONFIG, "guarded-" + UNNAMED.incrementAndGet());
+      settings.putIfAbsent(ProducerConfig.CLIENT_ID_CONFIG, "producer-" + name);
+    }
     this.gate = kafka.gate();
-    this.clients = clients;
-    this.settings = settings;
-    this.interceptors = new Interceptors(settings);
-    this.wire = clients.get();
     this.keys = keys;
     this.values = values;
+    this.interceptors = new Interceptors<>(kafka.clients().producerSettings(settings));
+    List<?> others = Stream.concat(Stream.of(values), interceptors.all().stream()).toList();
+    this.writer = new Writer(kafka, settings, List.of(keys), others);
   }
 
   @Override
@@ -90,14 +85,14 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
   @Override
   public Future<RecordMetadata> send(ProducerRecord<K, V> record, @Nullable Callback callback) {
     Zone zone = Attempt.zoneIn(gate);
-    ProducerRecord<byte[], byte[]> bytes = serialize(record);
-    Output output = new Output(zone, interceptors.before(callback, bytes.headers()));
-    return Attempt.heeding(
-        zone,
-        () -> {
-          Denial.requireNone(trySend(zone, zone.label(), bytes, output));
-          return output;
-        });
+    ProducerRecord<K, V> given = interceptors.onSend(record);
+    try {
+      ProducerRecord<byte[], byte[]> bytes = serialize(given);
+      return writer.send(zone, given, bytes, interceptors.before(callback, bytes.headers()));
+    } catch (RuntimeException e) {
+      interceptors.onThrown(given, e);
+      throw e;
+    }
   }
 
   /**
@@ -111,71 +106,10 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
       Zone zone, ProducerRecord<K, V> record, @Nullable Callback callback) {
     try (Scope scope = Zone.find().orElse(null) == zone ? null : zone.attach()) {
       Zone sender = scope == null ? zone : scope.zone();
-      ProducerRecord<byte[], byte[]> bytes = serialize(record);
-      Output output = new Output(sender, interceptors.before(callback, bytes.headers()));
-      Denial denial = trySend(sender, sender.label(), bytes, output);
-      if (denial != null) {
-        Attempt.heed(sender, denial);
-      }
-      return denial;
+      ProducerRecord<K, V> given = interceptors.onSend(record);
+      ProducerRecord<byte[], byte[]> bytes = serialize(given);
+      return writer.trySend(sender, given, bytes, interceptors.before(callback, bytes.headers()));
     }
-  }
-
-  private @Nullable Denial trySend(
-      Zone zone, Label label, ProducerRecord<byte[], byte[]> record, Output output) {
-    Denial denial = trySeal(zone, label, record);
-    if (denial == null) {
-      Uncommitted transaction = uncommitted;
-      Attempt attempt = Attempt.of(zone);
-      if (attempt != null && attempt.transactions == this && attempt.isFinished()) {
-        throw new IllegalStateException(
-            "a task cannot send in the consumer's transaction once its handler's call has ended");
-      }
-      if (transaction != null) {
-        Attempt waiting = attempt == null || attempt.transactions == this ? null : attempt;
-        transaction.add(waiting, zone, label, kafka.topic(record.topic()), record, output);
-      }
-      output.send(wire, record, transaction != null);
-    }
-    return denial;
-  }
-
-  private @Nullable Denial trySeal(Zone zone, Label label, ProducerRecord<byte[], byte[]> record) {
-    Policy policy;
-    try {
-      policy = gate.policy();
-    } catch (RefusedException noLease) {
-      return gate.refuse(noLease.reason());
-    }
-    Topic topic = kafka.topic(record.topic());
-    Denial denial = topic.tryWrite(gate, policy, zone, label);
-    if (denial == null) {
-      LabelHeader.add(record, topic, label, policy);
-    }
-    return denial;
-  }
-
-  /**
-   * Sends in the open transaction, under a label that the commit does not raise. Call {@link
-   * #decide} first if the transaction has other records.
-   */
-  Future<RecordMetadata> sendDecided(
-      Zone zone, Label label, ProducerRecord<byte[], byte[]> record) {
-    Denial.requireNone(trySeal(zone, label, record));
-    return wire.send(record);
-  }
-
-  /** The first half of a commit: gives the records the label that the current zone has by now. */
-  void decide() {
-    Uncommitted transaction = uncommitted;
-    if (transaction != null) {
-      transaction.carryDecision(wire);
-    }
-  }
-
-  /** See {@link Probe#ends}. */
-  long probe(TopicPartition partition, Runnable meanwhile) {
-    return Objects.requireNonNull(Probe.ends(wire, List.of(partition), meanwhile).get(partition));
   }
 
   /**
@@ -186,7 +120,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(10);
     while (true) {
       try {
-        topics.forEach(wire::partitionsFor);
+        topics.forEach(writer.client()::partitionsFor);
         return;
       } catch (TimeoutException notYet) {
         if (System.nanoTime() - deadline > 0) {
@@ -203,123 +137,39 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
     Headers headers = new RecordHeaders(record.headers());
     byte[] key = keys.serialize(topic, headers, record.key());
     byte[] value = values.serialize(topic, headers, record.value());
-    return interceptors.onSend(
-        new ProducerRecord<>(topic, record.partition(), record.timestamp(), key, value, headers));
-  }
-
-  boolean usesBrokersOf(Clients other) {
-    return kafka.clients().sharesBrokersWith(other);
-  }
-
-  /** Who the client takes itself for, which is what a fencing was aimed at. */
-  Fencing identity() {
-    return Fencing.of(wire);
-  }
-
-  String transactionalId() {
-    return String.valueOf(settings.get(ProducerConfig.TRANSACTIONAL_ID_CONFIG)).trim();
-  }
-
-  @Nullable Object chosenTransactionMillis() {
-    return settings.get(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG);
-  }
-
-  Duration transactionTimeout() {
-    Object millis =
-        Objects.requireNonNullElse(chosenTransactionMillis(), KafkaSettings.TRANSACTION_MILLIS);
-    return Duration.ofMillis(Long.parseLong(String.valueOf(millis).trim()));
-  }
-
-  /** Gives the next client Kafka's own, longer timeout, unless the application has chosen one. */
-  void allowLongTransactions() {
-    String name = ProducerConfig.TRANSACTION_TIMEOUT_CONFIG;
-    settings.putIfAbsent(name, ProducerConfig.configDef().defaultValues().get(name));
-  }
-
-  /** For the adapter's own producers, which ask nothing of the brokers until they are needed. */
-  void initTransactionsOnce() {
-    if (!initialised) {
-      initTransactions();
-    }
-  }
-
-  /**
-   * Goes on with a new client. Kafka first ends the old one's transaction, one way or the other.
-   */
-  void restartTransactions() {
-    synchronized (this) {
-      if (closed) {
-        throw Transaction.Failed.forGood(new IllegalStateException("the producer is closed"));
-      }
-      wire.close(Duration.ZERO);
-      wire = clients.get();
-      endTransaction(false);
-    }
-    initTransactions();
+    return new ProducerRecord<>(topic, record.partition(), record.timestamp(), key, value, headers);
   }
 
   @Override
   public void initTransactions() {
-    wire.initTransactions();
-    initialised = true;
+    writer.initTransactions();
   }
 
   @Override
   public void beginTransaction() {
-    wire.beginTransaction();
-    uncommitted = new Uncommitted(gate, kafka.clients(), transactionTimeout());
-    abortedInCommit = false;
+    writer.beginTransaction();
   }
 
   @Override
   public void sendOffsetsToTransaction(
       Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata group) {
-    if (offsets.values().stream().anyMatch(offset -> !offset.metadata().isEmpty())) {
-      throw new IllegalArgumentException("an offset's metadata would travel without a label");
-    }
-    wire.sendOffsetsToTransaction(offsets, group);
-    Uncommitted transaction = uncommitted;
-    if (transaction != null) {
-      Map<TopicPartition, OffsetAndMetadata> copy = Map.copyOf(offsets);
-      transaction.addOffsets(client -> client.sendOffsetsToTransaction(copy, group));
-    }
+    writer.sendOffsetsToTransaction(offsets, group);
   }
 
   /**
-   * Commits, and gives each record the label that the current zone has by now. Records whose label
-   * rises by that are sent again, so their offsets are not those that their futures gave before.
+   * Commits, if each record has the label that the current zone has by now. Otherwise it aborts.
    *
-   * @throws FlowException if that is blocked or refused; the transaction is then aborted
+   * @throws FlowException if that label is blocked or refused
+   * @throws TransactionAbortableException if it is allowed: make the transaction again in this zone
    */
   @Override
   public void commitTransaction() {
-    try {
-      decide();
-    } catch (FlowException denied) {
-      Zone.find().ifPresent(zone -> Attempt.heed(zone, denied));
-      abortTransaction();
-      abortedInCommit = true;
-      throw denied;
-    }
-    wire.commitTransaction();
-    endTransaction(true);
-  }
-
-  private void endTransaction(boolean committed) {
-    Uncommitted transaction = uncommitted;
-    uncommitted = null;
-    if (transaction != null) {
-      transaction.ended(committed);
-    }
+    writer.commitTransaction();
   }
 
   @Override
   public void abortTransaction() {
-    if (!abortedInCommit) {
-      wire.abortTransaction();
-    }
-    abortedInCommit = false;
-    endTransaction(false);
+    writer.abortTransaction();
   }
 
   /** Always throws, since the brokers would get the metric's value with no label. */
@@ -331,27 +181,27 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
 
   @Override
   public void unregisterMetricFromSubscription(KafkaMetric metric) {
-    wire.unregisterMetricFromSubscription(metric);
+    writer.client().unregisterMetricFromSubscription(metric);
   }
 
   @Override
   public void flush() {
-    wire.flush();
+    writer.client().flush();
   }
 
   @Override
   public List<PartitionInfo> partitionsFor(String topic) {
-    return wire.partitionsFor(topic);
+    return writer.client().partitionsFor(topic);
   }
 
   @Override
   public Map<MetricName, ? extends Metric> metrics() {
-    return wire.metrics();
+    return writer.client().metrics();
   }
 
   @Override
   public Uuid clientInstanceId(Duration timeout) {
-    return wire.clientInstanceId(timeout);
+    return writer.client().clientInstanceId(timeout);
   }
 
   @Override
@@ -361,15 +211,11 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
 
   @Override
   public void close(Duration timeout) {
-    synchronized (this) {
-      closed = true;
-    }
+
     try (keys;
         values;
         interceptors) {
-      wire.close(timeout);
-    } finally {
-      endTransaction(false);
+      writer.close(timeout);
     }
   }
 }

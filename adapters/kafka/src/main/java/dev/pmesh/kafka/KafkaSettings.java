@@ -14,7 +14,7 @@ import org.apache.kafka.common.config.SslConfigs;
  */
 public final class KafkaSettings {
   /** Readers wait so long behind the open transaction of a producer that has died. */
-  static final int TRANSACTION_MILLIS = 10_000;
+  private static final int TRANSACTION_MILLIS = 10_000;
 
   private KafkaSettings() {}
 

@@ -6,7 +6,11 @@ import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.kafka.Entries.Entry;
+import dev.pmesh.kafka.internal.call.Attempt;
+import dev.pmesh.kafka.internal.label.Guard;
+import dev.pmesh.kafka.internal.label.Topic;
+import dev.pmesh.kafka.internal.state.Entries;
+import dev.pmesh.kafka.internal.state.Entries.Entry;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
@@ -37,7 +41,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
   private final Serde<V> values;
   private final Entries entries;
 
-  KeyedState(GuardedKafka kafka, TopicPartition log, Serde<K> keys, Serde<V> values) {
+  KeyedState(Guard kafka, TopicPartition log, Serde<K> keys, Serde<V> values) {
     this.gate = kafka.gate();
     this.topic = kafka.topic(log.topic());
     this.keys = keys;
@@ -155,14 +159,14 @@ public final class KeyedState<K, V> implements AutoCloseable {
 
   private void touch(Zone zone, Entry entry) {
     Label label = topic.under(gate.policy()).onRead(entry.label());
-    gate.check(label, topic.target, topic.name, zone.id());
+    gate.check(label, topic.target, topic.qualified, zone.id());
     Label both = label.join(zone.label());
     List<AuditEvent.Entry> parts = new ArrayList<>();
     if (!gate.allows(gate.policy(), both, gate.self())) {
       parts.addAll(zone.trail());
       parts.add(new AuditEvent.Entry(topic.name, label));
     }
-    gate.check(both, gate.self(), topic.name, zone.id(), parts);
+    gate.check(both, gate.self(), topic.qualified, zone.id(), parts);
     zone.join(label, topic.name);
   }
 

@@ -1,7 +1,9 @@
 package dev.pmesh.kafka;
 
-import static dev.pmesh.kafka.ClientFields.read;
+import static dev.pmesh.kafka.internal.client.ClientFields.read;
 
+import dev.pmesh.kafka.internal.client.ClientFields;
+import dev.pmesh.kafka.internal.client.SilentBootstrap;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;

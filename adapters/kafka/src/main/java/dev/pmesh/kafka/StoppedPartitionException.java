@@ -9,15 +9,25 @@ import org.apache.kafka.common.KafkaException;
 public final class StoppedPartitionException extends KafkaException {
   private final BlockedRecord record;
 
-  StoppedPartitionException(String fault, BlockedRecord record) {
+  /** For a record that an admin can pass over. */
+  public StoppedPartitionException(String fault, BlockedRecord record) {
+    this(
+        fault,
+        record,
+        "To pass over the record, run: pmesh kafka skip %s --partition %d --offset %d"
+            .formatted(record.topic(), record.partition(), record.offset()));
+  }
+
+  public StoppedPartitionException(String fault, BlockedRecord record, String cure) {
     super(
-        ("%1$s-%2$d is stopped at offset %3$d: %4$s (audit id %5$s). "
-                + (fault.equals(Positions.GONE_BACK)
-                    ? "To go on, rewind the consumer to before the loss, or reset its group's offsets"
-                    : "To pass over the record, run: pmesh kafka skip %1$s --partition %2$d"
-                        + " --offset %3$d"))
+        "%s-%d is stopped at offset %d: %s (audit id %s). %s"
             .formatted(
-                record.topic(), record.partition(), record.offset(), fault, record.auditId()));
+                record.topic(),
+                record.partition(),
+                record.offset(),
+                fault,
+                record.auditId(),
+                cure));
     this.record = record;
   }
 

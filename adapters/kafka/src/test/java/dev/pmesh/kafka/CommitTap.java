@@ -1,9 +1,10 @@
 package dev.pmesh.kafka;
 
-import static dev.pmesh.kafka.ClientFields.read;
 import static dev.pmesh.kafka.SharedBroker.READ;
+import static dev.pmesh.kafka.internal.client.ClientFields.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.kafka.internal.client.ClientFields;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.kafka.internal.call.Membership;
+import dev.pmesh.kafka.internal.client.Clients;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.time.Duration;
 import java.time.Instant;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.kafka.internal.consume.Parking;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;

@@ -8,7 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Throwables;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Seal;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.kafka.internal.consume.Fencing;
+import dev.pmesh.kafka.internal.consume.Parking;
+import dev.pmesh.kafka.internal.label.LabelHeader;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -49,8 +53,11 @@ class FailedRecordTest extends KafkaScenario {
 
     List<ConsumerRecord<String, String>> laps = broker.readRaw(retry);
     assertThat(laps).hasSize(100).allMatch(lap -> lap.headers().toArray().length == 5);
-    assertThat(laps.get(99).headers().lastHeader(LabelHeader.NAME))
-        .isEqualTo(laps.get(0).headers().lastHeader(LabelHeader.NAME));
+    // The checksums differ, as they cover the count of failures.
+    byte[] first = laps.get(0).headers().lastHeader(LabelHeader.NAME).value();
+    assertThat(laps.get(99).headers().lastHeader(LabelHeader.NAME).value())
+        .hasSameSizeAs(first)
+        .startsWith(Arrays.copyOf(first, first.length - Seal.CHECKSUM_BYTES));
   }
 
   @Test
@@ -268,7 +275,7 @@ class FailedRecordTest extends KafkaScenario {
     Map<String, String> id = Map.of("transactional.id", events);
     var zombie = closing(kafka("worker").producer(WRITE, WRITE, id));
     zombie.initTransactions();
-    Fencing fenced = zombie.identity();
+    Fencing fenced = Fencing.of(zombie.writer.client());
     closing(kafka("worker").producer(WRITE, WRITE, id)).initTransactions();
     emit("click");
     GuardedConsumer consumer =

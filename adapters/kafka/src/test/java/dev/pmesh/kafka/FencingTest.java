@@ -2,6 +2,7 @@ package dev.pmesh.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.kafka.internal.consume.Fencing;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.SslAuthenticationException;

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.kafka.admin.TopicDecisions;
 import dev.pmesh.kafka.admin.TopicDecisions.Phase;
 import dev.pmesh.kafka.admin.TopicDecisions.Skip;
+import dev.pmesh.kafka.internal.label.LabelHeader;
+import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.TestMesh;
 import dev.pmesh.testkit.contract.Mutations;
@@ -14,7 +16,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,6 +29,8 @@ import org.junit.jupiter.api.Timeout;
 class FormatsTest {
   private static final byte[] HEADER_V1 = HexFormat.of().parseHex("120103b754a4a9");
   private static final byte[] HEADER_V2 = HexFormat.of().parseHex("966f4d120103ccd97af3");
+  private static final byte[] HEADER_V3 = HexFormat.of().parseHex("03166f4d12010381ca036e");
+  private static final Header TRACE = new RecordHeader("trace", new byte[] {7});
   private static final byte[] DECISIONS_V1 =
       HexFormat.of()
           .parseHex(
@@ -44,19 +51,20 @@ class FormatsTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   private Topic topic(String name) {
-    return new Topic(name, mesh.enforcer("ads").gate().target(name));
+    return new Topic(name, mesh.enforcer("ads").gate());
   }
 
-  private Label read(Topic topic, byte[] header, byte[] key, byte[] value) {
+  private Label read(Topic topic, byte[] header, byte[] key, byte[] value, Header... others) {
     ConsumerRecord<byte[], byte[]> record = new ConsumerRecord<>(topic.name, 0, 0, key, value);
+    List.of(others).forEach(record.headers()::add);
     record.headers().add("pm", header);
     return LabelHeader.take(record, topic, mesh.enforcer("ads").gate(), mesh.policy());
   }
 
-  private byte[] write(Label label, byte[] key, byte[] value) {
-    ProducerRecord<byte[], byte[]> record = new ProducerRecord<>(topic.name, key, value);
-    LabelHeader.add(record, topic, label, mesh.policy());
-    return record.headers().lastHeader("pm").value();
+  private byte[] write(Label label, byte[] key, byte[] value, Header... others) {
+    Headers headers = new RecordHeaders(others);
+    LabelHeader.add(headers, key, value, topic, label, mesh.policy());
+    return headers.lastHeader("pm").value();
   }
 
   @Test
@@ -65,12 +73,33 @@ class FormatsTest {
   }
 
   @Test
-  void theSecondHeaderFormatIsWrittenAndRead() {
+  void theSecondHeaderFormatIsStillReadAndNeitherEarlierOneMindsOtherHeaders() {
     Label label = mesh.label("religion", "city");
-    assertThat(write(label, KEY, VALUE))
-        .asHexString()
-        .isEqualToIgnoringCase(HexFormat.of().formatHex(HEADER_V2));
     assertThat(read(topic, HEADER_V2, KEY, VALUE)).isEqualTo(label);
+    assertThat(read(topic, HEADER_V2, KEY, VALUE, TRACE)).isEqualTo(label);
+    assertThat(read(topic, HEADER_V1, KEY, VALUE, TRACE)).isEqualTo(label);
+  }
+
+  @Test
+  void theThirdHeaderFormatIsWrittenAndRead() {
+    Label label = mesh.label("religion", "city");
+    assertThat(write(label, KEY, VALUE, TRACE))
+        .asHexString()
+        .isEqualToIgnoringCase(HexFormat.of().formatHex(HEADER_V3));
+    assertThat(read(topic, HEADER_V3, KEY, VALUE, TRACE)).isEqualTo(label);
+  }
+
+  @Test
+  void aLabelBelongsToItsSendersHeadersInTheirOrder() {
+    Header flag = new RecordHeader("flag", null);
+    byte[] sealed = write(Label.PUBLIC, KEY, VALUE, TRACE, flag);
+    assertThat(read(topic, sealed, KEY, VALUE, TRACE, flag)).isEqualTo(Label.PUBLIC);
+    assertThat(read(topic, sealed, KEY, VALUE, flag, TRACE)).isNull();
+    assertThat(read(topic, sealed, KEY, VALUE, TRACE)).isNull();
+    assertThat(read(topic, sealed, KEY, VALUE, TRACE, flag, flag)).isNull();
+    assertThat(read(topic, sealed, KEY, VALUE, TRACE, new RecordHeader("flag", new byte[0])))
+        .isNull();
+    assertThat(read(topic, sealed, KEY, VALUE, TRACE, new RecordHeader("faith", null))).isNull();
   }
 
   @Test
@@ -97,11 +126,11 @@ class FormatsTest {
 
   @Test
   void noChangeToARecordLeavesItALabel() {
-    for (int round = 0; round < 2 * ROUNDS; round++) {
-      byte[][] parts = {round % 2 == 0 ? HEADER_V1 : HEADER_V2, KEY, VALUE};
+    for (int round = 0; round < 3 * ROUNDS; round++) {
+      byte[][] parts = {List.of(HEADER_V1, HEADER_V2, HEADER_V3).get(round % 3), KEY, VALUE};
       int changed = random.nextInt(parts.length);
       parts[changed] = Mutations.mutate(parts[changed], random);
-      assertThat(Mutations.capped(() -> read(topic, parts[0], parts[1], parts[2]))).isNull();
+      assertThat(Mutations.capped(() -> read(topic, parts[0], parts[1], parts[2], TRACE))).isNull();
     }
   }
 

@@ -3,6 +3,7 @@ package dev.pmesh.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.protocol.tls.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -191,5 +192,32 @@ class HandlerStateTest extends KafkaScenario {
     forAWhile(() -> !rebuilt.isDone());
     former.commitTransaction();
     assertThat(read(rebuilt.join())).isEqualTo("7 [religion]");
+  }
+
+  /** To the adapter, the one broker is another under another name. */
+  @Test
+  void aHandlerMayReadAStateOnOtherBrokersAndCannotWriteIt() {
+    var elsewhere =
+        new GuardedKafka(
+            mesh.enforcer("worker").gate(),
+            broker.credentials(Role.SERVICE, "worker"),
+            broker.bootstrap().replace("127.0.0.1", "localhost"));
+    counts = closing(elsewhere.state(log, Serdes.String(), Serdes.Integer()));
+    List<String> errors = errors();
+    List.of("read", "write").forEach(this::emit);
+    var running =
+        closing(
+            counter(false)
+                .deadLetters(broker.topic("dead", 1))
+                .start(
+                    record -> {
+                      if (counts.get("key").isEmpty() && record.value().equals("write")) {
+                        count();
+                      }
+                    }));
+    until(() -> errors.stream().anyMatch(line -> line.contains("on other brokers")));
+    awaitCommitted(1);
+    assertHeldAt(1, running);
+    expectCount("0 []");
   }
 }

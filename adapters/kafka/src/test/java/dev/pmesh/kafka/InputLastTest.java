@@ -173,17 +173,19 @@ class InputLastTest extends KafkaScenario {
     return true;
   }
 
-  private void startSendingLate(ConsumerBuilder<String, String> builder, String way) {
+  private GuardedConsumer startSendingLate(ConsumerBuilder<String, String> builder, String way) {
     var producer = producer("worker");
     pool.execute(free::join);
     emit("a");
-    closing(
-        builder.start(
-            record -> {
-              handOn(way, () -> producer.send(new ProducerRecord<>(out, record.value())));
-              seen.add(record.value());
-            }));
+    var running =
+        closing(
+            builder.start(
+                record -> {
+                  handOn(way, () -> producer.send(new ProducerRecord<>(out, record.value())));
+                  seen.add(record.value());
+                }));
     expect(seen, "a");
+    return running;
   }
 
   @AfterEach
@@ -195,20 +197,11 @@ class InputLastTest extends KafkaScenario {
   @ParameterizedTest
   @ValueSource(strings = {"execute", "submit", "async", "callback", "wrap", "complete", "thread"})
   void anInputWaitsForATaskThatHasYetToSend(String way) {
-    startSendingLate(consumer("worker", events), way);
-    forAWhile(() -> committed() == 0);
+    assertHeldAt(0, startSendingLate(consumer("worker", events), way));
     free.complete(null);
     wrapped.forEach(Runnable::run);
     awaitCommitted(1);
     assertThat(values(broker.readRaw(out))).containsExactly("a");
-  }
-
-  @Test
-  void aTaskThatNeverRunsHoldsUpTheCommitForALimitedTimeAndNoRecord() {
-    startSendingLate(consumer("worker", events), "wrap");
-    emit("b");
-    expect(seen, "a", "b");
-    awaitCommitted(2);
   }
 
   @Test

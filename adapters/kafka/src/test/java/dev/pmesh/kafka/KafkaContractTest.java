@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.pmesh.enforcer.Seal;
 import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.kafka.admin.TopicAdmin;
+import dev.pmesh.kafka.internal.label.LabelHeader;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.HopContract;
 import java.util.ArrayList;

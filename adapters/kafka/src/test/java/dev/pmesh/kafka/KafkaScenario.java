@@ -4,14 +4,20 @@ import static dev.pmesh.kafka.SharedBroker.READ;
 import static dev.pmesh.kafka.SharedBroker.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.kafka.admin.TopicAdmin;
+import dev.pmesh.kafka.internal.call.Membership;
+import dev.pmesh.kafka.internal.client.ClientFields;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.testkit.TestMesh;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.slf4j.LoggerFactory;
 
 /** The setting of the Kafka tests: religion may reach matchmaking, and never ads. */
 @ExtendWith(SharedBroker.Starter.class)
@@ -111,6 +118,43 @@ abstract class KafkaScenario {
 
   void awaitCommitted(long offset) {
     until(() -> broker.committed(group("worker", events), events) == offset);
+  }
+
+  /** Requires this offset, once the consumer waits inside a call or has had rounds to commit in. */
+  void assertHeldAt(long offset, GuardedConsumer consumer) {
+    Thread thread = (Thread) ClientFields.read(consumer, "thread");
+    var member = (Membership) ClientFields.read(consumer, "loop", "membership");
+    long polls = member.polls();
+    until(
+        () ->
+            isWaitingForACall(thread)
+                || (member.polls() > polls + 2
+                    && !(boolean) ClientFields.read(consumer, "loop", "lanes", "committing")));
+    assertThat(broker.committed(group("worker", events), events)).isEqualTo(offset);
+  }
+
+  private static boolean isWaitingForACall(Thread thread) {
+    return Arrays.stream(thread.getStackTrace())
+        .anyMatch(frame -> frame.getClassName().endsWith(".call.Wait"));
+  }
+
+  /** Collects what the adapter logs, each with its exception's message. */
+  List<String> errors() {
+    List<String> lines = new CopyOnWriteArrayList<>();
+    var appender =
+        new AppenderBase<ILoggingEvent>() {
+          @Override
+          protected void append(ILoggingEvent event) {
+            var thrown = event.getThrowableProxy();
+            lines.add(
+                event.getFormattedMessage() + (thrown == null ? "" : " " + thrown.getMessage()));
+          }
+        };
+    var adapter = (Logger) LoggerFactory.getLogger("dev.pmesh.kafka");
+    appender.start();
+    adapter.addAppender(appender);
+    closing(() -> adapter.detachAppender(appender));
+    return lines;
   }
 
   /** A member of the service's group for this test. */

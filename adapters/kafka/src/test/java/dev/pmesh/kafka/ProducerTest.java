@@ -10,6 +10,7 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.kafka.admin.Calls;
+import dev.pmesh.kafka.internal.label.Topic;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -75,7 +76,7 @@ class ProducerTest extends KafkaScenario {
   }
 
   /** Adds a member's faith as a header, and notes its zone when it is shown that again. */
-  public static final class Enricher implements ProducerInterceptor<byte[], byte[]> {
+  public static final class Enricher implements ProducerInterceptor<String, String> {
     private ProducerTest test;
 
     @Override
@@ -84,7 +85,7 @@ class ProducerTest extends KafkaScenario {
     }
 
     @Override
-    public ProducerRecord<byte[], byte[]> onSend(ProducerRecord<byte[], byte[]> record) {
+    public ProducerRecord<String, String> onSend(ProducerRecord<String, String> record) {
       test.readReligion();
       record.headers().add("faith", new byte[] {1});
       return record;
@@ -184,5 +185,13 @@ class ProducerTest extends KafkaScenario {
 
     expect(watch("matchmaking", ads), "weather []");
     assertThat(mesh.audit()).singleElement().matches(block -> block.destination().equals(ads));
+  }
+
+  @Test
+  void aPolicyCanTellATopicFromATableOfItsName() {
+    mesh.apply(
+        POLICY + "  \"topic:%1$s\": [city]\n  \"table:%1$s\": [religion]\n".formatted(events));
+    emit("Oslo");
+    expect(watch("ads", events), "Oslo [city]");
   }
 }

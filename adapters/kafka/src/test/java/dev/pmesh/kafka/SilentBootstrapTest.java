@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.kafka.internal.client.ClientFields;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -2,6 +2,7 @@ package dev.pmesh.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.kafka.internal.label.LabelHeader;
 import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,10 +1,12 @@
 package dev.pmesh.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.kafka.admin.TopicAdmin;
+import dev.pmesh.kafka.internal.label.LabelHeader;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
@@ -168,5 +170,21 @@ class UnlabelledRecordTest extends KafkaScenario {
     read(events);
     until(() -> !stops.isEmpty());
     assertThat(seen).isEmpty();
+  }
+
+  @Test
+  void aHeaderThatIsAddedToASealedRecordStopsItsPartition() {
+    emit("weather");
+    var sealed = broker.readRaw(events).get(0);
+    var changed = new ProducerRecord<>(events, 0, sealed.key(), sealed.value(), sealed.headers());
+    changed.headers().add("faith", "quaker".getBytes(UTF_8));
+    broker.sendRaw(changed);
+    List<String> heard = new CopyOnWriteArrayList<>();
+    closing(
+        consumer("ads", events)
+            .onStopped(stop -> heard.add("stopped"))
+            .start(record -> heard.add("delivered")));
+    until(() -> heard.size() == 2);
+    assertThat(heard).containsExactly("delivered", "stopped");
   }
 }

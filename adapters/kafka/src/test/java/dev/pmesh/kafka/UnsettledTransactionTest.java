@@ -4,9 +4,11 @@ import static dev.pmesh.kafka.SharedBroker.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.kafka.internal.client.ClientFields;
 import dev.pmesh.protocol.tls.Role;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -17,6 +19,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Serdes;
+import org.apache.kafka.common.serialization.Serializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,13 +31,17 @@ class UnsettledTransactionTest extends KafkaScenario {
   private KeyedState<String, Integer> counts;
 
   /** A real client, which from that commit on answers as one in a fatal state does. */
-  private final class Breaking extends KafkaProducer<byte[], byte[]> {
+  private final class Breaking<V> extends KafkaProducer<byte[], V> {
     private final KafkaException error;
     private final boolean takesEffect;
     private boolean broken;
 
-    Breaking(Map<String, Object> settings, KafkaException error, boolean takesEffect) {
-      super(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    Breaking(
+        Map<String, Object> settings,
+        Serializer<V> values,
+        KafkaException error,
+        boolean takesEffect) {
+      super(settings, new ByteArraySerializer(), values);
       this.error = error;
       this.takesEffect = takesEffect;
     }
@@ -75,15 +82,13 @@ class UnsettledTransactionTest extends KafkaScenario {
     Map<String, Object> settings =
         KafkaSettings.producer(broker.credentials(Role.OPERATOR, "test"), broker.bootstrap());
     settings.put("transactional.id", out);
-    var producer =
-        closing(
-            new GuardedProducer<>(
-                kafka("worker"),
-                () -> new Breaking(settings, error, takesEffect),
-                settings,
-                WRITE,
-                WRITE));
-    producer.initTransactions();
+    var producer = closing(kafka("worker").producer(WRITE, WRITE, Map.of("transactional.id", out)));
+    var sealer =
+        (Serializer<?>)
+            ClientFields.read(producer.writer.client(), "valueSerializerPlugin", "instance");
+    Supplier<?> breaking = () -> new Breaking<>(settings, sealer, error, takesEffect);
+    ClientFields.write(producer.writer, "clients", breaking);
+    assertThat(producer.writer.restartTransactions()).isTrue();
     emit("a");
     emit("faith", RELIGION);
     emit("b");

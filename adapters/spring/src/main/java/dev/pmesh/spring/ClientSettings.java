@@ -3,23 +3,62 @@ package dev.pmesh.spring;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.common.config.ConfigDef;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.BeanUtils;
+import org.springframework.boot.context.properties.bind.Bindable;
+import org.springframework.boot.context.properties.bind.Binder;
+import org.springframework.core.env.Environment;
 
 /** Turns what Spring would give a stock Kafka client into what a guarded one takes. */
 final class ClientSettings {
-  private static final String MESH_DECIDES =
-      "bootstrap\\.servers|security\\.protocol|(ssl|sasl)\\..*";
   private static final String SERDES = "(key|value)\\.(de)?serializer";
+
+  /** What Boot fills in when no address is set. */
+  private static final List<String> NO_ADDRESS = List.of("localhost:9092");
+
+  /** In small letters and digits alone, as the environment may spell them in other ways. */
+  private static final Set<String> FOR_LISTENERS =
+      Set.of("type", "concurrency", "autostartup", "clientid");
 
   private ClientSettings() {}
 
-  static Map<String, Object> forAdapter(Map<String, Object> settings) {
+  /**
+   * @param client {@code producer} or {@code consumer}
+   */
+  static Map<String, Object> forAdapter(
+      Map<String, Object> settings, Environment environment, String client) {
+    Binder binder = Binder.get(environment);
     Map<String, Object> kept = new HashMap<>(settings);
-    kept.keySet().removeIf(name -> name.matches(MESH_DECIDES) || name.matches(SERDES));
+    if (Stream.of("spring.kafka", "spring.kafka." + client)
+        .noneMatch(at -> binder.bind(at + ".bootstrap-servers", String[].class).isBound())) {
+      kept.remove(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, NO_ADDRESS);
+    }
+    kept.keySet().removeIf(name -> name.matches(SERDES));
     return kept;
+  }
+
+  /**
+   * The properties under {@code spring.kafka.listener} that a guarded consumer would not follow.
+   */
+  static List<String> notForListeners(Environment environment) {
+    String prefix = "spring.kafka.listener";
+    return Binder.get(environment)
+        .bind(prefix, Bindable.mapOf(String.class, String.class))
+        .orElseGet(Map::of)
+        .keySet()
+        .stream()
+        .filter(
+            name ->
+                !FOR_LISTENERS.contains(name.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "")))
+        .map(name -> prefix + "." + name)
+        .toList();
   }
 
   /** The given serializer or deserializer, or else a new one of the class in that setting. */

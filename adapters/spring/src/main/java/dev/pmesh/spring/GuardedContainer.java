@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -34,7 +35,7 @@ final class GuardedContainer implements MessageListenerContainer {
   private static final Duration BATCH_WAIT = Duration.ofMillis(20);
 
   private final KafkaListenerEndpoint endpoint;
-  private final Supplier<ConsumerBuilder<Object, Object>> consumers;
+  private final IntFunction<ConsumerBuilder<Object, Object>> consumers;
   private final Supplier<String> group;
   private final IntSupplier batchSize;
   private final int concurrency;
@@ -47,7 +48,7 @@ final class GuardedContainer implements MessageListenerContainer {
 
   GuardedContainer(
       KafkaListenerEndpoint endpoint,
-      Supplier<ConsumerBuilder<Object, Object>> consumers,
+      IntFunction<ConsumerBuilder<Object, Object>> consumers,
       Supplier<String> group,
       IntSupplier batchSize,
       int concurrency,
@@ -69,25 +70,29 @@ final class GuardedContainer implements MessageListenerContainer {
 
   @Override
   public synchronized void start() {
-    running.removeIf(consumer -> consumer.ended().isDone());
-    while (running.size() < concurrency) {
-      running.add(startOne(requireNonNull(properties.getMessageListener())));
+    Object listener = requireNonNull(properties.getMessageListener());
+    for (int index = 0; index < concurrency; index++) {
+      if (index == running.size()) {
+        running.add(startOne(index, listener));
+      } else if (running.get(index).ended().isDone()) {
+        running.set(index, startOne(index, listener));
+      }
     }
   }
 
   @SuppressWarnings("unchecked") // Spring's adapters take records of any type.
-  private GuardedConsumer startOne(Object listener) {
+  private GuardedConsumer startOne(int index, Object listener) {
     String id = group.get();
     if (listener instanceof BatchAcknowledgingConsumerAwareMessageListener<?, ?>) {
       var batches = (BatchAcknowledgingConsumerAwareMessageListener<Object, Object>) listener;
       return consumers
-          .get()
+          .apply(index)
           .startBatches(
               batchSize.getAsInt(), BATCH_WAIT, batch -> inGroup(id, () -> hand(batches, batch)));
     }
     var records = (AcknowledgingConsumerAwareMessageListener<Object, Object>) listener;
     return consumers
-        .get()
+        .apply(index)
         .start(record -> inGroup(id, () -> records.onMessage(record, null, null)));
   }
 

@@ -76,15 +76,17 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
         method.setReplyTemplate(replies);
       }
     }
+    int concurrency =
+        Objects.requireNonNullElse(
+            endpoint.getConcurrency(),
+            binder.bind("spring.kafka.listener.concurrency", Integer.class).orElseGet(() -> 1));
     GuardedContainer container =
         new GuardedContainer(
             endpoint,
-            () -> consumer(endpoint),
+            index -> consumer(endpoint, index, concurrency),
             () -> group(endpoint),
             () -> batchSize(endpoint),
-            Objects.requireNonNullElse(
-                endpoint.getConcurrency(),
-                binder.bind("spring.kafka.listener.concurrency", Integer.class).orElseGet(() -> 1)),
+            concurrency,
             Objects.requireNonNullElse(
                 endpoint.getAutoStartup(),
                 binder
@@ -131,10 +133,29 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
     return (Integer) ConfigDef.parseType(name, size, ConfigDef.Type.INT);
   }
 
-  private ConsumerBuilder<Object, Object> consumer(KafkaListenerEndpoint endpoint) {
+  /** Tells a listener's consumers apart, as Spring's own container does. */
+  private void number(
+      Map<String, Object> settings, KafkaListenerEndpoint endpoint, int index, int concurrency) {
+    Optional.ofNullable(endpoint.getClientIdPrefix())
+        .filter(prefix -> !prefix.isEmpty())
+        .or(
+            () ->
+                Optional.ofNullable(
+                    beans.getEnvironment().getProperty("spring.kafka.listener.client-id")))
+        .ifPresent(prefix -> settings.put(ConsumerConfig.CLIENT_ID_CONFIG, prefix));
+    settings.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (name, id) -> id + "-" + index);
+    if (concurrency > 1) {
+      settings.computeIfPresent(
+          ConsumerConfig.GROUP_INSTANCE_ID_CONFIG, (name, id) -> id + "-" + index);
+    }
+  }
+
+  private ConsumerBuilder<Object, Object> consumer(
+      KafkaListenerEndpoint endpoint, int index, int concurrency) {
     ConsumerFactory<?, ?> stock = beans.getBean(ConsumerFactory.class);
     Map<String, Object> settings = settings(endpoint);
     settings.remove(ConsumerConfig.GROUP_ID_CONFIG);
+    number(settings, endpoint, index, concurrency);
     ConsumerBuilder<Object, Object> consumer =
         beans
             .getBean(GuardedKafka.class)
@@ -143,7 +164,7 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
                 deserializer(stock.getKeyDeserializer(), settings, true),
                 deserializer(stock.getValueDeserializer(), settings, false))
             .topics(requireNonNull(endpoint.getTopics()).toArray(String[]::new))
-            .settings(ClientSettings.forAdapter(settings));
+            .settings(ClientSettings.forAdapter(settings, beans.getEnvironment(), "consumer"));
     beans
         .getBeanProvider(ListenerCustomizer.class)
         .orderedStream()
@@ -172,6 +193,18 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
             "a " + type.getSimpleName() + " bean",
             "remove the bean, and do its work in the listener or with a ListenerCustomizer");
       }
+    }
+    List<String> ignored = ClientSettings.notForListeners(beans.getEnvironment());
+    if (!ignored.isEmpty()) {
+      throw unsupported(
+          String.join(", ", ignored),
+          "remove that, since the consumer polls and commits by itself");
+    }
+    if (beans.getBeanProvider(ConsumerFactory.class).stream()
+        .anyMatch(stock -> !stock.getPostProcessors().isEmpty())) {
+      throw unsupported(
+          "a ConsumerPostProcessor, which would see unchecked records",
+          "do its work in the listener");
     }
     if (beans.getEnvironment().containsProperty("spring.kafka.producer.transaction-id-prefix")) {
       throw unsupported(

@@ -36,7 +36,8 @@ public final class KafkaGuards {
   }
 
   @Bean
-  static BeanPostProcessor pmeshKafkaFactories(ObjectProvider<GuardedKafka> kafka) {
+  static BeanPostProcessor pmeshKafkaFactories(
+      ObjectProvider<GuardedKafka> kafka, Environment environment) {
     return new BeanPostProcessor() {
       @Override
       public Object postProcessBeforeInitialization(Object bean, String name) {
@@ -49,7 +50,7 @@ public final class KafkaGuards {
         }
         GuardedListeners.refuseRetryTopics(bean);
         return bean instanceof DefaultKafkaProducerFactory<?, ?> stock
-            ? new GuardedProducers<>(kafka.getObject(), stock)
+            ? new GuardedProducers<>(kafka.getObject(), environment, stock)
             : bean;
       }
     };

@@ -326,9 +326,14 @@ class ListenersTest {
       // A later Boot may bring more defaults that replace the adapter's.
       ConsumerFactory<?, ?> consumers = plain.getBean(ConsumerFactory.class);
       ProducerFactory<?, ?> producers = plain.getBean(ProducerFactory.class);
-      assertThat(ClientSettings.forAdapter(consumers.getConfigurationProperties()))
+      assertThat(
+              ClientSettings.forAdapter(
+                  consumers.getConfigurationProperties(), plain.getEnvironment(), "consumer"))
           .containsOnlyKeys("isolation.level");
-      assertThat(ClientSettings.forAdapter(producers.getConfigurationProperties())).isEmpty();
+      assertThat(
+              ClientSettings.forAdapter(
+                  producers.getConfigurationProperties(), plain.getEnvironment(), "producer"))
+          .isEmpty();
     }
   }
 

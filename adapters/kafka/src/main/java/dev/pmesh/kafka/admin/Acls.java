@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -95,7 +96,10 @@ final class Acls {
   boolean mayWriteBare(String topic, String peer) {
     Optional<Label> written = policy.source(peer);
     return written.isPresent()
-        && policy.source(topic).filter(assumed -> assumed.covers(written.get())).isPresent();
+        && policy
+            .source(Qualifier.TOPIC, topic)
+            .filter(assumed -> assumed.covers(written.get()))
+            .isPresent();
   }
 
   /**

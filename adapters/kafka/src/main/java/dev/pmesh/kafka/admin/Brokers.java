@@ -110,6 +110,11 @@ public final class Brokers implements AutoCloseable {
         "the new topics' leaders", SPREAD, () -> ends(partitions.keySet()).size() >= topics.size());
   }
 
+  /** The names of all topics but Kafka's own. */
+  public Set<String> topics() {
+    return await(admin.listTopics().names());
+  }
+
   /** Keeps a topic's records from expiring, as the changelog of a keyed state needs. */
   public void keepForEver(String topic) {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);

@@ -5,6 +5,7 @@ import static dev.pmesh.kafka.admin.Calls.await;
 import dev.pmesh.kafka.KafkaSettings;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.protocol.tls.Credentials;
 import java.io.IOException;
 import java.time.Duration;
@@ -145,7 +146,7 @@ public final class KafkaDoctor {
     boolean compacts =
         value(config, TopicConfig.CLEANUP_POLICY_CONFIG)
             .contains(TopicConfig.CLEANUP_POLICY_COMPACT);
-    if (compacts && !policy.destination(topic).compacted()) {
+    if (compacts && !policy.destination(Qualifier.TOPIC.name(topic)).compacted()) {
       problems.add(
           "topic "
               + topic
@@ -154,8 +155,8 @@ public final class KafkaDoctor {
   }
 
   private List<String> guardedTopics() {
-    return await(brokers.admin().listTopics().names()).stream()
-        .filter(topic -> policy.destination(topic).kind() == Kind.TOPIC)
+    return brokers.topics().stream()
+        .filter(topic -> policy.destination(Qualifier.TOPIC.name(topic)).kind() == Kind.TOPIC)
         .toList();
   }
 

@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.kafka.admin.TopicDecisions.Phase;
 import dev.pmesh.kafka.admin.TopicDecisions.Skip;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.protocol.internal.link.Adoption;
 import java.util.Collection;
 import java.util.Comparator;
@@ -52,7 +53,9 @@ public final class TopicAdmin {
    * these peers go on writing them.
    */
   public void adopt(Policy policy, Collection<String> plainWriters) {
-    require(policy.source(topic).isPresent(), "the policy's sources give no label for " + topic);
+    require(
+        policy.source(Qualifier.TOPIC, topic).isPresent(),
+        "the policy's sources give no label for " + topic);
     for (String peer : plainWriters) {
       require(
           new Acls(policy).mayWriteBare(topic, peer),

@@ -4,6 +4,7 @@ import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.cli.kafka.BrokerOptions;
+import dev.pmesh.cli.kafka.TopicNames;
 import dev.pmesh.cli.sql.Databases;
 import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.jdbc.DatabaseCheck;
@@ -65,6 +66,7 @@ public final class DoctorCommand implements Subcommand {
     try (Brokers brokers = Brokers.connect(kafka.operator(control), bootstrap)) {
       KafkaDoctor doctor = new KafkaDoctor(brokers, policy);
       problems.addAll(doctor.problems());
+      problems.addAll(TopicNames.problems(control, brokers.topics()));
       plainClients(policy)
           .forEach(client -> problems.addAll(doctor.problemsFor(client, bootstrap)));
     } catch (KafkaException e) {

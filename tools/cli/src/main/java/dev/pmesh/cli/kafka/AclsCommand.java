@@ -5,6 +5,7 @@ import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.policy.Policy;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,6 +33,7 @@ public final class AclsCommand implements Subcommand {
   public Integer call() {
     Policy policy = control.policy();
     boolean closed = true;
+    List<String> topics = new ArrayList<>();
     for (String cluster : kafka.clusters(control)) {
       try (Brokers brokers = Brokers.connect(kafka.operator(control), cluster)) {
         for (String principal : revoked) {
@@ -44,10 +46,12 @@ public final class AclsCommand implements Subcommand {
         changes.added().forEach(acl -> print(new Change(cluster, "added", acl)));
         List<String> left = brokers.bypasses(policy);
         left.forEach(acl -> print(new Change(cluster, "left", acl)));
+        topics.addAll(brokers.topics());
         closed &= left.isEmpty();
         output.note("The mesh's ACLs on " + cluster + " follow " + policy);
       }
     }
+    TopicNames.admit(control, topics);
     return closed ? OK : FAILED;
   }
 

@@ -6,6 +6,7 @@ import dev.pmesh.cli.Subcommand;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Kind;
+import dev.pmesh.policy.Qualifier;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -46,12 +47,13 @@ public final class CreateCommand implements Subcommand {
     if (partitions < 1 || partitions > MAX_PARTITIONS) {
       throw new IllegalArgumentException("--partitions must be in 1.." + MAX_PARTITIONS);
     }
-    Destination named = control.policy().destination(topic);
+    Destination named = control.policy().destination(Qualifier.TOPIC.name(topic));
     if (named.kind() != Kind.TOPIC) {
       throw new IllegalArgumentException(
           "the policy in force has no topic " + topic + ": add it to destinations, and apply that");
     }
     String home = home();
+    TopicNames.admit(control, List.of(topic));
     try (Brokers brokers = Brokers.connect(kafka.operator(control), home)) {
       if (named.compacted()) {
         brokers.createCompactedTopics(Map.of(topic, partitions));

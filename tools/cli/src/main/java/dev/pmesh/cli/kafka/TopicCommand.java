@@ -6,9 +6,9 @@ import dev.pmesh.cli.Subcommand;
 import dev.pmesh.enforcer.internal.audit.AuditClient;
 import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.kafka.admin.Brokers;
-import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.kafka.admin.TopicAdmin;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.audit.AuditEvent;
@@ -59,15 +59,16 @@ abstract class TopicCommand implements Subcommand {
 
   private AuditEvent event(Credentials admin, Policy policy, String words) {
     return new AuditEvent(
-        AuditEvent.Kind.DECISION,
-        policy.source(topic).orElse(null),
-        admin.identity().toString(),
-        topic,
-        words,
-        policy.version(),
-        "",
-        List.of(),
-        1);
+            AuditEvent.Kind.DECISION,
+            policy.source(Qualifier.TOPIC, topic).orElse(null),
+            admin.identity().toString(),
+            topic,
+            words,
+            policy.version(),
+            "",
+            List.of(),
+            1)
+        .namedBy(policy);
   }
 
   /** The one Kafka cluster that has the topic. */
@@ -84,7 +85,7 @@ abstract class TopicCommand implements Subcommand {
 
   private boolean hasTopic(String bootstrap) {
     try (Brokers brokers = Brokers.connect(kafka.operator(control), bootstrap)) {
-      return Calls.await(brokers.admin().listTopics().names()).contains(topic);
+      return brokers.topics().contains(topic);
     }
   }
 }

@@ -3,8 +3,6 @@ package dev.pmesh.enforcer.internal.carry;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
-import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -39,10 +37,7 @@ public final class Errand {
 
   private volatile @Nullable Future<?> result;
   private volatile @Nullable Thread runner;
-  private volatile @Nullable Runnable atEnd;
   private volatile boolean ended;
-  private volatile long endedNanos;
-  private volatile long zoneUntilNanos = System.nanoTime();
 
   private volatile boolean repeats;
   private volatile boolean dropped;
@@ -54,27 +49,17 @@ public final class Errand {
 
   private final Sender sender;
   private final @Nullable Thread thread;
-  private final boolean needsItsRequest;
-  private final long bornNanos;
 
-  private Errand(
-      Sender sender,
-      Object task,
-      @Nullable Future<?> result,
-      @Nullable Thread thread,
-      boolean needsItsRequest,
-      long bornNanos) {
+  private Errand(Sender sender, Object task, @Nullable Future<?> result, @Nullable Thread thread) {
     this.sender = sender;
     this.kind = task.getClass();
-    this.bornNanos = bornNanos;
     this.result = result;
     this.thread = thread;
-    this.needsItsRequest = needsItsRequest;
   }
 
   /** Gives null if nobody waits for the zone's tasks. */
   public static @Nullable Errand begin(@Nullable Zone zone, Object task) {
-    return beginFor(zone == null ? null : zone.owner(), task, System.nanoTime());
+    return beginFor(zone == null ? null : zone.owner(), task);
   }
 
   /** Whoever still waits for the task that this thread is running, in a zone or not. */
@@ -84,19 +69,19 @@ public final class Errand {
 
   /** For a stage that this thread has made, in a zone or not. It is over when it is done. */
   public static @Nullable Errand beginStage(Object stage) {
-    return beginFor(Custody.owner(), stage, System.nanoTime());
+    return beginFor(Custody.owner(), stage);
   }
 
   /** For a callback that this thread adds to a future or runs, and which has to end it. */
   public static @Nullable Errand beginCallback(Object callback, long madeNanos) {
-    return beginFor(Custody.owner(), callback, madeNanos);
+    return beginFor(Custody.owner(), callback);
   }
 
-  private static @Nullable Errand beginFor(@Nullable Object owner, Object task, long born) {
+  private static @Nullable Errand beginFor(@Nullable Object owner, Object task) {
     if (!(owner instanceof Sender sender)) {
       return null;
     }
-    Errand errand = new Errand(sender, task, resultOf(task), null, false, born);
+    Errand errand = new Errand(sender, task, resultOf(task), null);
     sender.sentOn(errand);
     return errand;
   }
@@ -115,19 +100,9 @@ public final class Errand {
     if (zone == null || !(zone.owner() instanceof Sender sender)) {
       return null;
     }
-    Errand errand = new Errand(sender, thread, null, thread, needsItsRequest, System.nanoTime());
+    Errand errand = new Errand(sender, thread, null, thread);
     sender.sentOn(errand);
     return errand;
-  }
-
-  /** For a thread that is waited for: it keeps its zone so long, though its request may be over. */
-  public void keepZoneFor(Duration wait) {
-    zoneUntilNanos = System.nanoTime() + wait.toNanos();
-  }
-
-  /** Whether it loses its zone, and can send no more, once the request is over. */
-  public boolean needsItsRequest() {
-    return needsItsRequest;
   }
 
   /** From now on only {@link #end} ends it, as a task runs on after its future is cancelled. */
@@ -194,34 +169,14 @@ public final class Errand {
   }
 
   public static void end(@Nullable Errand errand) {
-    if (errand != null && !errand.ended) {
-      errand.endedNanos = System.nanoTime();
+    if (errand != null) {
       errand.ended = true;
-      Runnable listener = errand.atEnd;
-      if (listener != null) {
-        listener.run();
-      }
     }
-  }
-
-  /** Has {@link #end} call this, which must be quick. */
-  public void atEnd(Runnable listener) {
-    atEnd = listener;
   }
 
   /** Whether this thread is running it. */
   public boolean runsHere() {
     return !ended && Thread.currentThread().equals(thread == null ? runner : thread);
-  }
-
-  /** When it was handed on. For a callback, that can be long before its run is told of. */
-  public long bornNanos() {
-    return bornNanos;
-  }
-
-  /** When it ended. Nobody tells that of a thread, a stage or a task that was cancelled. */
-  public OptionalLong endedNanos() {
-    return ended ? OptionalLong.of(endedNanos) : OptionalLong.empty();
   }
 
   /** For a task whose future is made only as it is handed in. If that fails, the task is over. */
@@ -236,19 +191,6 @@ public final class Errand {
       end(errand);
       throw rejected;
     }
-  }
-
-  public boolean isThread() {
-    return thread != null;
-  }
-
-  /** Whether it was cancelled before it began. Nobody tells when a stage begins. */
-  public boolean wasCalledOff() {
-    Future<?> known = result;
-    return known != null
-        && !(known instanceof CompletableFuture<?>)
-        && known.isCancelled()
-        && runner == null;
   }
 
   /** Whether the task has run, or was cancelled or dropped and is not running. */

@@ -1,0 +1,45 @@
+package dev.pmesh.kafka.internal.client;
+
+import java.lang.reflect.Field;
+
+/** Reaches what Kafka's clients keep to themselves. With another version, it says so. */
+public final class ClientFields {
+  private ClientFields() {}
+
+  /** Follows the fields of these names, one after the other. */
+  public static Object read(Object owner, String... path) {
+    try {
+      Object found = owner;
+      for (String name : path) {
+        found = field(found.getClass(), name).get(found);
+      }
+      return found;
+    } catch (ReflectiveOperationException e) {
+      throw otherVersion(e);
+    }
+  }
+
+  public static void write(Object owner, String name, Object value) {
+    try {
+      field(owner.getClass(), name).set(owner, value);
+    } catch (ReflectiveOperationException e) {
+      throw otherVersion(e);
+    }
+  }
+
+  private static Field field(Class<?> owner, String name) throws NoSuchFieldException {
+    for (Class<?> type = owner; type != null; type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        if (field.getName().equals(name)) {
+          field.setAccessible(true);
+          return field;
+        }
+      }
+    }
+    throw new NoSuchFieldException(owner.getName() + "." + name);
+  }
+
+  private static LinkageError otherVersion(ReflectiveOperationException cause) {
+    return new LinkageError("use the version of kafka-clients that pmesh-kafka depends on", cause);
+  }
+}

@@ -1,0 +1,81 @@
+package dev.pmesh.kafka.internal.client;
+
+import static dev.pmesh.kafka.internal.client.ClientFields.read;
+
+import dev.pmesh.kafka.SilentBrokers;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.KafkaClient;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.Node;
+
+/**
+ * Keeps a new client from waiting for a frozen broker. Kafka's picks one bootstrap address, and
+ * tries no other until its handshake times out. A timeout short enough would also fail handshakes
+ * on a busy machine. So this tries the others meanwhile, and gives up on one only for another.
+ */
+public final class SilentBootstrap {
+  private static final int PATIENCE_MILLIS = 1000;
+  private static final int LOOK_MILLIS = 100;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final KafkaClient client;
+  private final Supplier<Cluster> known;
+  private long sinceMillis = NEVER;
+
+  public SilentBootstrap(KafkaClient client, Supplier<Cluster> known) {
+    this.client = client;
+    this.known = known;
+  }
+
+  /** Returns the same client. Producers and consumers get this from {@link SilentBrokers}. */
+  static Admin leftBy(Admin admin) {
+    KafkaClient client = (KafkaClient) read(admin, "client");
+    Object metadata = read(admin, "metadataManager");
+    var bootstrap = new SilentBootstrap(client, () -> (Cluster) read(metadata, "cluster"));
+    ClientFields.write(
+        admin,
+        "client",
+        Proxy.newProxyInstance(
+            KafkaClient.class.getClassLoader(),
+            new Class<?>[] {KafkaClient.class},
+            (proxy, method, args) -> {
+              if (method.getName().equals("poll")) {
+                args[0] = bootstrap.beforePoll((long) args[0], (long) args[1]);
+              }
+              try {
+                return method.invoke(client, args);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            }));
+    return admin;
+  }
+
+  /** Gives how long the poll may take. */
+  public long beforePoll(long timeout, long now) {
+    Cluster cluster = known.get();
+    if (!cluster.isBootstrapConfigured() && !cluster.nodes().isEmpty()) {
+      sinceMillis = NEVER;
+      return timeout;
+    }
+    sinceMillis = Math.min(sinceMillis, now);
+    if (now - sinceMillis >= PATIENCE_MILLIS) {
+      List<Node> notReady = cluster.nodes().stream().filter(n -> !client.ready(n, now)).toList();
+      if (notReady.size() < cluster.nodes().size()) {
+        notReady.stream().map(Node::idString).forEach(this::leaveIfSilent);
+      }
+    }
+    return Math.min(timeout, LOOK_MILLIS);
+  }
+
+  /** A request is sent only after the handshake. */
+  private void leaveIfSilent(String node) {
+    if (!client.hasInFlightRequests(node)) {
+      client.disconnect(node);
+    }
+  }
+}

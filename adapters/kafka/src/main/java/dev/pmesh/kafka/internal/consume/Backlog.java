@@ -1,0 +1,287 @@
+package dev.pmesh.kafka.internal.consume;
+
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.kafka.BlockedRecord;
+import dev.pmesh.kafka.StoppedPartitionException;
+import dev.pmesh.kafka.internal.label.LabelHeader;
+import dev.pmesh.kafka.internal.label.LabelReader;
+import dev.pmesh.kafka.internal.label.Topic;
+import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Verdict;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The records that are polled but not done, in order. They are screened ahead of the hand-over, so
+ * that a batch's blocks share one wait for the audit. Screening permits nothing: {@link Delivery}
+ * makes the check that counts.
+ */
+final class Backlog {
+  private static final Logger LOG = LoggerFactory.getLogger(Backlog.class);
+
+  private final Gate gate;
+  private final LabelReader labels;
+  private final Lanes lanes;
+  private final Consumer<BlockedRecord> onBlocked;
+  private final Consumer<StoppedPartitionException> onStopped;
+  private final Deque<Fetched> fresh = new ArrayDeque<>();
+  private final Deque<Fetched> screened = new ArrayDeque<>();
+  private Policy policy = Policy.EMPTY;
+  private Destination self = Policy.EMPTY.destination("");
+  private int permitted;
+  private boolean gathered;
+
+  Backlog(
+      Gate gate,
+      LabelReader labels,
+      Lanes lanes,
+      Consumer<BlockedRecord> onBlocked,
+      Consumer<StoppedPartitionException> onStopped) {
+    this.gate = gate;
+    this.labels = labels;
+    this.lanes = lanes;
+    this.onBlocked = onBlocked;
+    this.onStopped = onStopped;
+  }
+
+  void add(Fetched record) {
+    fresh.add(record);
+  }
+
+  /** The screened records, permitted or not, oldest first. */
+  Deque<Fetched> screened() {
+    return screened;
+  }
+
+  /** How many of them were not denied. */
+  int permitted() {
+    return permitted;
+  }
+
+  /** The records that are still to be screened, oldest first. */
+  Deque<Fetched> fresh() {
+    return fresh;
+  }
+
+  /** Whether the version that screened the records lets this service have a label. */
+  boolean admits(Label label) {
+    return self.check(label) == Verdict.ALLOW;
+  }
+
+  /** Whether the enforcer holds the version that screened the records. Refuses if it holds none. */
+  boolean isCurrent() {
+    return gate.policy().version() == policy.version();
+  }
+
+  /** Checks and counts a permitted record. Call it straight after {@link #isCurrent} gave true. */
+  void check(Fetched record) {
+    Label label = Objects.requireNonNull(record.label);
+    Denial.requireNone(
+        gate.tryCheck(policy, label, gate.self(), record.lane.topic.qualified, record.lane.name));
+  }
+
+  /** Screens what is new, and everything if the policy has changed. */
+  void screen() {
+    Policy held = gate.policy();
+    if (held.version() != policy.version()) {
+      policy = held;
+      self = held.destination(gate.self().name());
+      unscreen();
+    }
+    try {
+      screenFresh();
+    } finally {
+      if (gathered) {
+        gathered = false;
+        gate.flushBlocks();
+      }
+    }
+  }
+
+  private void screenFresh() {
+    for (Fetched record = fresh.peek(); record != null; record = fresh.peek()) {
+      if (!record.lane.stopped() || record.raw.offset() <= record.lane.stoppedAt) {
+        if (record.denial == null) {
+          record.denial = judge(record);
+        }
+        permitted += record.denial == null ? 1 : 0;
+        screened.add(record);
+      }
+      fresh.remove();
+    }
+  }
+
+  /** Has every record screened again. Blocks that are on their way to the audit stand. */
+  void unscreen() {
+    while (!screened.isEmpty()) {
+      fresh.addFirst(screened.removeLast());
+    }
+    permitted = 0;
+  }
+
+  private @Nullable Denial judge(Fetched record) {
+    Topic topic = record.lane.topic;
+    if (record.fault != null) {
+      return reject(record, record.fault);
+    }
+    Label own = record.label != null ? record.label : labels.read(topic, record.raw, policy);
+    if (own == null) {
+      return reject(record, LabelReader.fault(record.raw));
+    }
+    Topic.Rules rules = topic.under(policy);
+    Label label = rules.onRead(own);
+    record.label = label;
+    Denial denial = null;
+    if (rules.destination().check(label) != Verdict.ALLOW) {
+      denial = gate.tryScreen(label, topic.target, topic.qualified, record.reference());
+    }
+    if (denial == null && !admits(label)) {
+      denial = gate.tryScreen(label, gate.self(), topic.qualified, record.reference());
+    }
+    gathered |= denial != null;
+    return denial;
+  }
+
+  /** Has a permitted record stop its partition, unless an admin has decided to pass over it. */
+  void stopAt(Fetched record, String fault) {
+    record.fault = fault;
+    unscreen();
+    screen();
+  }
+
+  /** Stops a partition at an offset that its log no longer has, after the records before that. */
+  void stopWhereLogWentBack(Lane lane, long offset) {
+    Optional<Integer> epoch =
+        waiting(lane.partition)
+            .reduce((earlier, later) -> later)
+            .map(last -> last.raw.leaderEpoch())
+            .orElse(lane.epoch);
+    var place =
+        new ConsumerRecord<byte[], byte[]>(
+            lane.topic.name,
+            lane.partition.partition(),
+            offset,
+            ConsumerRecord.NO_TIMESTAMP,
+            TimestampType.NO_TIMESTAMP_TYPE,
+            0,
+            0,
+            null,
+            null,
+            new RecordHeaders(),
+            epoch);
+    Fetched missing = new Fetched(lane, place, System.nanoTime());
+    missing.stops = true;
+    missing.fault = Positions.GONE_BACK;
+    lane.stoppedBare = false;
+    lanes.stop(lane, offset);
+    add(missing);
+  }
+
+  private Denial reject(Fetched record, String fault) {
+    if (!record.stops && !labels.skips(record.raw)) {
+      record.stops = true;
+      record.fault = fault;
+      record.lane.stoppedBare = record.label == null && !LabelHeader.isOn(record.raw);
+      lanes.stop(record.lane, record.raw.offset());
+    }
+    return labels.reject(record.raw, fault, !record.stops);
+  }
+
+  /**
+   * Waits until a denied record's block is durable.
+   *
+   * @throws RefusedException if it was refused instead; the record is then judged again
+   */
+  BlockedRecord settle(Fetched record, Denial denial) {
+    try {
+      return LabelReader.awaitBlock(record.raw, denial);
+    } catch (RefusedException refusal) {
+      // An outage refuses many at once, and finding that out one pause at a time would be slow.
+      for (Fetched other : screened) {
+        if (other.denial != null && other.denial.await() instanceof RefusedException) {
+          other.denial = null;
+        }
+      }
+      unscreen();
+      throw refusal;
+    }
+  }
+
+  /** Marks the oldest records as done, and tells the listeners of those that were denied. */
+  void finish(int count) {
+    for (int i = 0; i < count; i++) {
+      Fetched record = screened.element();
+      BlockedRecord blocked = record.denial == null ? null : settle(record, record.denial);
+      screened.remove();
+      record.lane.doneUpTo(record.at(record.stops ? 0 : 1));
+      if (blocked == null) {
+        permitted--;
+      } else {
+        report(record, blocked);
+      }
+    }
+  }
+
+  private void report(Fetched record, BlockedRecord blocked) {
+    try {
+      if (record.stops) {
+        String fault = Objects.requireNonNull(record.fault);
+        var stopped =
+            fault.equals(Positions.GONE_BACK)
+                ? new StoppedPartitionException(fault, blocked, Positions.CURE)
+                : new StoppedPartitionException(fault, blocked);
+        LOG.error("{}", stopped.getMessage());
+        onStopped.accept(stopped);
+      } else {
+        onBlocked.accept(blocked);
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("A listener failed on {}", record.reference(), e);
+    }
+  }
+
+  private Stream<Fetched> waiting(TopicPartition partition) {
+    return Stream.concat(screened.stream(), fresh.stream())
+        .filter(record -> record.lane.partition.equals(partition));
+  }
+
+  /** The oldest position of a partition that is not done, or the fallback if that is older. */
+  OffsetAndMetadata oldest(TopicPartition partition, OffsetAndMetadata fallback) {
+    return waiting(partition)
+        .findFirst()
+        .filter(record -> record.raw.offset() < fallback.offset())
+        .map(record -> record.at(0))
+        .orElse(fallback);
+  }
+
+  /** Reads a record's partition again, from its oldest record that is not done. */
+  void fetchAgain(Fetched record) {
+    TopicPartition partition = record.lane.partition;
+    lanes.seek(partition, oldest(partition, record.at(0)));
+    drop(List.of(partition));
+    lanes.resume();
+  }
+
+  void drop(Collection<TopicPartition> partitions) {
+    unscreen();
+    fresh.removeIf(record -> partitions.contains(record.lane.partition));
+  }
+}

@@ -1,0 +1,45 @@
+package dev.pmesh.kafka.internal.consume;
+
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.kafka.internal.label.LabelReader;
+import dev.pmesh.policy.Label;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** A record between the poll and its handler. */
+final class Fetched {
+  final Lane lane;
+  final ConsumerRecord<byte[], byte[]> raw;
+  final long arrivedNanos;
+
+  /** Null until it has been read, and for good if it is missing or damaged. */
+  @Nullable Label label;
+
+  /** Set while the record is not to be handed over. */
+  @Nullable Denial denial;
+
+  /** Why it can never be handled as things are. */
+  @Nullable String fault;
+
+  /** Whether its partition waits here, so that the offset must not move past it. */
+  boolean stops;
+
+  /** Whether the application has had its arrays, and so may have changed them. */
+  boolean lent;
+
+  Fetched(Lane lane, ConsumerRecord<byte[], byte[]> raw, long arrivedNanos) {
+    this.lane = lane;
+    this.raw = raw;
+    this.arrivedNanos = arrivedNanos;
+  }
+
+  /** The position of this record, or with 1 of the next, and the epoch that proves it. */
+  OffsetAndMetadata at(int ahead) {
+    return new OffsetAndMetadata(raw.offset() + ahead, raw.leaderEpoch(), "");
+  }
+
+  String reference() {
+    return LabelReader.reference(raw);
+  }
+}

@@ -1,0 +1,2 @@
+/** Polls, checks, hands over and commits. */
+package dev.pmesh.kafka.internal.consume;

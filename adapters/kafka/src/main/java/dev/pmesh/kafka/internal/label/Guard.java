@@ -1,0 +1,43 @@
+package dev.pmesh.kafka.internal.label;
+
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.kafka.internal.client.Clients;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** One enforcer's way to one Kafka cluster, which its producers, consumers and states share. */
+public final class Guard {
+  private static final int MAX_TOPICS_KEPT = 10_000;
+
+  private final Gate gate;
+  private final Clients clients;
+  private final Map<String, Topic> topics = new ConcurrentHashMap<>();
+
+  public Guard(Gate gate, Clients clients) {
+    this.gate = gate;
+    this.clients = clients;
+  }
+
+  public Gate gate() {
+    return gate;
+  }
+
+  public Clients clients() {
+    return clients;
+  }
+
+  public LabelReader labelReader() {
+    return new LabelReader(gate, clients);
+  }
+
+  public Topic topic(String name) {
+    Topic known = topics.get(name);
+    if (known != null) {
+      return known;
+    }
+    if (topics.size() >= MAX_TOPICS_KEPT) {
+      topics.clear();
+    }
+    return topics.computeIfAbsent(name, n -> new Topic(n, gate));
+  }
+}

@@ -1,0 +1,104 @@
+package dev.pmesh.kafka.internal.label;
+
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.kafka.BlockedRecord;
+import dev.pmesh.kafka.admin.Calls;
+import dev.pmesh.kafka.admin.TopicDecisions;
+import dev.pmesh.kafka.internal.client.Clients;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the label of a fetched record, asking what admins decided if it has none. One thread. */
+public final class LabelReader implements AutoCloseable {
+  private final Gate gate;
+  private final Clients clients;
+  private final Map<String, TopicDecisions> decisions = new HashMap<>();
+
+  private @Nullable Admin admin;
+
+  LabelReader(Gate gate, Clients clients) {
+    this.gate = gate;
+    this.clients = clients;
+  }
+
+  /** The record's own label, or the one assumed before a cut-over; null if there is neither. */
+  public @Nullable Label read(Topic topic, ConsumerRecord<byte[], byte[]> record, Policy policy) {
+    Label own = LabelHeader.take(record, topic, gate, policy);
+    if (own != null || LabelHeader.isOn(record)) {
+      return own;
+    }
+    Label assumed = topic.under(policy).source();
+    return assumed != null
+            && decisions(topic.name).assumesLabel(record.partition(), record.offset())
+        ? assumed
+        : null;
+  }
+
+  /** What is wrong with a record that {@link #read} gave no label. */
+  public static String fault(ConsumerRecord<byte[], byte[]> record) {
+    return LabelHeader.isOn(record) ? "damaged label" : "missing label";
+  }
+
+  /** Whether an admin has decided to pass over a record that cannot be handled. */
+  public boolean skips(ConsumerRecord<byte[], byte[]> record) {
+    return decisions(record.topic()).skips(record.partition(), record.offset());
+  }
+
+  /** Audits a record that cannot be handled. */
+  public Denial reject(ConsumerRecord<byte[], byte[]> record, String fault, boolean skipped) {
+    String rule = fault + (skipped ? ", skipped as an admin decided" : "");
+    return gate.reject(record.topic(), gate.self().name(), rule, reference(record));
+  }
+
+  /** How an audit record names a Kafka record. */
+  public static String reference(ConsumerRecord<byte[], byte[]> record) {
+    return record.topic() + "-" + record.partition() + "@" + record.offset();
+  }
+
+  public TopicDecisions decisions(String topic) {
+    TopicDecisions known = decisions.get(topic);
+    if (known == null) {
+      known = TopicDecisions.read(gate.registry(), Calls.topicId(admin(), topic));
+      decisions.put(topic, known);
+    }
+    return known;
+  }
+
+  public Admin admin() {
+    if (admin == null) {
+      admin = clients.admin();
+    }
+    return admin;
+  }
+
+  /** Call after each poll: decisions must be newer than the records that they are applied to. */
+  public void forget() {
+    decisions.clear();
+  }
+
+  @Override
+  public void close() {
+    if (admin != null) {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  /** Waits until a denial is a durable block, and throws the refusal if it is not. */
+  public static BlockedRecord awaitBlock(ConsumerRecord<?, ?> record, Denial denial) {
+    FlowException outcome = denial.await();
+    if (outcome instanceof BlockedException blocked) {
+      return new BlockedRecord(
+          record.topic(), record.partition(), record.offset(), blocked.auditId());
+    }
+    throw outcome;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.pmesh.kafka.internal.label;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.errorprone.annotations.CheckReturnValue;
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.PerVersion;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Target;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
+import dev.pmesh.policy.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/** A topic, with what the policy says of it looked up once a version. */
+public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
+  public static final String COMPACTED_RULE = Destination.COMPACTED_RULE;
+
+  public final String name;
+
+  /** How the policy and the audit tell it from a table or a route of the same name. */
+  public final String qualified;
+
+  final byte[] nameBytes;
+  public final Target target;
+
+  /**
+   * What one version says of it.
+   *
+   * @param source the label of everything in the topic, if the policy gives one
+   */
+  public record Rules(Destination destination, @Nullable Label source) {
+
+    /** The label under which a record is read: its own, and the topic's. */
+    public Label onRead(Label own) {
+      return source == null ? own : own.join(source);
+    }
+
+    boolean survivesCompaction(Label label) {
+      return destination.survivesCompaction(label);
+    }
+
+    public boolean takes(Label label) {
+      return survivesCompaction(label) && destination.check(label) == Verdict.ALLOW;
+    }
+  }
+
+  public Topic(String name, Gate gate) {
+    this.name = name;
+    this.nameBytes = name.getBytes(UTF_8);
+    this.qualified = Qualifier.TOPIC.name(name);
+    this.target = gate.target(qualified).asStore();
+  }
+
+  /** Checks a label that a zone writes here, under the policy that the gate has just given. */
+  @CheckReturnValue
+  public @Nullable Denial tryWrite(Gate gate, Policy policy, Zone zone, Label label) {
+    if (!policy.knows(label)) {
+      return gate.refuse(RefusedException.Reason.STALE_POLICY);
+    }
+    return under(policy).survivesCompaction(label)
+        ? gate.trySend(policy, zone, label, target)
+        : gate.reject(zone, label, target, COMPACTED_RULE);
+  }
+
+  @Override
+  protected Rules lookUp(Policy policy) {
+    return new Rules(
+        policy.destination(qualified), policy.source(Qualifier.TOPIC, name).orElse(null));
+  }
+}

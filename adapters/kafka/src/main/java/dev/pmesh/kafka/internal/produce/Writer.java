@@ -1,0 +1,310 @@
+package dev.pmesh.kafka.internal.produce;
+
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.kafka.admin.Probe;
+import dev.pmesh.kafka.internal.call.Attempt;
+import dev.pmesh.kafka.internal.call.Outgrown;
+import dev.pmesh.kafka.internal.client.Clients;
+import dev.pmesh.kafka.internal.client.StandIn;
+import dev.pmesh.kafka.internal.label.Guard;
+import dev.pmesh.kafka.internal.label.Topic;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Checks and sends serialized records, and keeps track of their transactions. */
+public final class Writer implements Attempt.Commit, AutoCloseable {
+  private static final int OWN_WAIT_MILLIS = 15_000;
+
+  private final Guard kafka;
+  private final Gate gate;
+  private final Map<String, Object> settings;
+  private final Supplier<Producer<byte[], Checked>> clients;
+  private volatile Producer<byte[], Checked> wire;
+  private volatile @Nullable Uncommitted uncommitted;
+
+  /** Whether a commit has aborted the transaction, so that the caller's abort has nothing to do. */
+  private volatile boolean abortedInCommit;
+
+  private volatile boolean initialised;
+  private boolean closed;
+
+  /** The lists hold the application's plugins, as {@link StandIn} takes them. */
+  public Writer(Guard kafka, Map<String, ?> settings, List<?> forKeys, List<?> forValues) {
+    this.kafka = kafka;
+    this.gate = kafka.gate();
+    this.settings = new HashMap<>(settings);
+    var keys = new StandIn.ForBytes(forKeys);
+    var values = new Checked.Sealer(forValues);
+    this.clients =
+        () -> kafka.clients().producer(Partitioning.insertedIn(this.settings), keys, values);
+    this.wire = clients.get();
+  }
+
+  /** One for the adapter's own transactions. Its waits are short, as a consumer shares them. */
+  public static Writer own(Guard kafka, String transactionalId, Map<String, ?> overrides) {
+    Map<String, Object> settings = new HashMap<>(overrides);
+    settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
+    settings.put(ProducerConfig.LINGER_MS_CONFIG, 0);
+    settings.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, OWN_WAIT_MILLIS);
+    settings.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, OWN_WAIT_MILLIS);
+    return new Writer(kafka, settings, List.of(), List.of());
+  }
+
+  /** One that no rival can have. */
+  public static String newTransactionalId() {
+    return "pmesh/" + UUID.randomUUID();
+  }
+
+  /** Kafka's client, for what involves no record. */
+  public Producer<?, ?> client() {
+    return wire;
+  }
+
+  public boolean usesBrokersOf(Clients other) {
+    return kafka.clients().sharesBrokersWith(other);
+  }
+
+  /**
+   * Sends under a zone's label, or throws the block or refusal.
+   *
+   * @param given the record before it was serialized
+   */
+  public Future<RecordMetadata> send(
+      Zone zone,
+      ProducerRecord<?, ?> given,
+      ProducerRecord<byte[], byte[]> bytes,
+      @Nullable Callback callback) {
+    Output output = new Output(zone, callback);
+    return Attempt.heeding(
+        zone,
+        () -> {
+          Denial.requireNone(checkAndSend(zone, given, bytes, output));
+          return output;
+        });
+  }
+
+  /** As {@link #send}, without waiting for the audit. Gives null if the record is on its way. */
+  public @Nullable Denial trySend(
+      Zone zone,
+      ProducerRecord<?, ?> given,
+      ProducerRecord<byte[], byte[]> bytes,
+      @Nullable Callback callback) {
+    Denial denial = checkAndSend(zone, given, bytes, new Output(zone, callback));
+    if (denial != null) {
+      Attempt.heed(zone, denial);
+    }
+    return denial;
+  }
+
+  private @Nullable Denial checkAndSend(
+      Zone zone, ProducerRecord<?, ?> given, ProducerRecord<byte[], byte[]> bytes, Output output) {
+    Policy policy;
+    try {
+      policy = gate.policy();
+    } catch (RefusedException noLease) {
+      return gate.refuse(noLease.reason());
+    }
+    Topic topic = kafka.topic(bytes.topic());
+    Uncommitted transaction = uncommitted;
+    Attempt call = Attempt.of(zone);
+    Label label =
+        call == null || transaction == null
+            ? zone.label()
+            : call.floors().raise(topic.name, zone.label());
+    Denial denial = topic.tryWrite(gate, policy, zone, label);
+    if (denial != null) {
+      return denial;
+    }
+    try {
+      hand(new Checked(given, bytes, zone, label, topic, policy), call, transaction, output);
+      return null;
+    } catch (Partitioning.Raised raised) {
+      var placed =
+          new ProducerRecord<>(
+              topic.name,
+              raised.partition,
+              bytes.timestamp(),
+              bytes.key(),
+              bytes.value(),
+              bytes.headers());
+      return checkAndSend(zone, given, placed, output);
+    }
+  }
+
+  private void hand(
+      Checked record, @Nullable Attempt call, @Nullable Uncommitted transaction, Output output) {
+    if (call != null && call.commitsThrough(this) && !call.isRunning()) {
+      throw new IllegalStateException(
+          "a task cannot send in the consumer's transaction once its handler's call has ended");
+    }
+    if (transaction != null) {
+      transaction.add(call == null || call.commitsThrough(this) ? null : call, record);
+    }
+    try {
+      output.send(wire, record, transaction != null);
+    } finally {
+      if (transaction != null && record.turnedAway) {
+        transaction.remove(record);
+      }
+    }
+  }
+
+  /** Call {@link #decide} first if the transaction has other records. */
+  @Override
+  public Future<RecordMetadata> sendDecided(
+      Zone zone, Label label, ProducerRecord<byte[], byte[]> record) {
+    Policy policy = gate.policy();
+    Topic topic = kafka.topic(record.topic());
+    Denial.requireNone(topic.tryWrite(gate, policy, zone, label));
+    return wire.send(new Checked(record, record, zone, label, topic, policy).forTheClient());
+  }
+
+  @Override
+  public void flush() {
+    wire.flush();
+  }
+
+  public Duration transactionTimeout() {
+    Object millis =
+        kafka.clients().producerSettings(settings).get(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG);
+    return Duration.ofMillis(Long.parseLong(String.valueOf(millis).trim()));
+  }
+
+  /** The first half of a commit: gives the records the label that the current zone has by now. */
+  public void decide() {
+    Uncommitted transaction = uncommitted;
+    if (transaction != null) {
+      transaction.decide();
+    }
+  }
+
+  /** See {@link Probe#ends}. */
+  public long probe(TopicPartition partition, Runnable meanwhile) {
+    return Objects.requireNonNull(Probe.ends(wire, List.of(partition), meanwhile).get(partition));
+  }
+
+  public String transactionalId() {
+    return String.valueOf(settings.get(ProducerConfig.TRANSACTIONAL_ID_CONFIG)).trim();
+  }
+
+  public @Nullable Object chosenTransactionMillis() {
+    return settings.get(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG);
+  }
+
+  /** Gives the next client Kafka's own, longer timeout, unless the application has chosen one. */
+  public void allowLongTransactions() {
+    String name = ProducerConfig.TRANSACTION_TIMEOUT_CONFIG;
+    settings.putIfAbsent(name, ProducerConfig.configDef().defaultValues().get(name));
+  }
+
+  /** For the adapter's own producers, which ask nothing of the brokers until they are needed. */
+  public void initTransactionsOnce() {
+    if (!initialised) {
+      initTransactions();
+    }
+  }
+
+  /**
+   * Goes on with a new client. Kafka first ends the old one's transaction, one way or the other.
+   * Gives false if the producer is closed.
+   */
+  public boolean restartTransactions() {
+    synchronized (this) {
+      if (closed) {
+        return false;
+      }
+      wire.close(Duration.ZERO);
+      wire = clients.get();
+      endTransaction(false);
+    }
+    initTransactions();
+    return true;
+  }
+
+  private void endTransaction(boolean committed) {
+    Uncommitted transaction = uncommitted;
+    uncommitted = null;
+    if (transaction != null) {
+      transaction.ended(committed);
+    }
+  }
+
+  public void initTransactions() {
+    wire.initTransactions();
+    initialised = true;
+  }
+
+  public void beginTransaction() {
+    wire.beginTransaction();
+    uncommitted = new Uncommitted(gate, transactionTimeout());
+    abortedInCommit = false;
+  }
+
+  public void sendOffsetsToTransaction(
+      Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata group) {
+    if (offsets.values().stream().anyMatch(offset -> !offset.metadata().isEmpty())) {
+      throw new IllegalArgumentException("an offset's metadata would travel without a label");
+    }
+    wire.sendOffsetsToTransaction(offsets, group);
+  }
+
+  public void commitTransaction() {
+    try {
+      decide();
+    } catch (FlowException | Outgrown denied) {
+      if (denied instanceof FlowException flow) {
+        Zone.find().ifPresent(zone -> Attempt.heed(zone, flow));
+      }
+      abortTransaction();
+      abortedInCommit = true;
+      throw denied;
+    }
+    wire.commitTransaction();
+    endTransaction(true);
+  }
+
+  public void abortTransaction() {
+    if (!abortedInCommit) {
+      wire.abortTransaction();
+    }
+    abortedInCommit = false;
+    endTransaction(false);
+  }
+
+  public void close(Duration timeout) {
+    synchronized (this) {
+      closed = true;
+    }
+    try {
+      wire.close(timeout);
+    } finally {
+      endTransaction(false);
+    }
+  }
+
+  @Override
+  public void close() {
+    close(Duration.ofMillis(Long.MAX_VALUE));
+  }
+}

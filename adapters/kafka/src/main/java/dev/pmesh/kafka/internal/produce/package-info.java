@@ -1,0 +1,2 @@
+/** Checks, seals and sends records, in transactions or not. */
+package dev.pmesh.kafka.internal.produce;

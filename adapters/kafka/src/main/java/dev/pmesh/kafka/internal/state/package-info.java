@@ -1,0 +1,2 @@
+/** Keyed state, and the changelog that keeps it. */
+package dev.pmesh.kafka.internal.state;
