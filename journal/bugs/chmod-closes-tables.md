@@ -13,4 +13,4 @@ The list of standbys was compared with a name as plain text.
 **Cost.** A lone server's copy that keeps its times is no longer known as one. It needs no such sign: a copy of a stopped server lacks the token that begins each later run, and one of a running server has to recover, and is in doubt.
 A backup that is restored by hand, and is older than a vouch that followed a restore of the roots, needs `touch PG_VERSION`.
 
-**Test.** `SameServerTest` and `StandbyListTest`. `WitnessTest` changes the modes of three copies.
+**Test.** `SameServerTest` and `StandbyListTest`. `WitnessedCopiesTest` moves the change times of three copies.

@@ -62,8 +62,7 @@ public final class ControlNode implements Closeable {
       warden = null;
       handover = null;
     } else {
-      warden =
-          parts.register(new WardenNode(cell, config.dir(), config.roots(), credentials, channels));
+      warden = parts.register(new WardenNode(cell, config, credentials, channels));
       handover = new AuditHandover(cell, warden::directory, config.dir());
     }
   }

@@ -1,6 +1,5 @@
 package dev.pmesh.control;
 
-import static dev.pmesh.control.Policies.LOOSE;
 import static dev.pmesh.control.Policies.TIGHT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -15,11 +14,9 @@ import dev.pmesh.audit.report.RecordView;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.tls.Role;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,29 +33,6 @@ class OpenBugsTest {
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path dir;
-
-  @Test
-  void rootsWhoseVolumesAreAllRolledBackServeNoOldPolicy() throws Exception {
-    try (Plane plane = new Plane(dir, 3, TERM)) {
-      plane.admin.apply(LOOSE);
-      plane.roots.forEach(root -> plane.node(root).kill());
-      for (String root : plane.roots) {
-        Plane.copy(plane.folder(root), dir.resolve("old-" + root));
-      }
-      startAll(plane);
-      long tight = plane.admin.apply(TIGHT).getVersion();
-
-      plane.roots.forEach(root -> plane.node(root).kill());
-      for (String root : plane.roots) {
-        Plane.wipe(plane.folder(root));
-        Files.move(dir.resolve("old-" + root), plane.folder(root));
-      }
-      startAll(plane);
-
-      boolean safe = plane.admin.status().getSuspended() || plane.admin.policy().version() == tight;
-      ExpectedFailure.of("K58", () -> assertThat(safe).isTrue());
-    }
-  }
 
   @Test
   void aRecordOfAnEarlierControlPlaneShowsNoOtherCategory() throws Exception {

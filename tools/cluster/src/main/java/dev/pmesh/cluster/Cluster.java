@@ -189,7 +189,7 @@ public final class Cluster implements AutoCloseable {
     PostgresNode database = database(place);
     Optional<Shard> copies = topology.copies(place.group());
     if (copies.isPresent()) {
-      spawn(place, copies.get().launch(database));
+      spawn(place, copies.get().launch(database, topology.rootAddresses()));
       return;
     }
     if (folder.laterCopies(place.group()).isPresent()) {
@@ -204,7 +204,10 @@ public final class Cluster implements AutoCloseable {
   }
 
   private void startKeeper(Place place, Shard shard, Credentials store) {
-    spawn(place, shard.launch(shard.server(place.name(), folder.nodeDir(place), store)));
+    spawn(
+        place,
+        shard.launch(
+            shard.server(place.name(), folder.nodeDir(place), store), topology.rootAddresses()));
   }
 
   /** Gives data to a server that has no keeper. */

@@ -44,7 +44,12 @@ record Launches(Topology topology, ClusterFolder folder) {
     int index = topology.group(Kind.BROKER, node.group()).indexOf(node);
     return topology
         .queue(node.group())
-        .launch(index, folder.nodeDir(node), credentials(Role.STORE, node), BROKER_HEAP_MB);
+        .launch(
+            index,
+            folder.nodeDir(node),
+            credentials(Role.STORE, node),
+            topology.rootAddresses(),
+            BROKER_HEAP_MB);
   }
 
   PostgresNode database(Place node) {

@@ -31,6 +31,11 @@ public record Topology(int format, Shape shape, List<Place> nodes) {
     return nodes.stream().filter(Place::root).toList();
   }
 
+  /** What stores are given to find the witness of their disks. */
+  List<String> rootAddresses() {
+    return roots().stream().map(Place::address).toList();
+  }
+
   /** The wardens of a cell, the brokers of a queue, or the servers of a shard. */
   public List<Place> group(Kind kind, int group) {
     return nodes.stream().filter(node -> node.kind() == kind && node.group() == group).toList();

@@ -3,6 +3,7 @@ package dev.pmesh.control.root;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.control.NodeConfig;
 import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.ledger.Suspension;
 import dev.pmesh.control.raft.Replica;
 import dev.pmesh.control.raft.RootDisk;
 import dev.pmesh.control.raft.RootDisk.Remains;
@@ -110,6 +111,7 @@ public final class RootNode implements Closeable {
             },
             config.roots().stream().map(Member::name).collect(Collectors.toSet())),
         new AdminService(consensus, desk, copies, new Survey(channels, config.roots()), channels),
+        new WitnessService(consensus, config.longestTerm()),
         new RegistryService(consensus::registry));
   }
 
@@ -274,11 +276,7 @@ public final class RootNode implements Closeable {
       return;
     }
     if (view.policy().version() < version && current.foundedWithin(ROLLBACK_WATCH)) {
-      submit(
-          Ledger.command()
-              .setWitnessed(version)
-              .setMillis(System.currentTimeMillis())
-              .setLongestTermMillis(config.longestTerm().toMillis()));
+      submit(Suspension.below(version, 0, config.longestTerm()));
     } else if (view.isOutbid(revision, version)) {
       submit(Ledger.command().setWitnessedRevision(revision));
     }

@@ -6,6 +6,7 @@ import static dev.pmesh.protocol.tls.Role.CONTROL;
 import static dev.pmesh.protocol.tls.Role.OPERATOR;
 import static dev.pmesh.protocol.tls.Role.OWNER;
 import static dev.pmesh.protocol.tls.Role.SERVICE;
+import static dev.pmesh.protocol.tls.Role.STORE;
 import static java.util.Map.entry;
 
 import dev.pmesh.protocol.internal.link.OnBehalf;
@@ -35,6 +36,7 @@ public final class Access implements ServerInterceptor {
           entry("Leases/FromWarden", Set.of(SERVICE)),
           entry("Leases/Discover", EnumSet.of(SERVICE, ADMIN, OWNER, AUDITOR, OPERATOR, CONTROL)),
           entry("Registry/Call", EnumSet.of(SERVICE, ADMIN, OPERATOR, CONTROL)),
+          entry("Witness/Compare", Set.of(STORE)),
           entry("Consensus/Probe", Set.of(CONTROL)),
           entry("Consensus/Raft", Set.of(CONTROL)),
           entry("Consensus/Seed", Set.of(CONTROL)),

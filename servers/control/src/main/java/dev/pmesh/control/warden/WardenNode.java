@@ -1,6 +1,8 @@
 package dev.pmesh.control.warden;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.control.NodeConfig;
+import dev.pmesh.control.ledger.Suspension;
 import dev.pmesh.control.rpc.LeaseEndpoint;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.HolderClock;
@@ -40,6 +42,7 @@ public final class WardenNode implements Closeable {
 
   private final Cell cell;
   private final Path dir;
+  private final Duration longestTerm;
   private final List<Member> configuredRoots;
   private final LeaseThread thread = new LeaseThread();
   private final Warden warden = new Warden(RandomIds.draw(), HolderClock::nanos, System::nanoTime);
@@ -49,23 +52,25 @@ public final class WardenNode implements Closeable {
   private final Failover roots;
   private volatile boolean running = true;
 
-  public WardenNode(
-      Cell cell, Path dir, List<Member> roots, Credentials credentials, Channels channels) {
+  public WardenNode(Cell cell, NodeConfig config, Credentials credentials, Channels channels) {
     this.cell = cell;
-    this.dir = dir;
-    this.configuredRoots = roots;
+    this.dir = config.dir();
+    this.longestTerm = config.longestTerm();
+    this.configuredRoots = config.roots();
     this.origin =
         new LeaseLine.Origin(
             warden.holder(), thread, thread.channels(credentials), LeaseLine.Level.ROOT);
-    this.roots = new Failover(channels, () -> roots.stream().map(this::addressOf).toList());
+    this.roots =
+        new Failover(channels, () -> configuredRoots.stream().map(this::addressOf).toList());
   }
 
   public void start() {
+    // Until it knows whose warden it is, and so what its disk has seen.
+    thread.execute(() -> warden.handDownFrom(Long.MAX_VALUE));
     thread.execute(() -> configuredRoots.forEach(root -> dial(root, addressOf(root))));
     thread.repeat(() -> REVIEW, () -> running, () -> configuredRoots.forEach(this::followRoster));
-    Thread registration = new Thread(this::register, "pmesh-register");
-    registration.setDaemon(true);
-    registration.start();
+    spawn("pmesh-register", this::register);
+    spawn("pmesh-witness", this::witness);
   }
 
   public LeaseEndpoint leases() {
@@ -149,6 +154,38 @@ public final class WardenNode implements Closeable {
     thread.after(
         LeaseThread.jitter(REDIAL),
         () -> dial(root, failed.equals(root.address()) ? addressOf(root) : root.address()));
+  }
+
+  private static void spawn(String name, Runnable work) {
+    Thread helper = new Thread(work, name);
+    helper.setDaemon(true);
+    helper.start();
+  }
+
+  private void witness() {
+    while (running && directory().getRevision() == 0) {
+      Uninterruptibles.sleepUninterruptibly(POLL);
+    }
+    if (!running) {
+      return;
+    }
+    HighestVersion highest =
+        new HighestVersion(dir, thread.ask(warden.holder()::lineage), directory());
+    long before = highest.version();
+    thread.execute(() -> warden.handDownFrom(before));
+    boolean told = before == 0;
+    while (running) {
+      try {
+        highest.note(thread.ask(warden::version), directory());
+        if (!told) {
+          submit(Suspension.below(before, highest.restored(), longestTerm).build());
+          told = true;
+        }
+      } catch (RuntimeException e) {
+        LOG.info("Cannot yet tell whether the roots have version {}: {}", before, e.getMessage());
+      }
+      Uninterruptibles.sleepUninterruptibly(REDIAL);
+    }
   }
 
   private void register() {

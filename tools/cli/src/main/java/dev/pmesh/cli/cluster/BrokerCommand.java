@@ -30,6 +30,14 @@ public final class BrokerCommand implements Subcommand {
   @Option(names = "--index", required = true, description = "This one's place in them, from 0.")
   private int index;
 
+  @Option(
+      names = "--roots",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "The control plane's roots, which tell it if its disk went back in time.")
+  private List<String> roots;
+
   @Option(names = "--heap-mb", description = "The heap (default: ${DEFAULT-VALUE}).")
   private int heapMb = 1024;
 
@@ -39,7 +47,8 @@ public final class BrokerCommand implements Subcommand {
       throw new IllegalArgumentException("--index must be in 0.." + (brokers.size() - 1));
     }
     var cluster = new KafkaCluster(queue, brokers.stream().map(BrokerAddress::parse).toList());
-    Child broker = Child.start(cluster.launch(index, node.dir(), node.credentials(), heapMb));
+    Child broker =
+        Child.start(cluster.launch(index, node.dir(), node.credentials(), roots, heapMb));
     output.note("Logging to " + broker.launch().log());
     return broker.exitCode() == 0 ? OK : FAILED;
   }

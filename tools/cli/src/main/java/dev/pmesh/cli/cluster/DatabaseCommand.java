@@ -48,6 +48,14 @@ public final class DatabaseCommand implements Subcommand {
       description = "All three servers of a shard that fails over by itself, this one too.")
   private String[] copies = {};
 
+  @Option(
+      names = "--roots",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "The control plane's roots, without which a crash of all three copies needs a vouch.")
+  private String[] roots = {};
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (copies.length > 0 && (address != null || primary != null || standbys.length > 0)) {
@@ -60,7 +68,9 @@ public final class DatabaseCommand implements Subcommand {
             : Shard.notedIn(node.dir());
     if (shard.isPresent()) {
       output.note("Running as one of " + shard.get().copies());
-      new Keeper(shard.get(), shard.get().server(name, node.dir(), node.credentials())).run();
+      new Keeper(
+              shard.get(), shard.get().server(name, node.dir(), node.credentials()), List.of(roots))
+          .run();
       return OK;
     }
     if (address == null) {

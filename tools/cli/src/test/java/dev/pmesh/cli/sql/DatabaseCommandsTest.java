@@ -98,7 +98,7 @@ class DatabaseCommandsTest {
     assertThat(pmesh(0, "sql", "prune", "notes")).contains("from notes: 0");
     assertThat(pmesh(0, "sql", "prune", "notes", "--category=religion")).contains("from notes: 1");
 
-    assertThat(pmesh(0, "sql", "vouch")).contains("Vouched for the database");
+    assertThat(pmesh(0, "sql", "vouch", "--not-rolled-back")).contains("Vouched for the database");
     assertThat(pmesh(0, "audit", "--json")).contains("was not rolled back");
     assertThat(pmesh(0, "sql", "vouch", "--rolled-back")).contains("Recorded a possible rollback");
     assertThat(pmesh(0, "audit", "--json")).contains("may have been rolled back");

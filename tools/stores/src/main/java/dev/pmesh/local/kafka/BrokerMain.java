@@ -7,6 +7,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.pmesh.local.kafka.StatusPort.Stage;
 import dev.pmesh.local.kafka.StatusPort.Status;
 import dev.pmesh.local.kafka.commit.GroupCommit;
+import dev.pmesh.local.witness.DiskWitness;
+import dev.pmesh.local.witness.RootsOption;
+import dev.pmesh.local.witness.Verdict;
 import dev.pmesh.protocol.tls.Credentials;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.metadata.storage.Formatter;
@@ -57,6 +61,11 @@ public final class BrokerMain {
 
   private static void run(KafkaCluster cluster, int index, Path logs, Credentials credentials)
       throws Exception {
+    AtomicBoolean serving = new AtomicBoolean();
+    String disk = "kafka/" + cluster.name() + "/" + cluster.brokers().get(index).client();
+    DiskWitness witness =
+        DiskWitness.of(disk, logs.resolve("count"), credentials, RootsOption.given());
+    witness.start(serving::get);
     NewDisks disks = new NewDisks(cluster.brokers().size(), index, logs);
     disks.markIfNew();
     format(cluster, index, logs);
@@ -64,6 +73,18 @@ public final class BrokerMain {
     MarkerHook.install();
     Withdrawal.install();
     StatusPort status = new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs));
+    // While all its peers serve, it catches up whatever its disk is.
+    await(
+        "the roots",
+        status,
+        peers ->
+            witness.verdict() != Verdict.PENDING
+                || (witness.isUnanswered()
+                    && QuorumGate.allServing(peers, cluster.brokers().size())));
+    if (witness.verdict() == Verdict.WENT_BACK) {
+      disks.markAsOld();
+      witness.acknowledge();
+    }
     status.listen();
     KafkaConfig config =
         KafkaConfig.fromProps(BrokerConfig.of(cluster, index, logs, credentials), false);
@@ -97,6 +118,7 @@ public final class BrokerMain {
     }
     DiskAge.release(logs);
     disks.beginCatchUp(controller.image());
+    serving.set(true);
     node.broker().startup();
     status.reached(Stage.SERVING);
     if (cluster.brokers().size() > 1) {
@@ -107,12 +129,12 @@ public final class BrokerMain {
   }
 
   private interface Condition {
-    boolean holds(Map<Integer, Status> peers) throws InterruptedException;
+    boolean holds(Map<Integer, Status> peers) throws IOException, InterruptedException;
   }
 
   /** Returns the answers that met the condition. */
   private static Map<Integer, Status> await(String what, StatusPort status, Condition condition)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     for (int round = 1; ; round++) {
       Map<Integer, Status> peers = status.askPeers();
       if (condition.holds(peers)) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.pmesh.local.Jvm;
 import dev.pmesh.local.Launch;
+import dev.pmesh.local.witness.RootsOption;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Path;
@@ -35,8 +36,10 @@ public record KafkaCluster(String name, List<BrokerAddress> brokers) {
    * its peers, so start them all before waiting for any.
    *
    * @param credentials of a store, issued for the node's host
+   * @param roots the addresses of the control plane's, which tell it if its disk went back
    */
-  public Launch launch(int index, Path dir, Credentials credentials, int heapMb) {
+  public Launch launch(
+      int index, Path dir, Credentials credentials, List<String> roots, int heapMb) {
     if (credentials.identity().role() != Role.STORE) {
       throw new IllegalArgumentException(
           "a broker needs a store's certificate, not " + credentials.identity());
@@ -47,7 +50,13 @@ public record KafkaCluster(String name, List<BrokerAddress> brokers) {
     args.add(dir.toAbsolutePath().toString());
     args.add(credentials.dir().toString());
     brokers.forEach(broker -> args.add(broker.toString()));
-    return Jvm.launch(name + "-" + index, dir, heapMb, BrokerMain.class.getName(), args);
+    return Jvm.launch(
+        name + "-" + index,
+        dir,
+        heapMb,
+        List.of(RootsOption.of(roots)),
+        BrokerMain.class.getName(),
+        args);
   }
 
   Set<Integer> ids() {

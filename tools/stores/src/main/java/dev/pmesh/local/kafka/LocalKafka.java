@@ -34,7 +34,8 @@ public final class LocalKafka implements AutoCloseable {
     LocalKafka kafka = new LocalKafka(new KafkaCluster("kafka", addresses), dir);
     Credentials credentials = issuer.apply(new Identity(Role.STORE, "kafka"));
     for (int i = 0; i < brokers; i++) {
-      kafka.nodes.add(Child.start(kafka.cluster.launch(i, kafka.folder(i), credentials, HEAP_MB)));
+      kafka.nodes.add(
+          Child.start(kafka.cluster.launch(i, kafka.folder(i), credentials, List.of(), HEAP_MB)));
     }
     return kafka;
   }

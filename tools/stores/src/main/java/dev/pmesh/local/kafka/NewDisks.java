@@ -37,17 +37,19 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps brokers from going on without records whose disks may all be gone. A record is acknowledged
  * on as few as two disks, and the copies that are left cannot tell what they missed. So a node that
- * starts with an empty folder, or with a copy, which may be of any age, marks it until it has
- * caught up, and brokers do not start while too many are marked. An operator accepts the loss by
- * deleting the marks.
+ * starts with an empty folder, with one that went back in time, or with a copy, which may be of any
+ * age, marks it until it has caught up, and brokers do not start while too many are marked. An
+ * operator accepts the loss by deleting the marks.
  *
- * <p>A mark is empty, or says "copy". Once the broker starts, it holds the metadata's offset then.
- * If all folders are copies, it is renamed, and then says only that this one is a copy too.
+ * <p>A mark is empty, or says "old" or "copy". Once the broker starts, it holds the metadata's
+ * offset then. If all folders are copies, it is renamed, and then says only that this one is a copy
+ * too.
  */
 final class NewDisks {
   private static final Logger LOG = LoggerFactory.getLogger(NewDisks.class);
   private static final String MARK = "new-disk";
   private static final String COPY = "copy";
+  private static final String OLD = "old";
   private static final String ALL_COPIED = "copied-cluster";
   private static final int FIRST_LOG_ROUND = 10;
   private static final int LOG_EVERY_ROUNDS = 100;
@@ -80,18 +82,30 @@ final class NewDisks {
   void markIfNew() throws IOException {
     boolean empty = !Files.exists(logs.resolve("meta.properties"));
     if (empty || Birthmark.showsACopy(logs)) {
-      Path mark = Files.createDirectories(logs).resolve(MARK);
-      Files.writeString(mark, empty ? "" : COPY, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-      Utils.flushDir(logs);
-      delete(ALL_COPIED);
+      Files.createDirectories(logs);
+      mark(empty ? "" : COPY);
     }
     Birthmark.put(logs);
     Utils.flushDir(logs);
   }
 
-  /** Whether the folder is a copy that has yet to serve. */
+  /** The roots have seen a later state of this disk. */
+  void markAsOld() throws IOException {
+    if (!isMarked(logs) || !readMark(logs).isEmpty()) {
+      LOG.warn("This disk has gone back in time");
+      mark(OLD);
+    }
+  }
+
+  private void mark(String kind) throws IOException {
+    Files.writeString(logs.resolve(MARK), kind, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+    Utils.flushDir(logs);
+    delete(ALL_COPIED);
+  }
+
+  /** Whether the folder is a copy or a snapshot that has yet to serve. */
   static boolean isCopy(Path logs) throws IOException {
-    return readMark(logs).equals(COPY) || Files.exists(logs.resolve(ALL_COPIED));
+    return Set.of(COPY, OLD).contains(readMark(logs)) || Files.exists(logs.resolve(ALL_COPIED));
   }
 
   private static String readMark(Path logs) throws IOException {
@@ -135,8 +149,10 @@ final class NewDisks {
   /** On the disk, since after a kill some of the others may no longer look like copies. */
   private void noteThatAllAreCopies() {
     try {
-      Files.move(logs.resolve(MARK), logs.resolve(ALL_COPIED), ATOMIC_MOVE);
-      Utils.flushDir(logs);
+      if (!readMark(logs).equals(OLD)) {
+        Files.move(logs.resolve(MARK), logs.resolve(ALL_COPIED), ATOMIC_MOVE);
+        Utils.flushDir(logs);
+      }
     } catch (NoSuchFileException noted) {
       // In an earlier round or start.
     } catch (IOException e) {
@@ -220,7 +236,8 @@ final class NewDisks {
       LOG.error(
           KafkaCluster.HELD
               + " {} have lost their disks, which may have held the only"
-              + " copies of acknowledged records: their folders are empty, or were copied."
+              + " copies of acknowledged records: their folders are empty, went back in time,"
+              + " or were copied."
               + " Stop those nodes and give one of them its disk"
               + " back. To go on without those records, delete logs/{} in their folders."
               + " If you copied all folders, just start the other nodes",

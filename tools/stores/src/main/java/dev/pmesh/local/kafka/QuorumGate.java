@@ -59,6 +59,11 @@ final class QuorumGate {
     return peers.values().stream().anyMatch(peer -> peer.stage() == Stage.SERVING);
   }
 
+  static boolean allServing(Map<Integer, Status> peers, int size) {
+    return peers.values().stream().filter(peer -> peer.stage() == Stage.SERVING).count()
+        == Math.max(1, size - 1);
+  }
+
   private boolean othersHoldAll(Map<Integer, Status> peers) {
     if (peers.size() < majority) {
       return false;

@@ -82,6 +82,12 @@ final class Campaign {
     List<Reply> votes = gather(ownVote.get(), answers, Reply::granted, Link.PATIENCE_MILLIS);
     if (Election.isQuorum(votes)) {
       Mandate mandate = Election.decide(votes, term);
+      if (Election.awaitsWitness(votes, mandate, term)) {
+        if (mayComplain()) {
+          log.warn("All copies have crashed, and wait for the roots to say that no disk went back");
+        }
+        return;
+      }
       log.info("Term {} goes to {}: {}", term, shard.copies().get(mandate.winner()).name(), votes);
       Request lead = new Request(Kind.LEAD, term, null, mandate);
       if (mandate.winner() == self) {
@@ -132,9 +138,16 @@ final class Campaign {
     return replies;
   }
 
-  private void complain(List<Reply> willing) {
-    if (Keeper.millis() >= complainAt) {
+  private boolean mayComplain() {
+    boolean due = Keeper.millis() >= complainAt;
+    if (due) {
       complainAt = Keeper.millis() + COMPLAIN_MILLIS;
+    }
+    return due;
+  }
+
+  private void complain(List<Reply> willing) {
+    if (mayComplain()) {
       log.warn(
           "No primary can be chosen by {}: start all three copies, or see \"Failover\" in"
               + " docs/postgres.md",

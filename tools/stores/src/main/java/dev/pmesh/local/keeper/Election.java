@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.pmesh.local.keeper.Request.Mandate;
 import dev.pmesh.local.keeper.Request.Reply;
+import dev.pmesh.local.witness.Verdict;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -44,12 +45,27 @@ final class Election {
     return Math.max(newest / Shard.COPIES + 1, nowMillis) * Shard.COPIES + proposer;
   }
 
+  /** Whether the roots' answers could still spare the commits under a mandate from doubt. */
+  static boolean awaitsWitness(List<Reply> votes, Mandate mandate, long term) {
+    Lineage next = mandate.lineage();
+    return next.witnessed() == term
+        && next.origin() != term
+        && disks(votes, Verdict.CURRENT) + disks(votes, Verdict.PENDING) >= 2;
+  }
+
+  private static long disks(List<Reply> votes, Verdict verdict) {
+    return votes.stream().filter(vote -> isInPlace(vote) && held(vote).disk() == verdict).count();
+  }
+
+  private static boolean isInPlace(Reply vote) {
+    return held(vote).position() > 0 && !held(vote).copied();
+  }
+
   /** Counts the votes of a quorum. */
   static Mandate decide(List<Reply> votes, long term) {
     // A folder that was put there may have a log of its own making. One of two others has every
     // commit.
-    List<Reply> inPlace =
-        votes.stream().filter(vote -> held(vote).position() > 0 && !held(vote).copied()).toList();
+    List<Reply> inPlace = votes.stream().filter(Election::isInPlace).toList();
     Reply winner = Collections.max(inPlace.size() >= 2 ? inPlace : votes, RANK);
     long quiet = votes.stream().mapToLong(Reply::quietMillis).max().orElseThrow();
     return new Mandate(winner.standing().copy(), lineage(votes, held(winner), term), quiet);
@@ -67,7 +83,9 @@ final class Election {
     }
     boolean clean =
         votes.stream().anyMatch(v -> held(v).clean() && held(v).logTerm() == best.logTerm());
-    return new Lineage(last.origin(), clean ? last.witnessed() : term, term, seats);
+    // Of two disks that did not go back, one has each commit.
+    boolean complete = clean || disks(votes, Verdict.CURRENT) >= 2;
+    return new Lineage(last.origin(), complete ? last.witnessed() : term, term, seats);
   }
 
   private static Holding held(Reply vote) {

@@ -4,6 +4,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.local.keeper.Request.Mandate;
 import dev.pmesh.local.keeper.Request.Reply;
 import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.local.witness.DiskWitness;
+import dev.pmesh.local.witness.RootsOption;
 import dev.pmesh.protocol.tls.Credentials;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -40,6 +42,7 @@ public final class Keeper {
   private final Server server;
   private final Replica replica;
   private final Campaign campaign;
+  private final DiskWitness witness;
   private final String seat;
 
   /** Held for every use of the replica. */
@@ -48,7 +51,8 @@ public final class Keeper {
   private volatile @Nullable Leadership leadership;
   private volatile boolean stopping;
 
-  public Keeper(Shard shard, PostgresNode node) throws IOException {
+  /** Without the addresses of the roots, a crash of all copies leaves their rows in doubt. */
+  public Keeper(Shard shard, PostgresNode node, List<String> roots) throws IOException {
     this.shard = shard;
     this.node = node;
     int self = shard.indexOf(node.name());
@@ -59,6 +63,10 @@ public final class Keeper {
             node, shard.others(self).stream().map(i -> shard.copies().get(i).name()).toList());
     replica = new Replica(node, shard, server, ledger, allegiance);
     campaign = new Campaign(shard, self, node.credentials(), allegiance);
+    // A rebuild brings the primary's files, so each copy's has a name of its own.
+    Path count = node.data().resolve("pmesh_count_" + self);
+    witness =
+        DiskWitness.of("postgres/" + shard.copies().get(self), count, node.credentials(), roots);
     seat = network() + " " + shard.copies().get(self);
   }
 
@@ -81,13 +89,14 @@ public final class Keeper {
       String[] parts = setting.split("=", 2);
       node.set(parts[0], parts[1]);
     }
-    new Keeper(shard, node).run();
+    new Keeper(shard, node, RootsOption.given()).run();
   }
 
   public void run() throws IOException, InterruptedException {
     Copy self = shard.copies().get(shard.indexOf(node.name()));
     new Listener(self, this::answer, allegiance::lose).start(node.credentials());
     shard.noteIn(node.dir());
+    witness.start(() -> allegiance.standing().whole() && node.hasData());
     Runtime.getRuntime().addShutdownHook(new Thread(this::shutDown));
     long inTouchAt = millis();
     for (long backoff = 0; !stopping; ) {
@@ -220,7 +229,13 @@ public final class Keeper {
         return reply(false);
       }
       Holding holding = replica.vote();
-      return new Reply(true, allegiance.standing(), holding, allegiance.quietMillis(), seat);
+      Standing standing = allegiance.standing();
+      return new Reply(
+          true,
+          standing,
+          standing.whole() ? holding : holding.judged(witness.verdict()),
+          allegiance.quietMillis(),
+          seat);
     } catch (IOException | SQLException | RuntimeException e) {
       fail(e);
       return reply(false);

@@ -380,7 +380,8 @@ final class Replica {
               Math.min(now.end(), fork),
               ledger.lineage(),
               copied,
-              ledger.state() == State.CLOSED);
+              ledger.state() == State.CLOSED,
+              null);
     }
     return Objects.requireNonNull(holding);
   }

@@ -9,6 +9,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.pmesh.local.Jvm;
 import dev.pmesh.local.Launch;
 import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.local.witness.RootsOption;
 import dev.pmesh.protocol.tls.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,12 +57,17 @@ public record Shard(List<Copy> copies) {
 
   /** How to run a server under its keeper, with the settings that it has now. */
   public Launch launch(PostgresNode server) {
+    return launch(server, List.of());
+  }
+
+  /** The same, with the roots at these addresses as the witness of its disk. */
+  public Launch launch(PostgresNode server, List<String> roots) {
     List<String> args = new ArrayList<>();
     args.addAll(List.of(server.name(), "" + server.dir(), "" + server.credentials().dir()));
     copies.forEach(copy -> args.add(copy.toString()));
     server.settings().forEach((setting, value) -> args.add(setting + "=" + value));
-    List<String> small = List.of("-Xmn8m", "-XX:TieredStopAtLevel=1");
-    return Jvm.launch(server.name(), server.dir(), HEAP_MB, small, Keeper.class.getName(), args);
+    List<String> options = List.of("-Xmn8m", "-XX:TieredStopAtLevel=1", RootsOption.of(roots));
+    return Jvm.launch(server.name(), server.dir(), HEAP_MB, options, Keeper.class.getName(), args);
   }
 
   /** Whether that copy is the primary or has caught up with it, so that another may be lost. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.local.keeper.History.Era;
 import dev.pmesh.local.keeper.Request.Beat;
 import dev.pmesh.local.keeper.Request.Reply;
+import dev.pmesh.local.witness.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,17 +48,29 @@ class RulesTest {
   void lineageLastsOnlyAsFarAsSomethingProvesIt() {
     Holding usual = held(5, 100);
     assertThat(coldStart(usual, usual)).containsExactly(1L, 9L, 9L);
-    assertThat(coldStart(new Holding(5, 200, OLD, false, true), usual)).containsExactly(1L, 2L, 9L);
-    assertThat(coldStart(new Holding(4, 200, OLD, false, true), usual)).containsExactly(1L, 9L, 9L);
-    Holding copied = new Holding(5, 200, OLD, true, false);
+    assertThat(coldStart(new Holding(5, 200, OLD, false, true, null), usual))
+        .containsExactly(1L, 2L, 9L);
+    assertThat(coldStart(new Holding(4, 200, OLD, false, true, null), usual))
+        .containsExactly(1L, 9L, 9L);
+    Holding copied = new Holding(5, 200, OLD, true, false, null);
     assertThat(coldStart(copied, copied)).containsExactly(9L, 9L, 9L);
     assertThat(coldStart(copied, NOTHING)).containsExactly(9L, 9L, 9L);
     assertThat(coldStart(usual, NOTHING)).containsExactly(9L, 9L, 9L);
   }
 
   @Test
+  void lineageOutlastsACrashOfAllThreeOnlyWithTwoDisksThatTheRootsFindCurrent() {
+    Holding current = held(5, 100).judged(Verdict.CURRENT);
+    assertThat(coldStart(held(5, 90).judged(Verdict.WENT_BACK), current))
+        .containsExactly(1L, 2L, 9L);
+    for (Verdict other : List.of(Verdict.WENT_BACK, Verdict.UNKNOWN, Verdict.PENDING)) {
+      assertThat(coldStart(current, held(5, 100).judged(other))).containsExactly(1L, 9L, 9L);
+    }
+  }
+
+  @Test
   void backupWithALongerLogLosesToACopyWithDataOfItsOwn() {
-    Holding backup = new Holding(0, 900, OLD, true, false);
+    Holding backup = new Holding(0, 900, OLD, true, false, null);
     assertThat(winner(backup, held(5, 100), held(5, 200))).isEqualTo(2);
     assertThat(winner(backup, held(5, 100), NOTHING)).isEqualTo(1);
     assertThat(winner(backup, NOTHING, NOTHING)).isZero();
@@ -65,7 +78,7 @@ class RulesTest {
 
   @Test
   void folderThatWasMovedCountsWithItsCommitsAndProvesNoLineage() {
-    Holding moved = new Holding(5, 900, OLD, true, false);
+    Holding moved = new Holding(5, 900, OLD, true, false, null);
     assertThat(winner(held(5, 100), moved, moved)).isEqualTo(1);
     assertThat(winner(held(5, 100), moved, NOTHING)).isEqualTo(1);
     assertThat(winner(moved, held(5, 100), held(5, 200))).isEqualTo(2);
@@ -212,6 +225,6 @@ class RulesTest {
   }
 
   private static Holding held(long term, long position) {
-    return new Holding(term, position, OLD, false, false);
+    return new Holding(term, position, OLD, false, false, null);
   }
 }

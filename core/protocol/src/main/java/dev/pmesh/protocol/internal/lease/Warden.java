@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 public final class Warden extends Grantor {
   private final long incarnation;
   private final Holder holder;
+  private long lowestVersion;
   private boolean leaving;
   private boolean left;
 
@@ -30,6 +31,12 @@ public final class Warden extends Grantor {
     return holder;
   }
 
+  /** Hands down no older version, whatever the roots grant: they may have gone back in time. */
+  public void handDownFrom(long version) {
+    lowestVersion = version;
+    topUp();
+  }
+
   /** Begins a graceful stop: grants no more, but relays policies and reports until it has left. */
   public void leave() {
     leaving = true;
@@ -43,7 +50,8 @@ public final class Warden extends Grantor {
   @Override
   Grant.Builder offer() {
     // Rule 3: never longer than the grants from above that cover this very version.
-    long duration = leaving || version() == 0 ? 0 : holder.remainingNanos(version());
+    long duration =
+        leaving || version() < Math.max(1, lowestVersion) ? 0 : holder.remainingNanos(version());
     return Grant.newBuilder().setGrantor(incarnation).setDurationNanos(duration);
   }
 

@@ -1,0 +1,22 @@
+package dev.pmesh.control.ledger;
+
+import dev.pmesh.protocol.wire.Command;
+import java.time.Duration;
+
+/** The command with which a witness stops roots that went back in time. */
+public final class Suspension {
+  private Suspension() {}
+
+  /**
+   * Suspends the roots if they lack a version.
+   *
+   * @param restored the last restore that the witness knows of, which this one must outrank
+   * @param longestTerm of any lease that the lost commits may have given
+   */
+  public static Command.Builder below(long version, long restored, Duration longestTerm) {
+    return Ledger.command()
+        .setWitnessed(version)
+        .setMillis(Seeds.pastAllLost(restored + 1))
+        .setLongestTermMillis(longestTerm.toMillis());
+  }
+}

@@ -1,0 +1,95 @@
+package dev.pmesh.control.root;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.ledger.Suspension;
+import dev.pmesh.control.rpc.Replies;
+import dev.pmesh.protocol.wire.DiskCount;
+import dev.pmesh.protocol.wire.RecordedCount;
+import dev.pmesh.protocol.wire.RegistryReply;
+import dev.pmesh.protocol.wire.RegistryRequest;
+import dev.pmesh.protocol.wire.WitnessGrpc;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a count for each store's disk in the registry. A disk that has seen more confirmed than the
+ * roots have shows that they went back, and suspends them.
+ */
+final class WitnessService extends WitnessGrpc.WitnessImplBase {
+  private static final Logger LOG = LoggerFactory.getLogger(WitnessService.class);
+
+  private final Consensus consensus;
+  private final Duration longestTerm;
+
+  WitnessService(Consensus consensus, Duration longestTerm) {
+    this.consensus = consensus;
+    this.longestTerm = longestTerm;
+  }
+
+  @Override
+  public void compare(DiskCount disk, StreamObserver<RecordedCount> out) {
+    Replies.one(out, () -> compare(disk));
+  }
+
+  private RecordedCount compare(DiskCount disk) throws IOException {
+    Ledger.View local = consensus.local().orElseThrow(Consensus::notMember).view();
+    if (disk.hasNext() && !local.suspended() && isOfThisLife(disk, local) && swap(disk)) {
+      return reply(local).setCount(disk.getNext()).build();
+    }
+    Ledger ledger = consensus.read();
+    Ledger.View view = ledger.view();
+    RegistryReply kept = ledger.read(request(disk).build());
+    long count = kept.hasValue() ? Longs.fromByteArray(kept.getValue().toByteArray()) : 0;
+    boolean wentBack =
+        isOfThisLife(disk, view)
+            ? disk.getConfirmed() > count
+            : disk.getLineage() == view.lineage()
+                && disk.getRestored() > view.directory().getRestored();
+    if (wentBack && !view.suspended()) {
+      LOG.error("The disk of {} shows that the roots have lost commits", disk.getDisk());
+      consensus.write(
+          Suspension.below(view.policy().version() + 1, disk.getRestored(), longestTerm));
+      // A new version may have come first. The disk keeps its proof, and asks again.
+      throw new IOException("the roots have gone back in time");
+    }
+    return reply(view)
+        .setCount(count)
+        .setOutdated(kept.getMayBeOutdated() || view.suspended())
+        .build();
+  }
+
+  /** Whether the roots know of no loss since they confirmed the disk's count. */
+  private static boolean isOfThisLife(DiskCount disk, Ledger.View view) {
+    return disk.getLineage() == view.lineage()
+        && disk.getRestored() == view.directory().getRestored();
+  }
+
+  private boolean swap(DiskCount disk) throws IOException {
+    RegistryRequest.Builder request = request(disk);
+    request.getSwapBuilder().setValue(bytes(disk.getNext()));
+    if (disk.getConfirmed() > 0) {
+      request.getSwapBuilder().setExpected(bytes(disk.getConfirmed()));
+    }
+    return consensus.registry(request.build()).getSwapped();
+  }
+
+  private static RegistryRequest.Builder request(DiskCount disk) {
+    return RegistryRequest.newBuilder().setKey("disks/" + disk.getDisk());
+  }
+
+  private static RecordedCount.Builder reply(Ledger.View view) {
+    return RecordedCount.newBuilder()
+        .setLineage(view.lineage())
+        .setRestored(view.directory().getRestored())
+        .setSuspended(view.suspended());
+  }
+
+  private static ByteString bytes(long count) {
+    return ByteString.copyFrom(Longs.toByteArray(count));
+  }
+}

@@ -1,0 +1,41 @@
+package dev.pmesh.control.warden;
+
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.raft.StateFile;
+import dev.pmesh.protocol.wire.RootState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A file in which a warden keeps a part of the roots' state. The warden also runs without it. */
+final class Keepsake {
+  private static final Logger LOG = LoggerFactory.getLogger(Keepsake.class);
+
+  private final Path file;
+
+  /** Each control plane has a file of its own. */
+  Keepsake(Path dir, String name, long lineage) {
+    file = dir.resolve(name + "-" + Long.toHexString(lineage));
+  }
+
+  RootState read() {
+    try {
+      if (Files.exists(file)) {
+        return StateFile.read(file);
+      }
+    } catch (IOException e) {
+      LOG.warn("Ignoring {}, which cannot be read: {}", file, e.toString());
+    }
+    return RootState.getDefaultInstance();
+  }
+
+  void write(RootState.Builder part) {
+    try {
+      StateFile.write(file, part.setFormat(Ledger.FORMAT).build());
+    } catch (IOException e) {
+      LOG.warn("Cannot write {}: {}", file, e.toString());
+    }
+  }
+}
