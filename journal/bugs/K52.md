@@ -15,17 +15,15 @@ Looking the body's names up among the tables would miss one that is made later, 
 
 **Functions that filled a column** were judged as they are now. An independent tester (a model) showed that with a helper that the migration drops afterwards.
 `pmesh.record_of` now stores the texts of the function and of all that it may call with the column, and `Purity` reads those. Refusing every dropped or changed helper would have been
-simpler, and would have refused pure ones for good. A note of an earlier release has no texts: it is judged by today's function, and refused if there is none.
+simpler, and would have refused pure ones for good. A note of an earlier release has no texts: it was judged by today's function, which a replaced helper deceived. Such a column is now refused, and has to be filled anew through the guard.
 
 **Cost.** A few queries at a function's first use. A pure function is refused if it reads a constant table, is in another language, or has a variable
 named like one of those words. Two tests that named a function which reads a faith as pure, and expected its result, now expect the refusal and use a pure one.
 
 **Test.** `PureFunctionsTest`, with 17 ways to read and 7 pure bodies. Its first case is the former expected failure; the others were not run without the fix.
-`FilledColumnsTest.aFunctionIsJudgedAsItWasWhenItFilledTheColumn` and `aPureFunctionCanBeDroppedOnceItHasFilledTheColumn` have the past.
+`FilledColumnsTest.aFunctionIsJudgedAsItWasWhenItFilledTheColumn` and `aPureFunctionCanBeDroppedOnceItHasFilledTheColumn` have the past. `aFunctionThatFilledAColumnWithNoRecordOfItsTextIsRefused` fails at 87e1fe6a.
 
 ## Given up
 
 An immutable function in C has no text in the database, and runs with the server's own rights, so neither reading it nor a role can show what it does.
-The only safe rule refuses all extensions that the guard does not list, which is what happens until an owner names one. The texts of a function that was replaced
-under an earlier release are gone. The first has no test, as it needs a compiled extension.
-`FilledColumnsTest.aFunctionThatFilledAColumnUnderAnEarlierReleaseIsJudgedAsItWas` shows the second.
+The only safe rule refuses all extensions that the guard does not list, which is what happens until an owner names one. It has no test, as it needs a compiled extension.

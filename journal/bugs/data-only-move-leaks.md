@@ -1,4 +1,4 @@
-# Rows that were copied in from elsewhere were scanned as public (partly mended)
+# Rows that were copied in from elsewhere were scanned as public
 
 Found by an independent tester (a model).
 
@@ -21,14 +21,12 @@ They are kept by name with the column's former names, so they follow the policy,
 **Cost.** See [operator-inserts-scan-table](operator-inserts-scan-table.md). A transaction that only used another table before an `INSERT` floors the target too. A borrowed source cannot be corrected: fill a new column through the guard, and drop the old one.
 On a listed table, each guard makes one write to the control plane for each new label after each change of the schema.
 
-**Test.** In `RestoredTablesTest`, from `rowsFromElsewhereRaiseTheLabelOfScans` to `aRiseOutlastsARestoreThoughAnOperatorsRowHadTheLabelFirst`. `rowsThatComeThroughAFileKeepTheLabelOfTheirWholeTable` shows what is open.
+**Test.** In `RestoredTablesTest`, from `rowsFromElsewhereRaiseTheLabelOfScans` to `aRiseOutlastsARestoreThoughAnOperatorsRowHadTheLabelFirst`. `rowsThatComeThroughAFileKeepTheLabelOfTheirWholeTable` showed what was open.
 Of the later cases, `soDoRowsThatAnOperatorUpdatesFromAnotherTable` and `columnsThatAnOperatorCopiesKeepTheirSourcesAlsoInADump` were seen to fail without their fixes. The script of update-past-guard-leaks passes.
 
-## Given up
+## The guesses are gone
 
-**Rows from a file.** `INSERT INTO t_notes VALUES (2, '-')` is the same bytes whether the row was dumped from `notes` or is new and rightly labelled. `rowsThatComeThroughAFile...` wants such a statement to close the table, and
-`aTableThatIsOnlyLoadedBesideAnotherOrRefersToItStaysOpen` wants it not to, in databases of the same shape. No rule passes both. A superuser's dump runs no code of ours, and a row's label has no room for the keys that its table lacks.
-Flooring at the namesakes in all databases would close a shard for what another holds at each seed row, and still miss a table of another name.
+Two cases had no fix of that kind. `INSERT INTO t_notes VALUES (2, '-')` is the same bytes whether the row was dumped from `notes` or is new. And a trigger is not told which columns a statement read.
+So such a write now needs a [declared label](../declared-writes.md). The inferences from locks and names were deleted, with the tests above that held them. Sources that were borrowed earlier still apply.
 
-**Sources, into a column of another name.** A trigger is not told which columns a statement read. The only sound rule gives every column all sources of each table that was used. That was not built, as the manual's own rebuild of a table would then close
-`members.name` for good, which `aTableThatIsRebuiltUnderAnotherName...` forbids. The guard traces such copies exactly.
+**Test.** `DeclaredWritesTest`, whose refusals fail at 87e1fe6a, and `DatabaseCommandsTest` with psql on a cluster.

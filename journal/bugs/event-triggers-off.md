@@ -1,4 +1,4 @@
-# Migrations that no event trigger sees (partly mended)
+# Migrations that no event trigger sees
 
 **Found by** an independent tester (a model). It was also reported as event-triggers-off-passes-doctor, which is the same bug.
 
@@ -11,10 +11,11 @@ A later, ordinary migration of the table used to wipe that evidence. It now take
 
 **Cost.** A dropped column looks like one whose name another has taken. So after an unseen drop, every column of the table gets its sources.
 
-**Test.** In `RestoredTablesTest`, `aColumnThatWasRenamedUnseen...`, `soIsATable` and `aLaterMigrationDoesNotHide...`. They use the setting where the server has it, and otherwise switch the triggers off and on in the catalog. On PostgreSQL 18 all three failed without the fix. They pass with it on 15 and 18. `columnsThatSwappedNamesUnseenKeepTheirSources` shows what is open.
+**Test.** In `UnseenChangesTest`, `aColumnThatWasRenamedUnseen...`, `soIsATable` and `aLaterMigrationDoesNotHide...`. They use the setting where the server has it, and otherwise switch the triggers off and on in the catalog. On PostgreSQL 18 all three failed without the fix. They pass with it on 15 and 18.
 
-## Still open
+## Shapes in place of names
 
-Comparing names cannot find a column that took another's name, a `USING` that read another column, a changed key or a renamed view. Columns' numbers would show the first, but they are not recorded, and a dump changes them.
-A guard that has already loaded the table does not look again, as the stamp stays. A stamp that depends on the catalog would have to be made for each table of each statement, which changes the schema's format and every guarded statement. It was not built.
-A superuser cannot be denied the setting.
+Comparing names could not find a column that took another's name, a `USING` that read another column or a changed key, and a guard that had loaded the table did not look again.
+Each table's [shape](../table-shapes.md) is now recorded, and compared whenever the server plans a guarded statement. That entry also says what stays unseen. A view that is renamed unseen is no different from a new one.
+
+**Test.** `UnseenChangesTest`, on PostgreSQL 15 and 18. Its refills and its changed key go unnoticed at 87e1fe6a.

@@ -1,4 +1,4 @@
-# format-1-orders-never-commit (open)
+# format-1-orders-never-commit
 
 **Found by** an independent tester (a model), in the fix for [free-keys-before-close](free-keys-before-close.md).
 
@@ -13,6 +13,6 @@ All of 20 tries fail with 40001, and each leaves a tombstone. After `pmesh sql c
 **Also tried.** Leaving out the transaction's own tombstone. The insert still failed with 40001 at each try, since `pmesh.revive` locks the same row for every new key.
 That lock is how an old snapshot learns of a delete under its key, so it cannot go. A fix needs a second tombstone in the slot, which guards of format 1 fail on, or a new place for it, which changes the stored format.
 
-The earlier fix stays, since it ended a leak. `READ COMMITTED` avoids the failure.
+**Fix.** Format 1 is [no longer served](../one-format-at-a-time.md), so each key has its own tombstone from the migration on.
 
-**Test.** `EnrolledSampleTest.orderWithItsLinesCommitsAtRepeatableReadBeforeItIsClosed` is expected to fail.
+**Test.** `EnrolledSampleTest.orderWithItsLinesCommitsAtRepeatableReadAfterTheMigration`, which was an expected failure.
