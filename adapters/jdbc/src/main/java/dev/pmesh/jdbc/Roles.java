@@ -150,7 +150,8 @@ public final class Roles {
     unlessDone(operator, "GRANT pmesh_guard TO pmesh_service");
     if (operator.getMetaData().getDatabaseMajorVersion() < 15) {
       // See pmesh.openings.
-      unlessDone(operator, "CREATE ROLE pmesh_views NOLOGIN IN ROLE pg_read_all_data");
+      unlessDone(
+          operator, "CREATE ROLE pmesh_views NOLOGIN IN ROLE pg_read_all_data, pg_write_all_data");
     }
     String bypasses = "SELECT 1 FROM pg_roles WHERE rolname = 'pmesh_guard' AND rolbypassrls";
     if (Queries.run(operator, bypasses).isEmpty()) {

@@ -215,13 +215,13 @@ class OperationsTest extends OnDatabase {
     site.mesh.apply(Site.POLICY.replace("matcher: {kind: service", "matcher: {kind: sink"));
     try (Connection operator = site.operator();
         Connection former = GuardRole.take(site.plain(Role.SERVICE, "matcher").getConnection())) {
-      assertThat(Site.run(former, "SELECT * FROM members")).isNotEmpty();
+      assertThat(Site.run(former, "SELECT * FROM public.members")).isNotEmpty();
       assertThat(DatabaseCheck.problems(operator, site.mesh.policy()))
           .singleElement()
           .asString()
           .contains("service:matcher");
       assertThat(Roles.follow(operator, site.mesh.policy())).containsExactly("service:matcher");
-      assertFails("57P01", () -> Site.run(former, "SELECT * FROM members"));
+      assertFails("57P01", () -> Site.run(former, "SELECT * FROM public.members"));
       assertFails("55000", () -> site.source("matcher").getConnection());
       assertThat(DatabaseCheck.problems(operator, site.mesh.policy())).isEmpty();
     }

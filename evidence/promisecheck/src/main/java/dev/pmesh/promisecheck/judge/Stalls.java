@@ -165,12 +165,6 @@ final class Stalls {
             excused.or(second(ticks, control));
           }
         });
-    BitSet migration = down.get("migration");
-    if (migration != null && needs.contains("db")) {
-      // A migrated database turns a service away until that has moved too.
-      int from = migration.nextSetBit(0);
-      needs.forEach(each -> excused.set(from, Math.max(from, upgraded.getOrDefault(each, 0))));
-    }
     return excused;
   }
 

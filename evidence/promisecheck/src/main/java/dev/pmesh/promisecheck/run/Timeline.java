@@ -215,11 +215,9 @@ final class Timeline {
   /** In the changelog's order. */
   private void upgrades() {
     upgradeInTurn(shuffled(layout.control()), Upgrade.CONTROL_NODES, Upgrade.MIGRATE);
-    upgradeInTurn(
-        Stream.concat(shuffled(Layout.CLIENTS).stream(), shuffled(layout.brokers()).stream())
-            .toList(),
-        Upgrade.SERVICES_AND_BROKERS,
-        Upgrade.MOVED);
+    // Together, since the stores serve the adapters of one release.
+    upgradeInTurn(shuffled(Layout.CLIENTS), Upgrade.MIGRATE, Upgrade.MIGRATE);
+    upgradeInTurn(shuffled(layout.brokers()), Upgrade.BROKERS, Upgrade.MOVED);
     now = options.seconds * Upgrade.KEEPERS;
     each(Layout.DATABASES, 0, Action.UPGRADE, 0);
   }

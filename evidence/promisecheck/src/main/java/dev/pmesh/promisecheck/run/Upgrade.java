@@ -23,7 +23,7 @@ final class Upgrade {
   // When each step begins, as a share of the time for which faults go on.
   static final double CONTROL_NODES = 0.12;
   static final double MIGRATE = 0.28;
-  static final double SERVICES_AND_BROKERS = 0.35;
+  static final double BROKERS = 0.35;
   static final double MOVED = 0.78;
   static final double KEEPERS = 0.85;
 
@@ -64,7 +64,6 @@ final class Upgrade {
   /** As {@code pmesh kafka acls} and {@code pmesh sql enrol}, once the control nodes have moved. */
   void migrate(long start) throws InterruptedException {
     Chores.sleepUntil(time(MIGRATE, start));
-    machine.recorder.note(Kind.BACK, "migration", time(MIGRATE, start), "");
     DataSource database = database();
     Chores.insist(
         "migrate the stores",
