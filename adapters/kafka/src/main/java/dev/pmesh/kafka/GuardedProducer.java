@@ -9,7 +9,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.kafka.internal.call.Attempt;
+import dev.pmesh.kafka.internal.call.Refusals;
 import dev.pmesh.kafka.internal.label.Guard;
 import dev.pmesh.kafka.internal.produce.Interceptors;
 import dev.pmesh.kafka.internal.produce.Writer;
@@ -84,7 +84,7 @@ public final class GuardedProducer<K, V> implements Producer<K, V> {
    */
   @Override
   public Future<RecordMetadata> send(ProducerRecord<K, V> record, @Nullable Callback callback) {
-    Zone zone = Attempt.zoneIn(gate);
+    Zone zone = Refusals.zoneIn(gate);
     ProducerRecord<K, V> given = interceptors.onSend(record);
     try {
       ProducerRecord<byte[], byte[]> bytes = serialize(given);

@@ -6,7 +6,7 @@ import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.kafka.internal.call.Attempt;
+import dev.pmesh.kafka.internal.call.Refusals;
 import dev.pmesh.kafka.internal.label.Guard;
 import dev.pmesh.kafka.internal.label.Topic;
 import dev.pmesh.kafka.internal.state.Entries;
@@ -51,7 +51,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
 
   /** The key's value. That it has none is knowledge too, and carries the same label. */
   public Optional<V> get(K key) {
-    Zone zone = Attempt.zoneIn(gate);
+    Zone zone = Refusals.zoneIn(gate);
     Bytes bytes = bytes(key);
     return inView(
         zone,
@@ -71,14 +71,14 @@ public final class KeyedState<K, V> implements AutoCloseable {
    * @throws dev.pmesh.enforcer.RefusedException if the partition has had another writer meanwhile
    */
   public void put(K key, V value) {
-    Zone zone = Attempt.zoneIn(gate);
+    Zone zone = Refusals.zoneIn(gate);
     byte[] bytes = values.serializer().serialize(topic.name, value);
     write(zone, bytes(key), bytes == null ? null : bytes.clone());
   }
 
   /** Removes a value with a labelled tombstone. */
   public void remove(K key) {
-    write(Attempt.zoneIn(gate), bytes(key), null);
+    write(Refusals.zoneIn(gate), bytes(key), null);
   }
 
   private void write(Zone zone, Bytes key, byte @Nullable [] value) {
@@ -94,7 +94,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
 
   @CanIgnoreReturnValue
   private <T> T inView(Zone zone, boolean writes, Function<Entries.View, T> work) {
-    return Attempt.heeding(
+    return Refusals.heeding(
         zone,
         () -> {
           try (Entries.View view = entries.view(zone, writes)) {
@@ -110,7 +110,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
    * that. Entries with fewer categories come first.
    */
   public void forEach(BiConsumer<K, V> action) {
-    Zone caller = Attempt.zoneIn(gate);
+    Zone caller = Refusals.zoneIn(gate);
     inView(
         caller,
         true,

@@ -1,10 +1,7 @@
 package dev.pmesh.kafka.internal.call;
 
 import com.google.common.base.Throwables;
-import dev.pmesh.enforcer.Custody;
-import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.carry.Errand;
@@ -19,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -120,48 +116,7 @@ public final class Attempt implements AutoCloseable, Errand.Sender {
     return zone.owner() instanceof Attempt attempt ? attempt : null;
   }
 
-  /** This thread's zone. If a task of a call has none, the refusal fails that call. */
-  public static Zone zoneIn(Gate gate) {
-    try {
-      return gate.zone();
-    } catch (RefusedException e) {
-      if (Custody.owner() instanceof Attempt attempt) {
-        attempt.refused(e);
-      }
-      throw e;
-    }
-  }
-
-  /**
-   * Does something for a zone. A refusal fails the zone's call, since a task or a future may
-   * swallow it, on any thread.
-   */
-  public static <T> T heeding(Zone zone, Supplier<T> work) {
-    try {
-      return work.get();
-    } catch (RefusedException e) {
-      heed(zone, e);
-      throw e;
-    }
-  }
-
-  public static void heed(Zone zone, FlowException outcome) {
-    if (outcome instanceof RefusedException e) {
-      Optional.ofNullable(of(zone)).ifPresent(attempt -> attempt.refused(e));
-      Optional.ofNullable(Job.current()).ifPresent(job -> job.fail(e));
-    }
-  }
-
-  /** As {@link #heeding}, for a denial whose outcome comes later. The call waits for that. */
-  public static void heed(Zone zone, Denial denial) {
-    Attempt attempt = of(zone);
-    if (attempt != null && attempt.mayBeInTask()) {
-      attempt.sending(null);
-      var unused = denial.settled().thenAccept(attempt::settled);
-    }
-  }
-
-  private synchronized void settled(FlowException outcome) {
+  synchronized void settled(FlowException outcome) {
     if (outcome instanceof RefusedException e) {
       refused(e);
     }

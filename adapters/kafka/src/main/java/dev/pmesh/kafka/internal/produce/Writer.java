@@ -8,6 +8,7 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.kafka.admin.Probe;
 import dev.pmesh.kafka.internal.call.Attempt;
 import dev.pmesh.kafka.internal.call.Outgrown;
+import dev.pmesh.kafka.internal.call.Refusals;
 import dev.pmesh.kafka.internal.client.Clients;
 import dev.pmesh.kafka.internal.client.StandIn;
 import dev.pmesh.kafka.internal.label.Guard;
@@ -96,7 +97,7 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
       ProducerRecord<byte[], byte[]> bytes,
       @Nullable Callback callback) {
     Output output = new Output(zone, callback);
-    return Attempt.heeding(
+    return Refusals.heeding(
         zone,
         () -> {
           Denial.requireNone(checkAndSend(zone, given, bytes, output));
@@ -112,7 +113,7 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
       @Nullable Callback callback) {
     Denial denial = checkAndSend(zone, given, bytes, new Output(zone, callback));
     if (denial != null) {
-      Attempt.heed(zone, denial);
+      Refusals.heed(zone, denial);
     }
     return denial;
   }
@@ -274,7 +275,7 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
       decide();
     } catch (FlowException | Outgrown denied) {
       if (denied instanceof FlowException flow) {
-        Zone.find().ifPresent(zone -> Attempt.heed(zone, flow));
+        Zone.find().ifPresent(zone -> Refusals.heed(zone, flow));
       }
       abortTransaction();
       abortedInCommit = true;
