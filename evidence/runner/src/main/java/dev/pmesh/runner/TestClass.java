@@ -11,6 +11,10 @@ record TestClass(Path root, String module, String name) {
   /** The build writes each module's dependencies here. */
   static final String CLASS_PATH = "target/classpath";
 
+  /** A job has a share of the machine, and its nodes size their pools and compilers by this. */
+  private static final String SMALL_MACHINE =
+      "-XX:ActiveProcessorCount=" + Math.min(4, Runtime.getRuntime().availableProcessors());
+
   /** The agent meets other classes in a newer JDK, and virtual threads need one. */
   private static final String ALSO_ON_JDK_25 =
       "core/(?!policy|protocol).*|agent.*|testkit|adapters/exits";
@@ -51,6 +55,9 @@ record TestClass(Path root, String module, String name) {
             jdk + "/bin/java",
             "-ea",
             "-Xms128m",
+            SMALL_MACHINE,
+            // Optimizing costs a short run more than it gains. Second runs still cover such code.
+            "-XX:TieredStopAtLevel=" + (variant.isEmpty() ? 1 : 4),
             "-Dlogback.configurationFile="
                 + (Files.exists(logging) ? logging : root.resolve(".mvn/logback-test.xml")),
             "-Dpmesh.root=" + root,
