@@ -49,11 +49,11 @@ public final class Gate {
     this.self = target(service);
     this.lease = new Lease(self, process, () -> tallies().report(false));
     this.process = process;
-    this.peers = new PeerMemory(link, lease);
     this.tallies = new Tallies(self, lease, audit);
     this.flows = tallies.flows();
     this.denials = new Denials(link, audit, lease, tallies, false);
     this.gathered = new Denials(link, audit, lease, tallies, true);
+    this.peers = new PeerMemory(link, lease, denials);
   }
 
   /** A destination by name. Keep it, rather than ask for each transfer. */
@@ -319,19 +319,7 @@ public final class Gate {
    */
   @CheckReturnValue
   public @Nullable Denial tryEntrust(Label label, Target target) {
-    Policy policy = lease.held().policy();
-    try {
-      if (!isEntrusted(policy, label, target) && allows(policy, label, target)) {
-        peers.entrust(policy, label, target);
-      }
-      return null;
-    } catch (RefusedException e) {
-      return denials.refuse(e.reason());
-    }
-  }
-
-  boolean isEntrusted(Policy policy, Label label, Target target) {
-    return target.role != Target.Role.PEER || peers.isEntrusted(policy, label, target);
+    return peers.tryEntrust(label, target);
   }
 
   /**
@@ -341,12 +329,7 @@ public final class Gate {
    * @throws RefusedException if that cannot be known now
    */
   public Label heldBy(Target peer) {
-    Policy policy = policy();
-    try {
-      return peers.heldBy(policy, peer);
-    } catch (RefusedException e) {
-      throw denials.refusal(e.reason());
-    }
+    return peers.heldBy(policy(), peer);
   }
 
   /** What all work of this process carries, in a zone or not. The same object until it rises. */
@@ -464,6 +447,10 @@ public final class Gate {
 
   Lease lease() {
     return lease;
+  }
+
+  PeerMemory peers() {
+    return peers;
   }
 
   Tallies tallies() {

@@ -33,6 +33,7 @@ final class PeerMemory {
 
   private final ControlLink link;
   private final Lease lease;
+  private final Denials denials;
   private final Striped<Lock> announcing = Striped.lazyWeakLock(1024);
   private final AtomicBoolean renewing = new AtomicBoolean();
   private volatile Marks marks = new Marks(Map.of());
@@ -67,9 +68,10 @@ final class PeerMemory {
     }
   }
 
-  PeerMemory(ControlLink link, Lease lease) {
+  PeerMemory(ControlLink link, Lease lease, Denials denials) {
     this.link = link;
     this.lease = lease;
+    this.denials = denials;
   }
 
   /** The label of what has arrived from a peer by now. */
@@ -80,7 +82,11 @@ final class PeerMemory {
       }
       long arrived = HolderClock.nanos();
       if (deadlineNanos - arrived <= 0) {
-        renewPast(arrived);
+        try {
+          renewPast(arrived);
+        } catch (RefusedException e) {
+          throw denials.refusal(e.reason());
+        }
         keepRenewing();
       }
     }
@@ -89,11 +95,26 @@ final class PeerMemory {
 
   /** Whether the label can go to the peer without anybody being told. Does not block. */
   boolean isEntrusted(Policy policy, Label label, Target peer) {
-    return peer.under(policy).stateless() || holdings(policy, peer).entrusted.covers(label);
+    return peer.role != Target.Role.PEER
+        || peer.under(policy).stateless()
+        || holdings(policy, peer).entrusted.covers(label);
+  }
+
+  /** See {@link Gate#tryEntrust}. */
+  @Nullable Denial tryEntrust(Label label, Target peer) {
+    Policy policy = lease.held().policy();
+    try {
+      if (!isEntrusted(policy, label, peer) && lease.allows(policy, label, peer)) {
+        entrust(policy, label, peer);
+      }
+      return null;
+    } catch (RefusedException e) {
+      return denials.refuse(e.reason());
+    }
   }
 
   /** Returns once all that comes from the peer has the label, in every process and for good. */
-  void entrust(Policy policy, Label label, Target peer) {
+  private void entrust(Policy policy, Label label, Target peer) {
     Lock lock = announcing.get(List.of(peer.name(), label));
     lock.lock();
     try {

@@ -52,7 +52,7 @@ public final class Transfer implements AutoCloseable {
       held = gate.lease().held();
       leftNanos = held.leftNanos();
       denial = leftNanos > 0 ? check.apply(held.policy()) : gate.refuse(Reason.NO_LEASE);
-      if (denial == null && !gate.isEntrusted(held.policy(), next, target)) {
+      if (denial == null && !gate.peers().isEntrusted(held.policy(), next, target)) {
         denial = gate.refuse(Reason.STALE_POLICY); // A new version came in between.
       }
       allowed = denial == null;
@@ -102,7 +102,7 @@ public final class Transfer implements AutoCloseable {
     if (!open
         || left <= 0
         || !gate.lease().allows(now.policy(), label, target)
-        || !gate.isEntrusted(now.policy(), label, target)) {
+        || !gate.peers().isEntrusted(now.policy(), label, target)) {
       return false;
     }
     held = now;
