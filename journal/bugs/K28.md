@@ -6,18 +6,10 @@
 
 **Cause.** It reported only near misses, so that a source could be listed before its column exists.
 
-**Fix.** It reports any source for a column that its table lacks and never had under a rename. No source can be taken back, so the report ends when
-the column exists or each column of the table has a source.
+**First fix.** `doctor` reported any source for a column that its table lacked. A wholly wrong table name could not be told from a route, and nothing made anybody run `doctor`.
 
-**Still open.** A wholly wrong table name cannot be told from a route, or from a table of another database.
+**Second fix.** `apply` and enrolment [reject such a source](../source-names.md).
 
-**Cost.** `doctor` fails between listing a column and adding it. After a listed column is dropped, the table's other columns must be listed.
+**Cost.** A source that is listed before its column exists needs `absent: true`.
 
-**Test.** `MisspeltSourcesTest.aWhollyWrongColumnIsAProblemUntilItExistsOrEveryColumnIsListed`. It replaces an assertion that such a source is no
-problem.
-`aWhollyWrongTable` shows what is open.
-
-## Given up
-
-A source has a name and no kind. `profile` may be a misspelt table, a route that no request has used yet, or a table still to be made, and the policy and the schemas are the same in each case.
-Reporting all such names would fail `doctor` for every route.
+**Test.** `StraySourcesTest`, `SourceSlipsTest`, and `SourceNamesTest`, which was seen to fail without the roots' check. `MisspeltSourcesTest.aWhollyWrongTableIsOne` was expected to fail before.

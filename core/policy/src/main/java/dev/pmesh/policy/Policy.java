@@ -33,7 +33,7 @@ public final class Policy {
   private final Map<Rule.Source, Label> sourceLabels = new ConcurrentHashMap<>();
   private final Map<String, Declassifier> declassifiers = new ConcurrentHashMap<>();
   private final Meanings meanings;
-  private volatile @Nullable Boolean hasQualifiers;
+  private volatile @Nullable List<Qualifier> qualifiers;
 
   private Policy(long version, Rules rules, long fingerprint) {
     this(version, rules, fingerprint, null);
@@ -274,15 +274,30 @@ public final class Policy {
     return hasQualifiers() ? shorten(kind.name(name)) : name;
   }
 
+  /** A name, and each more qualified one that it stands for and this policy may tell apart. */
+  public Stream<String> namesakes(String name) {
+    Qualifier own = Qualifier.of(name);
+    return Stream.concat(
+        Stream.of(name),
+        qualifiers().stream().filter(own::includes).map(each -> each.name(Qualifier.bare(name))));
+  }
+
   private boolean hasQualifiers() {
-    Boolean known = hasQualifiers;
-    if (known == null) {
-      known =
+    return !qualifiers().isEmpty();
+  }
+
+  private List<Qualifier> qualifiers() {
+    List<Qualifier> used = qualifiers;
+    if (used == null) {
+      used =
           Stream.concat(rules.destinations().names().stream(), rules.sources().names().stream())
-              .anyMatch(name -> !Qualifier.of(name).equals(Qualifier.NONE));
-      hasQualifiers = known;
+              .map(Qualifier::of)
+              .filter(each -> !each.equals(Qualifier.NONE))
+              .distinct()
+              .toList();
+      qualifiers = used;
     }
-    return known;
+    return used;
   }
 
   /**

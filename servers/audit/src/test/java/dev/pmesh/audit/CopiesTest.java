@@ -376,6 +376,18 @@ class CopiesTest {
   }
 
   @Test
+  void aGapCountsForABareSourceOfATableWhoseEntryIsQualified() {
+    String text = TEXT.replace("  surveys: {", "  'table:main/surveys': {");
+    assertThat(
+            open(
+                copies(
+                    text + "  surveys.answer: [religion]\n",
+                    blind("app"),
+                    Policy.EMPTY.next(text))))
+        .contains("t_*");
+  }
+
+  @Test
   void renamingsThatOnlyTheRegistryKnowsAreFollowed() {
     var read =
         new FlowCount(

@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.Rule;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.policy.internal.review.Growth;
@@ -55,7 +56,9 @@ final class Allowance {
       destinations.add(flow.destination());
       // Among several databases, the list may be of a namesake whose columns differ.
       if (flow.outcome() == FlowCount.Outcome.LISTED && evidence.sightings().databases() <= 1) {
-        openColumns.putAll(flow.source(), flow.through());
+        flow.through()
+            .forEach(
+                column -> openColumns.put(Qualifier.bare(flow.source()), Qualifier.bare(column)));
       }
     }
     Policy before = Policy.EMPTY;
@@ -130,9 +133,11 @@ final class Allowance {
     boolean closed =
         policy.source(source).isEmpty()
             && Growth.tableOf(policy, source)
+                .map(Qualifier::bare)
                 .filter(
                     table ->
-                        openColumns.containsKey(table) && !openColumns.containsEntry(table, source))
+                        openColumns.containsKey(table)
+                            && !openColumns.containsEntry(table, Qualifier.bare(source)))
                 .isPresent();
     Optional<Label> least = closed ? Optional.empty() : Growth.leastLabel(policy, source);
     if (least.isEmpty() && evidence.sightings().isOfView(source)) {

@@ -161,7 +161,8 @@ final class Conflicts {
     List<Input> inputs = new ArrayList<>();
     columns.forEach(
         (table, read) ->
-            inputs.add(new Input(table, gate.target(table.name()).asStore(), read, null, true)));
+            inputs.add(
+                new Input(table, gate.target(table.qualifiedName()).asStore(), read, null, true)));
     Footprint footprint = new Footprint(inputs, List.copyOf(views), plans.schema().stamp());
     Access access = session.beside();
     RowLabels rows = new RowLabels(footprint).addList(access.run(footprint.probe().text()).get(0));

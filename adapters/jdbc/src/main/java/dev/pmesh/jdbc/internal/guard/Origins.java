@@ -5,6 +5,7 @@ import dev.pmesh.enforcer.Origin;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ final class Origins {
       Table table = input.table();
       List<String> through = new ArrayList<>(ofViews);
       through.addAll(table.sourceNames(input.columns()));
-      origins.add(new Origin(table.name(), through));
+      origins.add(new Origin(table.qualifiedName(), through));
       table.listOnce().ifPresent(open -> describe(input, open));
     }
   }
@@ -37,12 +38,21 @@ final class Origins {
   /** Tells the roots which new sources can have no earlier copies, and which have older names. */
   private void describe(Input input, List<String> openColumns) {
     Table table = input.table();
-    gate.count(new Origin(table.name(), openColumns), input.store(), Label.PUBLIC, Outcome.LISTED);
+    gate.count(
+        new Origin(table.qualifiedName(), openColumns),
+        input.store(),
+        Label.PUBLIC,
+        Outcome.LISTED);
+    Qualifier database = Qualifier.of(table.qualifiedName());
     table
         .renamings()
         .forEach(
             (now, former) ->
-                gate.count(new Origin(now, former), input.store(), Label.PUBLIC, Outcome.RENAMED));
+                gate.count(
+                    new Origin(database.name(now), former),
+                    input.store(),
+                    Label.PUBLIC,
+                    Outcome.RENAMED));
   }
 
   Origin of(int input) {

@@ -210,7 +210,7 @@ final class Plans {
 
   private Input input(
       Table table, Collection<String> columns, @Nullable KeyRange range, boolean probed) {
-    return new Input(table, gate.target(table.name()).asStore(), columns, range, probed);
+    return new Input(table, gate.target(table.qualifiedName()).asStore(), columns, range, probed);
   }
 
   private static boolean onlyInserts(Analysis analysis) {

@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.sql.Relation;
@@ -25,7 +26,9 @@ record TableCreation(
     }
     Relation created = Objects.requireNonNull(plan.analysis().created());
     Gate gate = session.readers().gate();
-    Target table = gate.target(created.displayName()).asStore();
+    Target table =
+        gate.target(Qualifier.database(plans.schema().database()).name(created.displayName()))
+            .asStore();
     Clearance inputs = clearance(runner.probe(plan.footprint(), parameters));
     Label before = inputs.check(gate.zone());
     Label label = gate.send(table).join(before);

@@ -4,7 +4,6 @@ import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Names;
 import dev.pmesh.policy.Policy;
-import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.Rule;
 import dev.pmesh.policy.Rules;
 import dev.pmesh.policy.Verdict;
@@ -167,13 +166,11 @@ public final class Approvals {
         && was.destinations().saysTheSameAs(is.destinations())) {
       return;
     }
-    List<Qualifier> qualifiers =
-        is.destinations().names().stream().map(Qualifier::of).distinct().toList();
     Map<Rule.Source, List<String>> opened = new LinkedHashMap<>();
     is.sources()
         .forEach(
             (name, source) -> {
-              if (before.source(name).isEmpty() || getsAnEntry(name, qualifiers)) {
+              if (before.source(name).isEmpty() || getsAnEntry(name)) {
                 opened.computeIfAbsent(source, first -> new ArrayList<>()).add(name);
               }
             });
@@ -194,11 +191,9 @@ public final class Approvals {
         });
   }
 
-  private boolean getsAnEntry(String source, List<Qualifier> qualifiers) {
-    return qualifiers.stream()
-        .map(
-            kind ->
-                Qualifier.of(source).includes(kind) ? kind.name(Qualifier.bare(source)) : source)
+  private boolean getsAnEntry(String source) {
+    return after
+        .namesakes(source)
         .anyMatch(name -> was.entryFor(name).isEmpty() && is.entryFor(name).isPresent());
   }
 

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What a change adds to the labels of sources.
@@ -55,7 +56,7 @@ public record Growth(Map<Label, List<String>> sources) {
           own.orElse(Label.PUBLIC).join(policy.source(table.get()).orElse(Label.PUBLIC)));
     }
     return own.or(
-        () -> Optional.of(Label.PUBLIC).filter(l -> policy.destination(source).kind().isStore()));
+        () -> Optional.of(Label.PUBLIC).filter(l -> kinds(policy, source).anyMatch(Kind::isStore)));
   }
 
   /** The table of which a source would be a column, unless the policy names it as a destination. */
@@ -64,6 +65,11 @@ public record Growth(Map<Label, List<String>> sources) {
     return dot < 0 || policy.rules().destinations().find(source).isPresent()
         ? Optional.empty()
         : Optional.of(source.substring(0, dot))
-            .filter(table -> policy.destination(table).kind() == Kind.TABLE);
+            .filter(table -> kinds(policy, table).anyMatch(Kind.TABLE::equals));
+  }
+
+  /** Those of the destinations that a source's name stands for. */
+  static Stream<Kind> kinds(Policy policy, String source) {
+    return policy.namesakes(source).map(name -> policy.destination(name).kind());
   }
 }

@@ -197,12 +197,15 @@ public final class StraySources {
 
   private boolean isOfTable(String source) {
     return Qualifier.of(source).kind() == Kind.TABLE
-        || policy.destination(source).kind() == Kind.TABLE
+        || Growth.kinds(policy, source).anyMatch(Kind.TABLE::equals)
         || Growth.tableOf(policy, source).isPresent();
   }
 
   private boolean isListed(String name) {
-    return entryFor(name).filter(entry -> !entry.endsWith(Names.STAR)).isPresent();
+    return policy
+        .namesakes(name)
+        .flatMap(each -> entryFor(each).stream())
+        .anyMatch(entry -> !entry.endsWith(Names.STAR));
   }
 
   private Optional<String> entryFor(String name) {
