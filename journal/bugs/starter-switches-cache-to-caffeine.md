@@ -1,4 +1,4 @@
-# starter-switches-cache-to-caffeine (open)
+# starter-switches-cache-to-caffeine
 
 **Found by** an independent tester (a model).
 
@@ -10,6 +10,8 @@
 Another tester found that an expiry set by a `BeanPostProcessor` or a general `CacheManagerCustomizer` was silently dropped, and that injecting a `CaffeineCacheManager` stopped the start (starter-drops-caffeine-settings).
 Entries that never expire are worse than an error at the first call.
 
-**Not tried.** Caffeine's asynchronous mode would move the loaders of `sync = true` to another thread. Taking Caffeine out of `pmesh-jdbc`, or shading it, would remove the cause, but touches the caches on every statement's path.
+**Not tried.** Caffeine's asynchronous mode would move the loaders of `sync = true` to another thread.
 
-**Test.** `CacheChoiceTest.soDoesTheCacheOfAServiceThatChoosesNone` is expected to fail. Beside it, `spring.cache.type=simple` works.
+**Fix.** `pmesh-jdbc` no longer uses Caffeine, so Boot chooses as it would without the starter.
+
+**Test.** `CacheChoiceTest.soDoesTheCacheOfAServiceThatChoosesNone`.

@@ -1,24 +1,28 @@
 package dev.pmesh.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.TestMesh;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
 import org.springframework.boot.cache.autoconfigure.CacheAutoConfiguration;
+import org.springframework.boot.test.context.FilteredClassLoader;
 import org.springframework.boot.test.context.runner.ApplicationContextRunner;
 import org.springframework.cache.annotation.Cacheable;
 import org.springframework.cache.annotation.EnableCaching;
 import org.springframework.context.annotation.Bean;
 
-/** The starter puts Caffeine on the class path, where Boot takes it for the service's choice. */
+/** Boot would take a cache library that the starter brought for the service's choice. */
 class CacheChoiceTest {
   @AutoClose private static final TestMesh mesh = TestMesh.start(Policies.DATING);
 
@@ -38,7 +42,7 @@ class CacheChoiceTest {
     }
   }
 
-  static class Facts {
+  public static class Facts {
     @Cacheable(cacheNames = "facts", key = "#p0")
     public CompletableFuture<String> get(String key, String ifAbsent) {
       return CompletableFuture.completedFuture(ifAbsent);
@@ -67,14 +71,23 @@ class CacheChoiceTest {
         .run(app -> assertCachesFutures(app.getBean(Facts.class)));
   }
 
+  /** The tests' brokers bring Caffeine, so it is hidden once no library is seen to bring it. */
   @Test
-  void soDoesTheCacheOfAServiceThatChoosesNone() {
-    service.run(
-        app -> {
-          Facts facts = app.getBean(Facts.class);
-          ExpectedFailure.of(
-              "starter-switches-cache-to-caffeine",
-              () -> assertThatCode(() -> assertCachesFutures(facts)).doesNotThrowAnyException());
-        });
+  void soDoesTheCacheOfAServiceThatChoosesNone() throws IOException {
+    for (String group : List.of("../../core", "../../adapters")) {
+      try (Stream<Path> poms =
+          Files.find(Path.of(group), 2, (file, kind) -> file.endsWith("pom.xml"))) {
+        assertThat(poms)
+            .isNotEmpty()
+            .allSatisfy(
+                pom ->
+                    assertThat(pom)
+                        .content()
+                        .doesNotContainPattern("caffeine</artifactId>(?!\\s*<scope>test)"));
+      }
+    }
+    service
+        .withClassLoader(new FilteredClassLoader("com.github.benmanes.caffeine"))
+        .run(app -> assertCachesFutures(app.getBean(Facts.class)));
   }
 }
