@@ -2,6 +2,8 @@ package dev.pmesh.exits;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Preconditions;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.errorprone.annotations.CheckReturnValue;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Enforcer;
@@ -18,31 +20,49 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file that is a destination of the policy. Each write is checked against the current zone and
- * appended in one piece, without buffering. Any number of threads may write at once.
+ * A file that is a destination of the policy. Each write is checked against the current zone,
+ * appended in one piece, and on the disk when it returns. Any number of threads may write at once.
  *
  * <p>A write throws {@link FlowException} if it is blocked or refused, and {@link
  * UncheckedIOException} if the file fails.
  */
 public final class FileSink implements Closeable {
+  /** PIPE_BUF: a pipe takes so much whole or not at all, and so an abort cannot tear a record. */
+  private static final int MAX_PIPE_BYTES = 4096;
+
   private final Gate gate;
   private final Target target;
   private final Path path;
-  private volatile FileChannel channel;
+  private final Executor syncs =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.MINUTES,
+          new LinkedBlockingQueue<>(),
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-file-sync").build());
+  private volatile SyncedFile file;
   private boolean closed;
 
   private FileSink(Gate gate, String sink, Path path) throws IOException {
     this.gate = gate;
     this.target = gate.target(sink);
     this.path = path;
-    this.channel = append(path);
+    this.file = new SyncedFile(path);
   }
 
-  /** Opens or creates a file as the named sink. A named pipe or a device will do as well. */
+  /**
+   * Opens or creates a file as the named sink. A device will do as well, or a named pipe for
+   * records of up to 4,096 bytes.
+   */
   public static FileSink open(Enforcer enforcer, String sink, Path path) throws IOException {
     return new FileSink(enforcer.gate(), sink, path);
   }
@@ -57,20 +77,61 @@ public final class FileSink implements Closeable {
   }
 
   public void write(byte[] bytes, int offset, int length) {
-    Denial.requireNone(tryWrite(ByteBuffer.wrap(bytes, offset, length)));
+    Denial.requireNone(append(ByteBuffer.wrap(bytes, offset, length)));
+    syncOfAllSoFar().run();
   }
 
   /**
-   * As {@link #write(byte[])}, for code that must not wait for the audit, as on an event loop.
+   * As {@link #write(byte[])}, but does not wait for the audit of a block.
    *
-   * @return null if the bytes are written
+   * @return null if the bytes are on the disk
    */
   @CheckReturnValue
   public @Nullable Denial tryWrite(byte[] bytes) {
-    return tryWrite(ByteBuffer.wrap(bytes));
+    Denial denial = tryAppend(bytes);
+    if (denial == null) {
+      syncOfAllSoFar().run();
+    }
+    return denial;
   }
 
-  private @Nullable Denial tryWrite(ByteBuffer record) {
+  /**
+   * As {@link #tryWrite}, but does not wait for the disk either: for a batch, or an event loop. A
+   * power cut can lose the record until {@link #synced} completes or the sink is closed.
+   */
+  @CheckReturnValue
+  public @Nullable Denial tryAppend(byte[] bytes) {
+    return append(ByteBuffer.wrap(bytes));
+  }
+
+  /** Completes once all that has been appended by now is on the disk. */
+  public CompletableFuture<Void> synced() {
+    return CompletableFuture.runAsync(syncOfAllSoFar(), syncs);
+  }
+
+  /** An earlier opening of the file was synced as it was replaced. */
+  private Runnable syncOfAllSoFar() {
+    SyncedFile written = file;
+    long mark = written.mark();
+    return () -> {
+      try {
+        written.sync(mark);
+      } catch (IOException e) {
+        throw failure(e);
+      }
+    };
+  }
+
+  private UncheckedIOException failure(IOException cause) {
+    return new UncheckedIOException("cannot write to " + path + ": " + cause, cause);
+  }
+
+  private @Nullable Denial append(ByteBuffer record) {
+    Preconditions.checkArgument(
+        record.remaining() <= MAX_PIPE_BYTES || !file.isPipe(),
+        "%s is a pipe, which takes a record whole only up to %s bytes",
+        path,
+        MAX_PIPE_BYTES);
     Zone zone = gate.zone();
     boolean interrupted = false;
     try {
@@ -82,7 +143,7 @@ public final class FileSink implements Closeable {
       } while (denial == null && record.hasRemaining());
       return denial;
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot write to " + path + ": " + e, e);
+      throw failure(e);
     } finally {
       if (interrupted) {
         Thread.currentThread().interrupt();
@@ -95,16 +156,17 @@ public final class FileSink implements Closeable {
    * channel.
    */
   private @Nullable Denial handOver(Zone zone, ByteBuffer record) throws IOException {
-    FileChannel file = channel.isOpen() ? channel : reopen();
+    FileChannel open = file.channel();
+    FileChannel channel = open.isOpen() ? open : reopen();
     int start = record.position();
-    HandOver handOver = HandOver.begin(gate, zone, zone.label(), target, aborted -> abort(file));
+    HandOver handOver = HandOver.begin(gate, zone, zone.label(), target, aborted -> abort(channel));
     if (handOver.denial() != null) {
       return handOver.denial();
     }
     try (handOver;
         Pass pass = Pass.of(handOver)) {
       while (record.hasRemaining()) {
-        file.write(record);
+        channel.write(record);
       }
     } catch (ClosedChannelException e) {
       if (record.hasRemaining()) {
@@ -131,21 +193,16 @@ public final class FileSink implements Closeable {
     if (closed) {
       throw new IOException("the sink is closed");
     }
-    if (!channel.isOpen()) {
-      channel = append(path);
+    if (!file.channel().isOpen()) {
+      file.close();
+      file = new SyncedFile(path);
     }
-    return channel;
-  }
-
-  private static FileChannel append(Path path) throws IOException {
-    try (Pass opening = Pass.withoutData()) {
-      return FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-    }
+    return file.channel();
   }
 
   @Override
   public synchronized void close() throws IOException {
     closed = true;
-    channel.close();
+    file.close();
   }
 }

@@ -2,13 +2,16 @@ package dev.pmesh.exits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.testkit.contract.TransferContract;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +19,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -54,7 +59,7 @@ class FileSinkContractTest extends TransferContract {
     pipes
         .get(to)
         .stallDuring(
-            Zone.current().wrap(() -> transfer(to, Pipe.PADDING + payload)),
+            Zone.current().wrap(() -> Pipe.writePadded(sinks.get(to), payload)),
             meanwhile::runUnchecked);
   }
 
@@ -122,5 +127,30 @@ class FileSinkContractTest extends TransferContract {
           .isInstanceOf(BlockedException.class);
     }
     assertThat(file).isEmptyFile();
+  }
+
+  @Test
+  void anAbortLeavesOnlyWholeRecordsInAPipe() throws Exception {
+    Path path = dir.resolve("unread");
+    assertThat(new ProcessBuilder("mkfifo", path.toString()).start().waitFor()).isZero();
+    AtomicInteger confirmed = new AtomicInteger();
+    try (var both = new RandomAccessFile(path.toFile(), "rw");
+        var reader = new FileInputStream(both.getFD());
+        FileSink sink = FileSink.open(sender, RANKER, path);
+        Scope scope = sender.enter("entry", religion())) {
+      assertThatThrownBy(() -> sink.write(new byte[5000])).hasMessageContaining("4096 bytes");
+      Runnable flood =
+          () -> {
+            while (true) {
+              sink.write(new byte[3000]);
+              confirmed.incrementAndGet();
+            }
+          };
+      var writing = CompletableFuture.runAsync(scope.zone().wrap(flood));
+      await().until(() -> confirmed.get() > 0);
+      tighten();
+      assertThatThrownBy(writing::join).hasCauseInstanceOf(BlockedException.class);
+      assertThat(reader.available()).isEqualTo(3000 * confirmed.get());
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.pmesh.exits;
 
+import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.testkit.TestMesh;
 import java.io.IOException;
@@ -38,13 +39,13 @@ public final class FrozenWriter {
       Path other = Path.of(args[1] + ".other");
       Thread neighbour = new Thread(scope.zone().wrap(() -> writeUntilInterrupted(mesh, other)));
       neighbour.start();
-      sink.writeLine(Pipe.PADDING + "faith" + Pipe.END);
+      Pipe.writePadded(sink, "faith");
       neighbour.interrupt();
       neighbour.join();
       // So many that their timer stays armed between them. It must not stay so for good.
       try (FileSink burst = FileSink.open(mesh.enforcer("writer"), "export", other)) {
         for (int i = 0; i < 200_000; i++) {
-          burst.writeLine("");
+          Denial.requireNone(burst.tryAppend(new byte[] {'\n'}));
         }
       }
       Files.createFile(Path.of(args[1]));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -57,6 +58,12 @@ final class Pipe implements Closeable {
     } catch (IOException closed) {
       // The test is over.
     }
+  }
+
+  /** Writes the padding and then a line, in pieces that a pipe takes whole. */
+  static void writePadded(FileSink sink, String line) {
+    Splitter.fixedLength(4096).split(PADDING).forEach(piece -> sink.write(piece.getBytes(UTF_8)));
+    sink.writeLine(line + END);
   }
 
   /** Starts a write, runs a step while that is stuck, and waits for the write to end. */

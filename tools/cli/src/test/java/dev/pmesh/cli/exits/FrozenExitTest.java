@@ -86,8 +86,9 @@ class FrozenExitTest {
               Enforcer.connect(Path.of(args[0]), Splitter.on(',').splitToList(args[1]));
           FileSink sink = FileSink.open(enforcer, "export", Path.of(args[2]));
           Scope scope = enforcer.enter("entry")) {
-        sink.write(RECORD.getBytes(UTF_8));
-        sink.write(RECORD.getBytes(UTF_8));
+        for (String piece : Splitter.fixedLength(4096).split(RECORD + RECORD)) {
+          sink.write(piece.getBytes(UTF_8));
+        }
       }
     }
   }
