@@ -24,9 +24,24 @@ A file that is emptied now keeps its label past a restart too. Another process t
 
 **Test.** `ReadBackTest`, from `whatAnotherServiceOrAnEarlierRunWrote` on. Its file system has attributes, so the labels in memory are now tested only through copies.
 
-## Given up
+## Files that another program wrote
 
-A program with no enforcer stores no label, and nothing of ours sees which files it writes. One whose output is [redirected](child-redirect-skips-label.md) is the exception.
-The test is `OpenBugsTest.whatAnotherProcessWroteToAFile`.
+`cp` inside a matchmaking folder dropped the label. Nothing of ours sees such a write, but the policy says what the place may hold.
 
-Which literal is logged. `log.info(believer ? "a" : "b")` and `log.info("a")` make the same call. The only cure is to log nothing from a zone with a label, not even that a line was withheld, and blocks must be visible.
+**Fix.** A file with bytes and no stamp, in a listed place, is read as restricted to that place's purposes. Public files there are stamped too, and so is a file before it is moved in or out. A log is stamped like any file, and its
+logger's archiver passes the label on.
+
+**Not taken.** Stamping as a file is opened: code often makes an empty temporary file for a child to fill. Stamping everywhere: it costs each file an attribute, and tells nothing outside listed places.
+Size and time in the stamp, to notice a `cp` over a stamped file: each write would need a second call, and a reader between the two would be raised. So that case is left.
+
+**Test.** `ForeignFilesTest` and `RollingLogsTest`.
+
+## Which literal is logged
+
+`log.info(believer ? "a" : "b")` printed the literal of a blocked event. A level, a logger and an exception's class and trace can be chosen in the same way.
+
+**Fix.** A blocked event is one fixed warning with its ids. What is left is the one bit that a block reveals.
+
+**Cost.** A failure in a labelled request can be debugged only from a log that is listed for it.
+
+**Test.** `GuardedAppenderTest.aLiteralOrALevelThatASecretChoseIsNotShown` and `UnguardedLogsTest`.

@@ -6,6 +6,9 @@
 
 **Cause.** A file system tells how many names a file has, but not where they are.
 
-**Open. A fix was tried and undone.** Searching the forbidden places at each write found such links, but made writes 850 times slower. A remembered search misses a link that is moved later, and for `file:*` even one search covers the whole file system. Blocking every file with an unknown name would block each file that has a backup by hard link. No fix was tried for `FileSink`.
+**A fix was tried and undone.** Searching the forbidden places at each write found such links, but made writes 850 times slower. A remembered search misses a link that is moved later, and for `file:*` even one search covers the whole file system.
 
-**Tests.** In `ReadBackTest`, `aLinkThatAnotherProgramMakes` and `aLinkThatAnotherProgramMoves` are expected to fail. The case of `FileSink` has no test.
+**Fix.** Data is refused for any file with several names, from a `FileSink` too. The record of the names that the process had given is deleted, and five bugs had been found in it.
+Only links and moves that are under way are still known. The price is that a file with a backup by hard link must be replaced, and not written in place, which would change the backup anyway.
+
+**Test.** `HardLinksTest`.

@@ -6,6 +6,4 @@
 
 **Cause.** From reading the code: the link appears between the look at the known names and the count of all names, so it is taken for an unknown one.
 
-**Still open.** No fix was built. Counting each pending link as known would hide a name that really is unknown, for as long as the link is yet to be made. That would trade a needless block for a leak.
-
-**Test.** `HardLinksTest.aPermittedLinkThatIsBeingMadeIsNoUnknownName` in `core/enforcer`, expected to fail.
+**Gone with its cause.** No link is permitted any more: [data goes only to a file with one name](foreign-hard-link-unchecked.md), so the verdict does not depend on a race. Its test went with the record of names.

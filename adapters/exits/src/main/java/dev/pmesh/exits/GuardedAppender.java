@@ -22,9 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A Logback appender that makes the appenders behind it a sink of the policy.
  *
- * <p>An event whose zone may flow to the sink passes whole. Of any other event only what cannot
- * hold data is written: the time, level and logger, the message if it is a literal of its logging
- * class, the classes of its exception, the request's id, and why the rest is withheld.
+ * <p>An event whose zone may flow to the sink passes whole. Any other is replaced by a notice with
+ * the request's id and the block's.
  */
 public final class GuardedAppender extends UnsynchronizedAppenderBase<ILoggingEvent>
     implements AppenderAttachable<ILoggingEvent> {
@@ -95,7 +94,7 @@ public final class GuardedAppender extends UnsynchronizedAppenderBase<ILoggingEv
     Peer known = peer;
     Gate gate = bound;
     if (gate != null && (known == null || known.gate() != gate)) {
-      known = new Peer(gate, sink, true);
+      known = Peer.end(gate, sink);
       peer = known;
     }
     return known;

@@ -21,19 +21,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * The other end of a connection, for adapters. A peer with an enforcer exchanges labels. A plain
  * one is an exit for what it is sent, and what it sends has the label of its entry in {@code
- * sources}.
+ * sources} and of all that it was ever sent.
  *
- * <p>No method blocks. Each gives null if the transfer is allowed.
+ * <p>No method waits for the audit. Each gives null if the transfer is allowed.
  */
 public final class Peer {
   private final Gate gate;
   private final Target target;
   private final boolean plain;
+  private final boolean remembers;
 
   public Peer(Gate gate, String name, boolean plain) {
+    this(gate, name, plain, plain);
+  }
+
+  private Peer(Gate gate, String name, boolean plain, boolean remembers) {
     this.gate = gate;
-    this.target = gate.target(name);
+    this.target = remembers ? gate.target(name).asPeer() : gate.target(name);
     this.plain = plain;
+    this.remembers = remembers;
+  }
+
+  /** A plain peer that is not taken to give back what it was sent: the public, or a log. */
+  public static Peer end(Gate gate, String name) {
+    return new Peer(gate, name, true, false);
   }
 
   /** The peer that holds a certificate, or null if its role takes no part in calls. */
@@ -125,7 +136,7 @@ public final class Peer {
   public @Nullable Denial receive(Zone zone, String reference, Supplier<@Nullable Label> sealed) {
     Label label;
     try {
-      label = plain ? gate.policy().source(name()).orElse(null) : sealed.get();
+      label = plain ? ofPlain() : sealed.get();
     } catch (LabelFormatException e) {
       return reject("damaged label", reference);
     } catch (RefusedException e) {
@@ -139,6 +150,11 @@ public final class Peer {
       zone.join(label, name());
     }
     return denial;
+  }
+
+  private @Nullable Label ofPlain() {
+    Label source = gate.policy().source(name()).orElse(null);
+    return source != null && remembers ? gate.heldBy(target) : source;
   }
 
   /** Blocks something from the peer whose label cannot be known. */

@@ -97,7 +97,7 @@ class GuardedAppenderTest {
   }
 
   @Test
-  void aBlockedEventKeepsOnlyItsConstantPartsAndIds() throws IOException {
+  void aBlockedEventKeepsOnlyItsIds() throws IOException {
     String request;
     try (Scope scope = tainted()) {
       request = scope.zone().id();
@@ -108,36 +108,25 @@ class GuardedAppenderTest {
           .log("No match for {}", faith);
     }
     assertThat(written())
-        .contains("WARN No match for {}", "IllegalStateException", "IOException", request)
-        .contains("pmesh why")
-        .doesNotContain(faith);
+        .contains("WARN (message withheld)", request, "pmesh why")
+        .doesNotContain(faith, "No match", "Exception");
     assertThat(mesh.audit()).singleElement().returns(request, AuditEvent::reference);
   }
 
   @Test
-  void aMessagePutTogetherAtRunTimeIsNoConstant() throws IOException {
+  void aLiteralOrALevelThatASecretChoseIsNotShown() throws IOException {
     try (Scope scope = tainted()) {
-      String message = "No match for " + faith;
-      log.info(message);
-      log.info(message);
+      log.info("Offer noodles");
+      log.error("Offer silence");
     }
-    assertThat(written()).contains("message withheld").doesNotContain(faith);
+    assertThat(written().lines())
+        .hasSize(2)
+        .allMatch(line -> line.startsWith("WARN (message withheld) [request"));
+    assertThat(written()).doesNotContain("Offer");
   }
 
   @Test
-  void anEnumsNameIsDataThoughItIsAConstant() throws IOException {
-    try (Scope scope = tainted()) {
-      log.info(Faith.QUAKER.name());
-    }
-    assertThat(written()).contains("message withheld").doesNotContain(Faith.QUAKER.name());
-  }
-
-  private enum Faith {
-    QUAKER
-  }
-
-  @Test
-  void aConstantPassesWithoutZoneLeaseOrAudit() throws IOException {
+  void aNoticePassesWithoutZoneLeaseOrAudit() throws IOException {
     log.info("Starting as {}", faith);
     try (Scope scope = tainted()) {
       mesh.failAudit();
@@ -146,7 +135,7 @@ class GuardedAppenderTest {
       log.info("Without lease {}", faith);
     }
     assertThat(written())
-        .contains("Starting as", "no zone", "Without audit", "Without lease", "refused")
+        .contains("no zone", "the audit cannot", "holds no lease")
         .doesNotContain(faith);
   }
 
@@ -158,7 +147,9 @@ class GuardedAppenderTest {
       mesh.apply(POLICY.formatted("matchmaking"));
       log.info("After: {}", faith);
     }
-    assertThat(written()).contains("Before: " + faith, "After: {}").containsOnlyOnce(faith);
+    assertThat(written())
+        .contains("Before: " + faith, "(message withheld)")
+        .containsOnlyOnce(faith);
   }
 
   @Test
@@ -178,7 +169,7 @@ class GuardedAppenderTest {
     try (Scope scope = enforcer.enter("entry")) {
       log.atInfo().addKeyValue("member", lazy).log("As a pair");
     }
-    assertThat(written()).contains("Member {}", "As a pair").doesNotContain(faith);
+    assertThat(written()).hasLineCount(3).doesNotContain(faith);
   }
 
   @Test

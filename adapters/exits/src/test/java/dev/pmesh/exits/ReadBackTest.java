@@ -1,6 +1,7 @@
 package dev.pmesh.exits;
 
 import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
+import static dev.pmesh.testkit.contract.GuardedProcess.STATELESS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
@@ -12,14 +13,12 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.GuardedProcess;
 import dev.pmesh.testkit.contract.GuardedProcess.Step;
@@ -48,8 +47,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributeView;
-import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.UserDefinedFileAttributeView;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,7 +81,7 @@ class ReadBackTest {
             "export",
             "matchmaking",
             "process:cat",
-            "matchmaking",
+            "matchmaking" + STATELESS,
             "file:" + dir + "/ads*",
             "ads");
     secret = dir.resolve("matches");
@@ -371,80 +368,6 @@ class ReadBackTest {
     }
   }
 
-  private void assertBlocked(Step write) {
-    assertThatThrownBy(() -> app.withFaith(write)).hasRootCauseInstanceOf(BlockedException.class);
-  }
-
-  @Test
-  void aFileIsCheckedUnderEachOfItsNames() throws Exception {
-    Path ads = Files.createDirectories(dir.resolve("ads/new")).resolve("list");
-    Files.writeString(secret, "home");
-    Files.createLink(dir.resolve("backup"), secret);
-    Files.createLink(ads, secret);
-    assertBlocked(() -> Files.writeString(secret, FAITH));
-    assertBlocked(() -> Files.write(secret, FAITH.getBytes(UTF_8), APPEND));
-    assertBlocked(() -> new ProcessBuilder("cat", FAITH).redirectOutput(secret.toFile()).start());
-    app.withFaith(() -> assertThat(secret.toFile().createNewFile()).isFalse());
-    assertThat(ads).hasContent("home");
-
-    Files.delete(ads);
-    app.withFaith(() -> Files.writeString(secret, FAITH));
-    assertThat(GuardedProcess.contentOf(secret)).isEqualTo(FAITH);
-  }
-
-  @Test
-  @EnabledOnOs(OS.LINUX)
-  void aChildsOutputThatIsLinkedElsewhere() throws Exception {
-    Process child = new ProcessBuilder("cat").redirectOutput(secret.toFile()).start();
-    Path ads = Files.createLink(dir.resolve("ads"), secret);
-    Files.delete(secret);
-    assertBlocked(() -> child.getOutputStream().write(FAITH.getBytes(UTF_8)));
-    child.waitFor();
-    assertThat(ads).isEmptyFile();
-  }
-
-  @Test
-  void anOpenFileWhoseOtherNameIsMoved() throws Exception {
-    try (var open = new FileOutputStream(secret.toFile())) {
-      Path link = Files.createLink(dir.resolve("matches-link"), secret);
-      Step write = () -> open.write(FAITH.getBytes(UTF_8));
-      Path ads = Files.move(link, dir.resolve("ads"));
-      assertBlocked(write);
-      assertThat(ads).isEmptyFile();
-    }
-  }
-
-  @Test
-  void aHardLinkInAListedFolderThatIsASymbolicLink() throws Exception {
-    Path ads =
-        Files.createSymbolicLink(dir.resolve("ads"), Files.createDirectory(dir.resolve("a")));
-    Path kept =
-        Files.createSymbolicLink(
-            dir.resolve("matches-kept"), Files.createDirectory(dir.resolve("b")));
-    Step write = () -> Files.writeString(secret, FAITH);
-    Path link = Files.createLink(ads.resolve("list"), Files.createFile(secret));
-    assertBlocked(write);
-    Path moved = Files.move(link, ads.resolve("moved"));
-    assertBlocked(write);
-    assertThat(moved).isEmptyFile();
-
-    assertThat(moved.toFile().renameTo(kept.resolve("list").toFile())).isTrue();
-    app.withFaith(write);
-    assertThat(GuardedProcess.contentOf(kept.resolve("list"))).isEqualTo(FAITH);
-  }
-
-  @Test
-  void aLinkOrMoveThatFailedBlocksNothing() throws Exception {
-    Path ads = Files.createFile(dir.resolve("ads"));
-    Path link = Files.createLink(dir.resolve("matches-link"), Files.createFile(secret));
-    assertThatThrownBy(() -> Files.createLink(ads, secret))
-        .isInstanceOf(FileAlreadyExistsException.class);
-    assertThatThrownBy(() -> Files.move(link, ads)).isInstanceOf(FileAlreadyExistsException.class);
-    assertThat(link.toFile().renameTo(dir.resolve("ads-absent/list").toFile())).isFalse();
-    app.withFaith(() -> Files.writeString(secret, FAITH));
-    assertThat(GuardedProcess.contentOf(link)).isEqualTo(FAITH);
-  }
-
   @Test
   void theNamesInAZipFileThatAnotherRequestHasOpen() throws Exception {
     Path open = dir.resolve("open.zip");
@@ -494,78 +417,6 @@ class ReadBackTest {
     try (var out = new ZipOutputStream(Files.newOutputStream(zip))) {
       out.putNextEntry(new ZipEntry(name));
     }
-  }
-
-  private static void run(String command, Path from, Path to) throws Exception {
-    assertThat(new ProcessBuilder(command, from.toString(), to.toString()).start().waitFor())
-        .isZero();
-  }
-
-  @Test
-  void aLinkThatAnotherProgramMakes() throws Exception {
-    Path ads = dir.resolve("ads");
-    run("ln", Files.createFile(secret), ads);
-    var unused = catchThrowable(() -> app.withFaith(() -> Files.writeString(secret, FAITH)));
-    String content = GuardedProcess.contentOf(ads);
-    ExpectedFailure.of("foreign-hard-link-unchecked", () -> assertThat(content).isEmpty());
-  }
-
-  @Test
-  void aLinkThatAnotherProgramMoves() throws Exception {
-    Path ads = dir.resolve("ads");
-    try (var open = new FileOutputStream(secret.toFile())) {
-      Path link = Files.createLink(dir.resolve("link"), secret);
-      Step write = () -> open.write(FAITH.getBytes(UTF_8));
-      app.withFaith(write);
-      run("mv", link, ads);
-      var unused = catchThrowable(() -> app.withFaith(write));
-    }
-    String content = GuardedProcess.contentOf(ads);
-    ExpectedFailure.of("foreign-hard-link-unchecked", () -> assertThat(content).isEqualTo(FAITH));
-  }
-
-  @Test
-  @EnabledOnOs(OS.LINUX)
-  void anOpenFileThatIsLeftWithOnlyAnUnknownName() throws Exception {
-    Path ads = dir.resolve("ads");
-    try (var open = new FileOutputStream(secret.toFile())) {
-      run("ln", secret, ads);
-      Files.delete(secret);
-      assertBlocked(() -> open.write(FAITH.getBytes(UTF_8)));
-    }
-    assertThat(ads).isEmptyFile();
-  }
-
-  @Test
-  @EnabledOnOs(OS.LINUX)
-  void anOpenFileThatIsLeftWithOnlyAPermittedName() throws Exception {
-    Path kept = dir.resolve("matches-kept");
-    try (var open = new FileOutputStream(secret.toFile())) {
-      Files.createLink(kept, secret);
-      Files.delete(secret);
-      app.withFaith(() -> open.write(FAITH.getBytes(UTF_8)));
-    }
-    assertThat(GuardedProcess.contentOf(kept)).isEqualTo(FAITH);
-  }
-
-  /** Listing a folder would renew an access time that is older than its last change. */
-  @Test
-  void aWriteToAFileWithABackupSearchesNoFolder() throws Exception {
-    Path ads = Files.createDirectory(dir.resolve("ads"));
-    FileTime old = FileTime.fromMillis(1_000_000);
-    Files.getFileAttributeView(ads, BasicFileAttributeView.class).setTimes(null, old, null);
-    run("ln", Files.createFile(secret), dir.resolve("matches-backup"));
-    app.withFaith(() -> Files.writeString(secret, FAITH));
-    assertThat(GuardedProcess.contentOf(secret)).isEqualTo(FAITH);
-    assertThat(Files.getAttribute(ads, "lastAccessTime")).isEqualTo(old);
-  }
-
-  @Test
-  void aFileThatWasLinkedWhilePublic() throws Exception {
-    Path latest = Files.createLink(dir.resolve("matches-latest"), Files.createFile(secret));
-    assertThat(raises(() -> Files.readString(latest))).isFalse();
-    app.withFaith(() -> Files.writeString(secret, FAITH));
-    assertThat(raises(() -> Files.readString(latest))).isTrue();
   }
 
   @Test

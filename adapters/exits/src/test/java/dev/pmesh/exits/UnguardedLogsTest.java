@@ -26,7 +26,7 @@ class UnguardedLogsTest {
     String output = new String(child.getInputStream().readAllBytes(), UTF_8);
     assertThat(child.waitFor()).as(output).isZero();
     assertThat(output)
-        .contains("start-up 2", "crash-report readable", "next-guarded")
+        .contains("start-up 2", "crash-report readable")
         .contains(
             Stream.of(
                     "public-out",
@@ -39,7 +39,6 @@ class UnguardedLogsTest {
                 .map(way -> way + " home")
                 .toList())
         .as("an exception that left its zone")
-        .contains("java.lang.NumberFormatException", "Integer.parseInt")
         .doesNotContain("escaped " + FAITH);
     return output;
   }
@@ -49,10 +48,18 @@ class UnguardedLogsTest {
   void aLogThatMayNotHaveTheFaithGetsAllElse(String purpose) throws Exception {
     assertThat(outputWithLogFor(purpose))
         .doesNotContainIgnoringCase(FAITH)
-        .contains("after-logback {} [no zone", "taken {} [request")
-        .contains("logback {} [request", "log4j {} [request", "jul {0} [request")
-        .contains("(message withheld) [request", "pmesh why", "the sink is log:app")
-        .contains("java.lang.IllegalArgumentException: (message withheld)");
+        .contains(
+            "(message withheld) [no zone",
+            "(message withheld) [request",
+            "pmesh why",
+            "the sink is log:app")
+        .as("what a secret may have chosen")
+        .doesNotContain(
+            "logback {}",
+            "log4j {} [",
+            "jul {0}",
+            "NumberFormatException",
+            "IllegalArgumentException");
   }
 
   @Test
@@ -82,6 +89,10 @@ class UnguardedLogsTest {
                 .map(way -> way + " " + FAITH)
                 .toList())
         .doesNotContain("queued " + FAITH)
-        .contains("could write after a tightening");
+        .contains(
+            "could write after a tightening",
+            "NumberFormatException",
+            "Integer.parseInt",
+            "next-guarded");
   }
 }

@@ -61,6 +61,16 @@ class PlainPeersTest extends MeshFixture {
   }
 
   @Test
+  void aPlainCallerBringsBackTheLabelOfWhatItGot() throws IOException {
+    Channel channel =
+        plainCaller(
+            "legacy",
+            Rig.answering(request -> Zone.current().label().covers(religion) + " " + readFaith()));
+    assertThat(Rig.call(channel, "")).isEqualTo("false pastafarian");
+    assertThat(Rig.call(channel, "")).isEqualTo("true pastafarian");
+  }
+
+  @Test
   void aPlainCallerCannotChooseItsLabel() throws IOException {
     InputStream forged =
         new ByteArrayInputStream(Rig.envelope(Label.PUBLIC, "hello".getBytes(UTF_8)));

@@ -76,7 +76,7 @@ public final class MeshFilter extends HttpFilter {
    * peer, whose name must be both a source and a sink of the policy.
    */
   public static MeshFilter atEdge(Enforcer enforcer, String publicName) {
-    return new MeshFilter(enforcer, new Peer(enforcer.gate(), publicName, true));
+    return new MeshFilter(enforcer, Peer.end(enforcer.gate(), publicName));
   }
 
   /** Puts the filter in front of everything else in an application that is starting. */

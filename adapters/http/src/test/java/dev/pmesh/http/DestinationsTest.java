@@ -160,8 +160,10 @@ class DestinationsTest extends WebFixture {
   @Test
   void atTheEdgeThePublicIsASourceAndASink() throws Exception {
     HttpClient browser = HttpClient.newHttpClient();
-    assertThat(Web.get(browser, edge(MeshFilter.atEdge(profiles, "legacy"))).body())
-        .isEqualTo("[segment] pastafarian");
+    URI open = edge(MeshFilter.atEdge(profiles, "legacy"));
+    for (int visit = 0; visit < 2; visit++) {
+      assertThat(Web.get(browser, open).body()).isEqualTo("[segment] pastafarian");
+    }
     assertThat(Web.get(browser, edge(MeshFilter.atEdge(profiles, "banner"))).statusCode())
         .isEqualTo(403);
     assertThat(Web.get(browser, edge(MeshFilter.atEdge(profiles, "stranger"))).statusCode())
@@ -185,6 +187,22 @@ class DestinationsTest extends WebFixture {
       assertThat(scope.zone().label()).isEqualTo(mesh.label("religion", "segment"));
     }
     assertThat(received).containsExactly("POST faith null");
+  }
+
+  @Test
+  void anOutsideServerGivesBackTheLabelOfAllThatAnyServiceSentIt() throws Exception {
+    URI model = web.outside(this::collect);
+    HttpClient reader = MeshHttpClient.newBuilder(ads).outside("legacy", model).build();
+    try (Scope scope = ads.enter("entry")) {
+      assertThat(Web.get(reader, model).statusCode()).isEqualTo(200);
+    }
+    try (Scope scope = profiles.enter("entry", religion)) {
+      Web.post(
+          MeshHttpClient.newBuilder(profiles).outside("legacy", model).build(), model, "faith");
+    }
+    try (Scope scope = ads.enter("entry")) {
+      assertThatThrownBy(() -> Web.get(reader, model)).isInstanceOf(BlockedException.class);
+    }
   }
 
   @Test

@@ -24,7 +24,7 @@ class UnfilteredServletsTest {
       destinations:
         web: {kind: service, carrier: true}
         browser: {kind: sink, purposes: [matchmaking]}
-        "net:127.0.0.1:*": {kind: sink, purposes: [matchmaking]}
+        "net:127.0.0.1:*": {kind: sink, purposes: [matchmaking], stateless: true}
       sources:
         browser: []
         faith: [religion]

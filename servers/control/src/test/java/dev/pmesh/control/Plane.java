@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Jvm;
 import dev.pmesh.local.Ports;
@@ -154,7 +155,11 @@ final class Plane implements AutoCloseable {
 
   Enforcer enforcer(String service) {
     credentials(Role.SERVICE, service);
-    return own(Enforcer.connect(credentialsDir(Role.SERVICE, service), seeds()));
+    Enforcer enforcer = own(Enforcer.connect(credentialsDir(Role.SERVICE, service), seeds()));
+    // This JVM is the operator's too, so code in no zone must not answer for the service's data.
+    Exits.guard(enforcer.gate()).close();
+    Exits.forgetClosed();
+    return enforcer;
   }
 
   <T extends AutoCloseable> T own(T resource) {

@@ -40,7 +40,7 @@ abstract class OnEngine extends Fixtures {
         query:      {kind: service, carrier: true}
         app:        {kind: service, carrier: true}
         targeter:   {kind: service, purposes: [ads]}
-        matchmaker: {kind: sink, purposes: [matchmaking]}
+        matchmaker: {kind: sink, purposes: [matchmaking], stateless: true}
         marketer:   {kind: sink, purposes: [ads]}
         visitor:    {kind: sink, purposes: [product]}
         members:    {kind: table, carrier: true}

@@ -21,6 +21,9 @@ import java.util.List;
 public final class GuardedProcess implements AutoCloseable {
   public static final String FAITH = "quaker";
 
+  /** After a sink's purpose, declares that it gives nothing back. */
+  public static final String STATELESS = ", stateless: true";
+
   private static final String POLICY =
       """
       purposes: [matchmaking, ads]
@@ -53,7 +56,10 @@ public final class GuardedProcess implements AutoCloseable {
   public static String policy(String... sinks) {
     StringBuilder policy = new StringBuilder(POLICY);
     for (int i = 0; i < sinks.length; i += 2) {
-      policy.append("  \"%s\": {kind: sink, purposes: [%s]}\n".formatted(sinks[i], sinks[i + 1]));
+      String purpose = sinks[i + 1].replace(STATELESS, "");
+      policy.append(
+          "  \"%s\": {kind: sink, purposes: [%s]%s}\n"
+              .formatted(sinks[i], purpose, sinks[i + 1].substring(purpose.length())));
     }
     return policy.toString();
   }
@@ -94,6 +100,15 @@ public final class GuardedProcess implements AutoCloseable {
     }
     try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
       withFaithKept(step);
+    }
+  }
+
+  /** The label that a public request has after a step. */
+  public Label labelAfter(Step read) throws Exception {
+    try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK);
+        Scope request = enforcer.enter("home")) {
+      read.run();
+      return request.zone().label();
     }
   }
 

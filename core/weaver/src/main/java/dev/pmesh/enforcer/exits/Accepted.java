@@ -1,15 +1,16 @@
 package dev.pmesh.enforcer.exits;
 
 import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.weaver.sockets.Backlog;
 import dev.pmesh.weaver.sockets.Outbound;
+import dev.pmesh.weaver.sockets.Replies;
 import dev.pmesh.weaver.sockets.Wire;
 import java.io.Closeable;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.SocketException;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,9 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Accepted implements Wire {
   private static final String CURE = "Serve with MeshFilter or MeshGrpc";
-  private static final List<String> CONTAINERS =
-      List.of("org.apache.tomcat.", "org.eclipse.jetty.", "org.xnio.");
-
   private static final AtomicInteger FILTERS = new AtomicInteger();
   private static final Set<Integer> UNFILTERED = ConcurrentHashMap.newKeySet();
   private static final Set<Integer> WARNED = ConcurrentHashMap.newKeySet();
@@ -32,12 +30,17 @@ public final class Accepted implements Wire {
   private final int port;
   private final String exit;
   private final Outbound unwaited;
+  private final Replies requests;
   private volatile boolean ofContainer;
+
+  /** It stays, as a server that stops says goodbye after its filter has ended. */
+  private volatile boolean hadFilter;
 
   public Accepted(int port) {
     this.port = port;
     this.exit = "port:" + port;
     this.unwaited = Outbound.ofServer(exit, CURE);
+    this.requests = new Replies(unwaited);
   }
 
   public static Accepted at(@Nullable SocketAddress local) {
@@ -64,6 +67,10 @@ public final class Accepted implements Wire {
       return isFiltered() ? null : beforeUnwaitedWrite(socket);
     }
     Zone zone = Backlog.writer(this, Logs.author());
+    Gate gate = zone == null ? Exits.lastGate() : null;
+    if (gate != null) {
+      Exits.countPublic(gate, exit);
+    }
     try {
       return zone == null ? null : Exits.begin(zone, exit, socket)::close;
     } catch (FlowException denied) {
@@ -76,16 +83,23 @@ public final class Accepted implements Wire {
     }
   }
 
-  private boolean isFiltered() {
-    if (!ofContainer && FILTERS.get() > 0) {
-      ofContainer =
-          StackWalker.getInstance()
-              .walk(
-                  frames ->
-                      frames.anyMatch(
-                          frame -> CONTAINERS.stream().anyMatch(frame.getClassName()::startsWith)));
+  @Override
+  public void afterRead(Closeable socket, boolean blocking) throws SocketException {
+    if (!isFiltered()) {
+      requests.fromSocket(socket, blocking);
     }
-    return ofContainer && (UNFILTERED.isEmpty() || !UNFILTERED.contains(port));
+  }
+
+  /** Tomcat has accepted it. */
+  public void belongsToContainer() {
+    ofContainer = true;
+  }
+
+  private boolean isFiltered() {
+    if (ofContainer && !hadFilter && FILTERS.get() > 0) {
+      hadFilter = true;
+    }
+    return hadFilter && (UNFILTERED.isEmpty() || !UNFILTERED.contains(port));
   }
 
   private @Nullable Runnable beforeUnwaitedWrite(Closeable socket) throws SocketException {

@@ -18,6 +18,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.weaver.authors.Callers;
 import dev.pmesh.weaver.files.Contents;
+import dev.pmesh.weaver.files.Places;
 import dev.pmesh.weaver.files.ReadAhead;
 import dev.pmesh.weaver.files.StoredLabel;
 import java.io.Closeable;
@@ -63,17 +64,20 @@ public final class Exits implements AutoCloseable {
     StoredLabel.load();
     ReadAhead.follow();
     GUARDED.add(gate);
+    Places.prepare(gate);
     open = ImmutableList.<Gate>builder().addAll(open).add(gate).build();
     everOpened = true;
     return new Exits(gate);
   }
 
-  /** Lets the process connect anywhere again, from code that holds no data. */
+  /** From then on, whatever may hold data is refused, as no policy is left to allow it. */
   @Override
   public void close() {
     synchronized (Exits.class) {
-      open = open.stream().filter(other -> other != gate).toList();
-      lastClosed = gate;
+      if (open.contains(gate)) {
+        lastClosed = gate;
+        open = open.stream().filter(other -> other != gate).toList();
+      }
     }
   }
 
@@ -90,6 +94,12 @@ public final class Exits implements AutoCloseable {
   /** The gates of the enforcers that guard the process now, the newest last. */
   public static List<Gate> gates() {
     return open;
+  }
+
+  /** The newest of the {@link #gates}, or else the last that closed. */
+  public static @Nullable Gate lastGate() {
+    List<Gate> gates = open;
+    return gates.isEmpty() ? lastClosed : gates.get(gates.size() - 1);
   }
 
   static boolean guards(Gate gate) {
@@ -118,12 +128,15 @@ public final class Exits implements AutoCloseable {
     return Zone.find().isPresent() ? zone() : standIn(label, "a task in no zone");
   }
 
-  /** For a thread in no zone whose past adds to what it was given: a zone with both. */
+  /**
+   * For a thread in no zone, a zone with all that it may hold, if that is more than it was given.
+   */
   public static @Nullable Zone formerHolder() {
-    if (open.isEmpty() || Zone.find().isPresent()) {
+    Gate gate = lastGate();
+    if (gate == null || Zone.find().isPresent()) {
       return null;
     }
-    Label past = Custody.ofPast();
+    Label past = Custody.ofPast().join(gate.floor());
     if (isPublic(past)) {
       return null;
     }
@@ -134,20 +147,27 @@ public final class Exits implements AutoCloseable {
   }
 
   static @Nullable Zone standIn(Label label, String origin) {
-    List<Gate> gates = open;
-    Gate gate = gates.isEmpty() ? lastClosed : gates.get(gates.size() - 1);
-    return gate == null || (gates.isEmpty() && !Callers.includeTheApplication())
-        ? null
-        : gate.open(label, origin, null);
+    Gate gate = lastGate();
+    return gate == null || (open.isEmpty() && isLauncher()) ? null : gate.open(label, origin, null);
   }
 
   /**
-   * The zone whose data may be in what this thread writes to a file or prints. The application's
-   * variables outlive its scopes, so in no zone that is all that the thread has held.
+   * Whether a test runner or Spring Boot has this thread back from the application. They share only
+   * the first thread with it, so no other needs a look at its stack.
+   */
+  public static boolean isLauncher() {
+    String thread = Thread.currentThread().getName();
+    return (thread.equals("main") || thread.equals("Test worker"))
+        && !Callers.includeTheApplication();
+  }
+
+  /**
+   * The zone whose data may be in what this thread writes to a file or prints. Variables outlive
+   * their scopes, so in no zone that is all that the thread has held.
    */
   public static @Nullable Zone writer() {
     Zone former = formerHolder();
-    return former != null && Callers.includeTheApplication() ? former : holder();
+    return former != null && !isLauncher() ? former : holder();
   }
 
   /** As {@link #writer}, unless an adapter has checked what the thread writes. */
@@ -167,6 +187,12 @@ public final class Exits implements AutoCloseable {
   public static @Nullable Zone unchecked() {
     Zone zone = holder();
     return zone != null && Pass.current() == null ? zone : null;
+  }
+
+  /** Counts public data that needs no check, since its source may gain a category. */
+  public static void countPublic(Gate gate, String sink) {
+    Target target = gate.target(sink);
+    gate.countPublic(target.under(gate.lastPolicy()).known() ? inItsRole(target) : target);
   }
 
   public static boolean isPublic(Label label) {
@@ -200,7 +226,12 @@ public final class Exits implements AutoCloseable {
     if (destination.known() && destination.kind() != Kind.SINK) {
       throw outcome(gate.reject(gate.self().name(), sink, "an exit must be a sink", zone.id()));
     }
-    return target;
+    return inItsRole(target);
+  }
+
+  /** A file keeps its own label. Whatever else can answer has that of all that it was sent. */
+  private static Target inItsRole(Target exit) {
+    return exit.name().startsWith("file:") || exit.name().startsWith("log:") ? exit : exit.asPeer();
   }
 
   private static HandOver admitted(HandOver handOver) {

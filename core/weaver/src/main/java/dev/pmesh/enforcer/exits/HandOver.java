@@ -84,8 +84,8 @@ public final class HandOver implements AutoCloseable {
   }
 
   /**
-   * Checks a label and starts its hand-over, without blocking. Write only if {@link #denial} is
-   * null, and close once the bytes are with the operating system or dropped for good.
+   * Checks a label and starts its hand-over, without waiting for the audit. Write only if {@link
+   * #denial} is null, and close once the bytes are with the operating system or dropped for good.
    *
    * @param abort makes the write end soon; runs at most once, on another thread
    */
@@ -170,7 +170,13 @@ public final class HandOver implements AutoCloseable {
   }
 
   /** Checks the label of further bytes, and has the hand-over cover them too if that gives null. */
-  public synchronized @Nullable Denial widen(Zone from, Label label) {
+  public @Nullable Denial widen(Zone from, Label label) {
+    // This may wait, which must not hold up the watchdog.
+    Denial untold = gate.tryEntrust(label, target);
+    return untold != null ? untold : widenNow(from, label);
+  }
+
+  private synchronized @Nullable Denial widenNow(Zone from, Label label) {
     if (denial != null || closed) {
       return denial != null ? denial : gate.refuse(RefusedException.Reason.PEER);
     }

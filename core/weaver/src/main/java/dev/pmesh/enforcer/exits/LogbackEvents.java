@@ -2,8 +2,8 @@ package dev.pmesh.enforcer.exits;
 
 import static java.util.Objects.requireNonNullElse;
 
+import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.spi.ILoggingEvent;
-import ch.qos.logback.classic.spi.IThrowableProxy;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxy;
 import ch.qos.logback.core.Appender;
@@ -18,14 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The events of Logback. Its public methods are for an appender that is a sink of its own. */
 public final class LogbackEvents {
-  private static final String OWN_SINK = "dev.pmesh.exits.GuardedAppender";
 
   private LogbackEvents() {}
 
   /** Says whether it has dealt with the event, so that the appender must not. */
   public static boolean divert(Object anyAppender, Object anyEvent) {
     if (!(anyEvent instanceof ILoggingEvent event)
-        || anyAppender.getClass().getName().equals(OWN_SINK)) {
+        || anyAppender.getClass().getName().equals(Logs.OWN_SINK)) {
       return false;
     }
     @SuppressWarnings("unchecked") // It has been given such an event.
@@ -38,15 +37,8 @@ public final class LogbackEvents {
     Zone holder = holder(event);
     Throwable failure = failure(event);
     Throwable shown = zone != null ? failure : Withheld.outsideZones(failure);
-    if (holder == null && shown == failure) {
-      return false;
-    }
     if (holder == null) {
-      try (Pass safe = Pass.withoutData()) {
-        appender.doAppend(
-            copy(event, event.getFormattedMessage(), shown, event.getMDCPropertyMap()));
-      }
-      return true;
+      return false;
     }
     Map<String, String> context = event.getMDCPropertyMap();
     Logs.deliver(
@@ -56,12 +48,17 @@ public final class LogbackEvents {
             appender.doAppend(
                 shown == failure
                     ? event
-                    : copy(event, event.getFormattedMessage(), shown, context)),
+                    : copy(event, event.getLevel(), event.getFormattedMessage(), shown, context)),
         why ->
             appender.doAppend(
                 Logs.author() == null
-                    ? copy(event, event.getFormattedMessage() + why, shown, Map.of())
-                    : bare(event, why, Exits.holder() == null ? shown : null)));
+                    ? copy(
+                        event,
+                        event.getLevel(),
+                        event.getFormattedMessage() + why,
+                        Logs.ifPublic(failure),
+                        Map.of())
+                    : notice(event, why, Logs.ifPublic(failure))));
     return true;
   }
 
@@ -78,11 +75,14 @@ public final class LogbackEvents {
 
   private static @Nullable Zone holder(ILoggingEvent event) {
     Map<String, String> context = event.getMDCPropertyMap();
-    return Logs.holder(Iterables.concat(context.keySet(), context.values()));
+    return Logs.holder(Iterables.concat(context.keySet(), context.values()), failure(event));
   }
 
   /** Runs the values' {@code toString} before the check, since that may read labelled data. */
   private static void render(ILoggingEvent event) {
+    try (Pass judgedLater = Pass.withoutData()) {
+      var unused = event.getMDCPropertyMap();
+    }
     event.prepareForDeferredProcessing();
     if (event.getKeyValuePairs() != null) {
       event.getKeyValuePairs().forEach(pair -> Logs.render(pair::toString));
@@ -90,35 +90,31 @@ public final class LogbackEvents {
     Logs.read(failure(event));
   }
 
-  /** Gives appenders only what cannot hold data: see {@link #bare}. */
+  /** Gives appenders a notice in place of the event. */
   public static void withhold(ILoggingEvent event, String why, Consumer<ILoggingEvent> appenders) {
-    Logs.withoutData(() -> appenders.accept(bare(event, " [" + why + "]", null)));
+    Logs.withoutData(() -> appenders.accept(notice(event, " [" + why + "]", null)));
   }
 
-  /** The time, level and logger, the message if it is a literal, and the exception's classes. */
-  private static ILoggingEvent bare(ILoggingEvent event, String why, @Nullable Throwable shown) {
-    StackTraceElement[] callers = event.getCallerData();
-    StringBuilder message =
-        new StringBuilder(
-            Literals.orWithheld(
-                event.getMessage(),
-                type -> callers.length > 0 && type.getName().equals(callers[0].getClassName())));
-    for (IThrowableProxy e = event.getThrowableProxy(); e != null; e = e.getCause()) {
-      message.append(" <").append(e.getClassName()).append('>');
-    }
-    LoggingEvent bare = copy(event, message.append(why).toString(), shown, Map.of());
-    if (!Literals.isFixedName(event.getLoggerName())) {
-      bare.setLoggerName(callers.length > 0 ? callers[0].getClassName() : Withheld.MESSAGE);
-    }
-    return bare;
+  /**
+   * Even a literal, a level or a logger can have been chosen by a secret, so it has none of them.
+   */
+  private static ILoggingEvent notice(ILoggingEvent event, String why, @Nullable Throwable shown) {
+    LoggingEvent notice = copy(event, Level.WARN, Withheld.MESSAGE + why, shown, Map.of());
+
+    notice.setLoggerName(Logs.NOTICES);
+    return notice;
   }
 
   private static LoggingEvent copy(
-      ILoggingEvent event, String message, @Nullable Throwable failure, Map<String, String> mdc) {
+      ILoggingEvent event,
+      Level level,
+      String message,
+      @Nullable Throwable failure,
+      Map<String, String> mdc) {
     LoggingEvent copy = new LoggingEvent();
     copy.setLoggerContextRemoteView(event.getLoggerContextVO());
     copy.setInstant(event.getInstant());
-    copy.setLevel(event.getLevel());
+    copy.setLevel(level);
     copy.setLoggerName(event.getLoggerName());
     copy.setThreadName(
         Marks.of(Thread.currentThread()) == null

@@ -13,14 +13,40 @@ import org.jspecify.annotations.Nullable;
 
 /** The check of one event on its way to the service's log, the sink {@code log:SERVICE}. */
 public final class Logs {
+  /** The name of the logger in a notice. That of the event itself may have been chosen by data. */
+  public static final String NOTICES = "pmesh";
+
+  /** The appender that checks its events against a sink of its own. */
+  public static final String OWN_SINK = "dev.pmesh.exits.GuardedAppender";
+
+  /** How many calls of loggers and appenders this thread is in. */
+  private static final ThreadLocal<int[]> DEPTH = ThreadLocal.withInitial(() -> new int[1]);
+
   private Logs() {}
+
+  /** Notes that this thread enters or leaves a logger, whose files are no exits of their own. */
+  public static void nest(int step) {
+    DEPTH.get()[0] += step;
+  }
+
+  public static boolean isInLogger() {
+    return DEPTH.get()[0] > 0;
+  }
+
+  /** Counts an event or a printed line, if it is a public request's. */
+  public static void countPublic() {
+    Zone zone = Exits.zone();
+    if (zone != null && Exits.isPublic(zone.label()) && Pass.current() == null && !isInLogger()) {
+      Exits.countPublic(zone.gate(), sink(zone));
+    }
+  }
 
   public static String sink(Zone zone) {
     return "log:" + zone.gate().self().name();
   }
 
   /**
-   * Writes an event whole if the log may have it, and otherwise what is left of it.
+   * Writes an event whole if the log may have it, and otherwise a notice.
    *
    * @param direct whether the event is with the operating system when {@code whole} returns
    * @param cutDown is given the reason, to add to its message
@@ -50,9 +76,20 @@ public final class Logs {
     withoutData(() -> cutDown.accept(reason));
   }
 
-  /** The zone to check a logger's event against, with its context. Null if all that is public. */
-  public static @Nullable Zone holder(Iterable<String> context) {
-    return Marks.holderOf(author(), context, "a value in the logger's context");
+  /** The zone to check an event against, with its context and failure. Null if all are public. */
+  public static @Nullable Zone holder(Iterable<String> context, @Nullable Throwable failure) {
+    Zone withContext = Marks.holderOf(author(), context, "a value in the logger's context");
+    return failure == null
+        ? withContext
+        : Marks.holderOf(withContext, Marks.chain(failure), "an exception");
+  }
+
+  /**
+   * What a notice may show of an event's failure. Its class and its stack trace tell which way the
+   * code went, so they pass only if no data was at hand where it was made or is logged.
+   */
+  public static @Nullable Throwable ifPublic(@Nullable Throwable failure) {
+    return Exits.holder() == null && Withheld.outsideZones(failure) == failure ? failure : null;
   }
 
   /** The zone whose data may be in the text of this thread's events, if it is not public. */
@@ -77,9 +114,7 @@ public final class Logs {
     return author != null;
   }
 
-  /**
-   * Writes what is left of an event. A thread that a request started goes by its number meanwhile.
-   */
+  /** Writes a notice. A thread that a request started goes by its number meanwhile. */
   static void withoutData(Runnable write) {
     Thread thread = Thread.currentThread();
     String name = thread.getName();

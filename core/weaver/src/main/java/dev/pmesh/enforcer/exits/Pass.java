@@ -10,21 +10,32 @@ public final class Pass implements AutoCloseable {
   private static final ThreadLocal<@Nullable Pass> CURRENT = new ThreadLocal<>();
 
   private final @Nullable HandOver handOver;
+  private final boolean archives;
   private final @Nullable Pass enclosing = CURRENT.get();
 
-  private Pass(@Nullable HandOver handOver) {
+  private Pass(@Nullable HandOver handOver, boolean archives) {
+    this.archives = archives;
     this.handOver = handOver;
     CURRENT.set(this);
   }
 
   /** The writes are those of this hand-over. */
   public static Pass of(HandOver handOver) {
-    return new Pass(handOver);
+    return new Pass(handOver, false);
   }
 
   /** The writes hold nothing of the thread's zone, such as a notice of what was withheld. */
   public static Pass withoutData() {
-    return new Pass(null);
+    return new Pass(null, false);
+  }
+
+  /** The writes copy a log into its archive, which gets the label of what the thread has read. */
+  public static Pass toArchive() {
+    return new Pass(null, true);
+  }
+
+  public boolean archives() {
+    return archives;
   }
 
   public static @Nullable Pass current() {

@@ -13,17 +13,12 @@ import java.net.SocketAddress;
 import java.net.SocketImpl;
 import java.nio.channels.SocketChannel;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the mesh's own sockets from those that no adapter guards. */
 public final class Sockets {
   private static final Map<Object, Wire> WIRES = new MapMaker().weakKeys().makeMap();
   private static final ThreadLocal<Boolean> OPENING_OWN = ThreadLocal.withInitial(() -> false);
-
-  /** The mesh's classes that connect only to see whether a port is open, and send nothing. */
-  private static final Set<String> KNOCKERS =
-      Set.of("dev.pmesh.protocol.internal.link.ClosedPorts", "dev.pmesh.local.Ports");
 
   private Sockets() {}
 
@@ -80,18 +75,13 @@ public final class Sockets {
     if (to == null || (known != null && !(known instanceof Outbound))) {
       return;
     }
-    if (OPENING_OWN.get() || (blocking && isKnock())) {
+    if (OPENING_OWN.get()) {
       own(socket);
     } else if (!Exits.gates().isEmpty() || Exits.holder() != null) {
       Outbound outbound = new Outbound(to, true);
       outbound.beforeConnect(blocking);
       know(socket, outbound);
     }
-  }
-
-  private static boolean isKnock() {
-    return StackWalker.getInstance()
-        .walk(frames -> frames.anyMatch(frame -> KNOCKERS.contains(frame.getClassName())));
   }
 
   /** The wire of a socket that connected while nothing guarded the process. */

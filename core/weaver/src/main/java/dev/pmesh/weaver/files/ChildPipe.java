@@ -1,44 +1,66 @@
 package dev.pmesh.weaver.files;
 
 import com.google.common.collect.MapMaker;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.sockets.Replies;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** A child's output as this process reads it, with the label of all that the child was given. */
+/** A child's output as this process reads it, with the label of all that the child may have. */
 final class ChildPipe extends FilterInputStream {
-  private static final Map<Process, AtomicReference<Label>> GIVEN =
-      new MapMaker().weakKeys().makeMap();
+  private static final Map<Process, Holdings> CHILDREN = new MapMaker().weakKeys().makeMap();
 
-  private final AtomicReference<Label> given;
+  /** What this child was given, and what any run of its command was. */
+  private record Holdings(AtomicReference<Label> given, Replies ofCommand) {}
 
-  private ChildPipe(InputStream pipe, AtomicReference<Label> given) {
+  private final Holdings child;
+
+  private ChildPipe(InputStream pipe, Holdings child) {
     super(pipe);
-    this.given = given;
+    this.child = child;
   }
 
-  static AtomicReference<Label> givenTo(Process child) {
-    return GIVEN.computeIfAbsent(child, first -> new AtomicReference<>(Label.PUBLIC));
+  static AtomicReference<Label> givenTo(Process child, Replies ofCommand) {
+    return CHILDREN.computeIfAbsent(
+            child, first -> new Holdings(new AtomicReference<>(Label.PUBLIC), ofCommand))
+        .given;
   }
 
   static InputStream of(Process child, InputStream pipe) {
-    return GIVEN.containsKey(child) ? new ChildPipe(pipe, givenTo(child)) : pipe;
+    Holdings known = CHILDREN.get(child);
+    return known == null ? pipe : new ChildPipe(pipe, known);
+  }
+
+  /** This thread has learnt a child's exit status. */
+  static void statusRead(Process child) {
+    Holdings known = CHILDREN.get(child);
+    if (known != null && Exits.zone() != null) {
+      known.ofCommand.toThisThread();
+    }
   }
 
   @Override
   public int read() throws IOException {
-    int next = in.read();
-    Contents.gain(given.get());
-    return next;
+    return gained(in.read());
   }
 
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
-    int count = in.read(into, offset, length);
-    Contents.gain(given.get());
-    return count;
+    return gained(in.read(into, offset, length));
+  }
+
+  private int gained(int result) throws IOException {
+    Contents.gain(child.given.get());
+    try {
+      child.ofCommand.toThisThread();
+    } catch (FlowException denied) {
+      throw new IOException("cannot read the child's output: " + denied.getMessage(), denied);
+    }
+    return result;
   }
 }

@@ -3,7 +3,6 @@ package dev.pmesh.weaver.files;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
-import dev.pmesh.weaver.authors.Callers;
 import dev.pmesh.weaver.runtime.Internals;
 import java.io.File;
 import java.io.FileDescriptor;
@@ -32,12 +31,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Contents {
   public static final String ORIGIN = "a file";
+
+  /** In place of an adapter's name for a file, says that a logger writes it. */
+  static final String LOG = "log:";
+
   private static final int FIRST_SWEEP = 1024;
   private static final String DESCRIPTORS = "/proc/self/fd";
   private static final boolean HAS_DESCRIPTORS = new File(DESCRIPTORS).isDirectory();
   static final String DELETED = " (deleted)";
 
-  /** By canonical path. Only files that have had a label or a hard link are here. */
+  /** By canonical path. Only files that have needed a stamp are here. */
   private static final ConcurrentNavigableMap<String, Contents> ALL = new ConcurrentSkipListMap<>();
 
   /** Names that are new since the last sweep, whose files may be yet to come. */
@@ -46,6 +49,9 @@ public final class Contents {
   private static int sweepAfter = FIRST_SWEEP;
 
   private volatile Label label = Label.PUBLIC;
+
+  /** False while only a copy that may fail is expected. */
+  private volatile boolean stamped;
 
   /** The labels of the copies and moves to this name that are under way, and may yet fail. */
   private final List<Label> coming = new CopyOnWriteArrayList<>();
@@ -57,7 +63,7 @@ public final class Contents {
 
   /** Whether any file can have a label. */
   static boolean anyLabel() {
-    return any() || StoredLabel.isAvailable();
+    return Exits.everGuarded() || any();
   }
 
   static boolean any() {
@@ -143,40 +149,89 @@ public final class Contents {
   }
 
   private static Label stored(String path) throws IOException {
-    return Objects.requireNonNullElse(StoredLabel.of(path).find(), Label.PUBLIC);
+    Label stamp = StoredLabel.of(path).find();
+    return stamp != null ? stamp : foreign(path);
+  }
+
+  /** The label of what a program with no enforcer has left in a file. */
+  private static Label foreign(String path) throws IOException {
+    Label place = Places.labelOf(path);
+    return place != null && lacksStamp(path, key(path)) ? place : Label.PUBLIC;
+  }
+
+  /** A writer stamps a file before it writes, so the size is looked at first. */
+  static boolean lacksStamp(String path, String key) throws IOException {
+    File file = new File(path);
+    if (file.isFile() ? file.length() == 0 : !file.exists() || file.isDirectory()) {
+      return false;
+    }
+    Contents noted = find(key);
+    return (noted == null || !noted.stamped) && StoredLabel.of(path).find() == null;
+  }
+
+  /** A file with no stamp is judged by its place, so it gets one before it has another place. */
+  static void stampForNewName(String source, String target) throws IOException {
+    if (Places.now() == null) {
+      return;
+    }
+    String top = Places.absolute(source);
+    eachFile(
+        top,
+        file -> {
+          Label place = Places.labelOf(file);
+          if ((place != null || Places.labelOf(target + file.substring(top.length())) != null)
+              && lacksStamp(file, key(file))) {
+            stamp(file, Objects.requireNonNullElse(place, Label.PUBLIC));
+          }
+        });
   }
 
   /** The label of a file, or of all in a folder. */
   static Label labelUnder(String path) throws IOException {
     Label[] all = {labelOf(path)};
-    if (StoredLabel.isAvailable() && new File(path).isDirectory()) {
-      Files.walkFileTree(
-          Path.of(path),
-          new SimpleFileVisitor<>() {
-            @Override
-            public FileVisitResult visitFile(Path file, BasicFileAttributes kind)
-                throws IOException {
-              all[0] = kind.isRegularFile() ? all[0].join(stored(file.toString())) : all[0];
-              return FileVisitResult.CONTINUE;
-            }
-
-            @Override
-            public FileVisitResult visitFileFailed(Path goneOrClosedToUs, IOException e) {
-              return FileVisitResult.CONTINUE;
-            }
-          });
+    if (anyLabel() && new File(path).isDirectory()) {
+      eachFile(path, file -> all[0] = all[0].join(stored(file)));
     }
     return all[0];
   }
 
-  /** The adapter's name for a file, if the file stays in its folder. */
+  private interface Visit {
+    void to(String file) throws IOException;
+  }
+
+  /** Visits a regular file, or all in a folder. */
+  private static void eachFile(String path, Visit visit) throws IOException {
+    if (!new File(path).exists()) {
+      return;
+    }
+    Files.walkFileTree(
+        Path.of(path),
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes kind) throws IOException {
+            if (kind.isRegularFile()) {
+              visit.to(file.toString());
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path goneOrClosedToUs, IOException e) {
+            return FileVisitResult.CONTINUE;
+          }
+        });
+  }
+
+  /** The adapter's name for a file, if it is a log or stays in its folder. */
   static @Nullable String sinkAfterMove(String from, String to) throws IOException {
     String source = key(from);
-    if (!Objects.equals(new File(source).getParent(), new File(keyOfNew(to)).getParent())) {
-      return null;
-    }
     Contents contents = find(source);
-    return contents != null && contents.sink != null ? contents.sink : StoredLabel.of(from).sink();
+    String sink =
+        contents != null && contents.sink != null ? contents.sink : StoredLabel.of(from).sink();
+    return LOG.equals(sink)
+            || Objects.equals(new File(source).getParent(), new File(keyOfNew(to)).getParent())
+        ? sink
+        : null;
   }
 
   /** A file or folder is about to be moved or linked. */
@@ -185,15 +240,12 @@ public final class Contents {
     String target = keyOfNew(to);
     under(source)
         .forEach(
-            (key, contents) ->
+            (key, contents) -> {
+              if (contents.stamped || !contents.coming.isEmpty()) {
                 register(target + key.substring(source.length()), contents)
-                    .add(contents.label(), contents.sink));
-  }
-
-  /** What is written later by either name is under both, so it holds for a public file too. */
-  static void link(String existing, String link) {
-    Contents unused = of(key(existing));
-    alias(existing, link);
+                    .add(contents.label(), contents.sink);
+              }
+            });
   }
 
   /** A file is about to be made under this name, maybe as a copy, from one with this label. */
@@ -238,6 +290,10 @@ public final class Contents {
 
   /** Another process is about to write data with this label to a file. */
   static void give(String path, Label label) throws IOException {
+    stamp(path, label.join(foreign(path)));
+  }
+
+  static void stamp(String path, Label label) throws IOException {
     if (new File(path).isFile() && !StoredLabel.of(path).add(label, null)) {
       of(key(path)).add(label, null);
     }
@@ -268,7 +324,7 @@ public final class Contents {
   }
 
   boolean has(Label more, @Nullable String named) {
-    return label.covers(more) && (named == null || sink != null);
+    return stamped && label.covers(more) && (named == null || sink != null);
   }
 
   /** Call it before the bytes are written. */
@@ -277,6 +333,7 @@ public final class Contents {
       synchronized (this) {
         label = label.join(more);
         sink = named == null ? sink : named;
+        stamped = true;
       }
     }
   }
@@ -296,12 +353,17 @@ public final class Contents {
   }
 
   static void gain(@Nullable Label read) {
+    gain(read, ORIGIN);
+  }
+
+  /** This thread has read such bytes from the operating system. */
+  public static void gain(@Nullable Label read, String origin) {
     if (read == null || Exits.isPublic(read)) {
       return;
     }
     ReadAhead.add(read);
-    if (!Custody.covers(read) && !Custody.gain(read, ORIGIN) && Callers.includeTheApplication()) {
-      Custody.gainOrKeep(read, ORIGIN);
+    if (!Custody.covers(read) && !Custody.gain(read, origin) && !Exits.isLauncher()) {
+      Custody.gainOrKeep(read, origin);
     }
   }
 }

@@ -58,7 +58,10 @@ public final class FileNameWeaving implements Weaving {
   private static void check(Object path) throws IOException {
     Zone zone = Exits.uncheckedWriter();
     if (zone != null) {
-      LocalExit.file(path.toString()).checkInPlace(zone);
+      LocalExit file = LocalExit.file(path.toString());
+      if (!file.isForNativeCode(zone)) {
+        file.checkInPlace(zone);
+      }
     }
     forgetIfAbsent(path);
   }
@@ -74,15 +77,23 @@ public final class FileNameWeaving implements Weaving {
       throws IOException {
     Zone zone = Exits.uncheckedWriter(held);
     if (zone != null) {
-      LocalExit.file(target.toString()).orElse(sink).check(zone);
+      LocalExit file = LocalExit.file(target.toString()).orElse(sink);
+      if (!Exits.isPublic(held) || !file.isForNativeCode(zone)) {
+        file.check(zone);
+      }
     }
     forgetIfAbsent(target);
   }
 
   /** A sink's file that is rolled within its folder is still that sink. */
   private static void checkMove(Label held, String source, String target) throws IOException {
-    checkNewName(
-        held, target, Exits.isPublic(held) ? null : Contents.sinkAfterMove(source, target));
+    String sink = Exits.isPublic(held) ? null : Contents.sinkAfterMove(source, target);
+    if (Contents.LOG.equals(sink)) {
+      // A log must roll over whatever the policy has come to say of its older lines.
+      checkNewName(Places.labelOf(target) == null ? Label.PUBLIC : held, target, null);
+    } else {
+      checkNewName(held, target, sink);
+    }
     if (Contents.any()) {
       Contents.alias(source, target);
     }
@@ -90,13 +101,13 @@ public final class FileNameWeaving implements Weaving {
 
   private static void checkLink(Label held, String existing, String link) throws IOException {
     checkNewName(held, link, null);
-    if (Exits.everGuarded()) {
-      Contents.link(existing, link);
+    if (Contents.any()) {
+      Contents.alias(existing, link);
     }
   }
 
   /** A link or move that has passed its check, and what its file holds. */
-  private record Begun(Label held, HardLinks.@Nullable Change change) {}
+  private record Begun(Label held, @Nullable NewName change) {}
 
   /**
    * Checks a move or link, and makes the new name known to writers. A write that was checked before
@@ -110,10 +121,10 @@ public final class FileNameWeaving implements Weaving {
     if (!Exits.everGuarded()) {
       return new Begun(held, null);
     }
-    HardLinks.Change change =
-        moves ? HardLinks.move(source, target.get()) : HardLinks.link(source, target.get());
+    NewName change = NewName.begin(source, target.get());
     boolean passed = false;
     try {
+      Contents.stampForNewName(source, target.get());
       Label now = held.join(Contents.labelUnder(source));
       if (!held.covers(now)) {
         checkChange(moves, now, source, target.get());
@@ -137,7 +148,7 @@ public final class FileNameWeaving implements Weaving {
   }
 
   private static void endChange(@Nullable Object begun) {
-    if (begun instanceof HardLinks.Change change) {
+    if (begun instanceof NewName change) {
       change.end();
     }
   }
@@ -237,7 +248,7 @@ public final class FileNameWeaving implements Weaving {
         failIfInTheWay(first, second, (CopyOption[]) arguments[2]);
       }
       Label held = Label.PUBLIC;
-      HardLinks.Change change = null;
+      NewName change = null;
       switch (method) {
         case "createLink" -> change = begin(false, second.toString(), first::toString).change();
         case "createSymbolicLink" -> {
@@ -282,7 +293,17 @@ public final class FileNameWeaving implements Weaving {
       }
       if (method.equals("copy") && !isAFolder(first)) {
         // The original may have gained more meanwhile.
-        Contents.expect(second.toString(), Contents.labelOf(first.toString()));
+        Label copied = Contents.labelOf(first.toString());
+        Contents.expect(second.toString(), copied);
+        if (Exits.isPublic(copied)
+            && Places.labelOf(second.toString()) != null
+            && !Files.isSymbolicLink(second)) {
+          Contents.stamp(second.toString(), copied);
+        }
+      }
+      Places places = method.equals("createSymbolicLink") ? Places.now() : null;
+      if (places != null) {
+        places.noteLinks();
       }
       if (!method.startsWith("create")) {
         Contents.arrived(second.toString());

@@ -2,16 +2,18 @@ package dev.pmesh.weaver.files;
 
 import static java.util.Objects.requireNonNull;
 import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
-import static net.bytebuddy.matcher.ElementMatchers.isPrivate;
 import static net.bytebuddy.matcher.ElementMatchers.isPublic;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 
 import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.HandOver;
+import dev.pmesh.enforcer.exits.Logs;
 import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.enforcer.exits.Sockets;
 import dev.pmesh.policy.Label;
@@ -26,7 +28,6 @@ import java.io.File;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousCloseException;
 import java.nio.channels.FileChannel;
@@ -36,11 +37,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.jar.JarFile;
 import net.bytebuddy.asm.Advice;
+import net.bytebuddy.implementation.bytecode.assign.Assigner.Typing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Guards files, the standard streams and child processes against zones that hold data, and gives
- * code that reads a file the label of its {@link Contents}.
+ * Guards files and the standard streams against zones that hold data, and gives code that reads a
+ * file the label of its {@link Contents}.
  */
 @AutoService(Weaving.class)
 public final class FileWeaving implements Weaving {
@@ -71,10 +73,8 @@ public final class FileWeaving implements Weaving {
     weaver.advise(
         "sun.nio.ch.SimpleAsynchronousFileChannelImpl", named("implRead"), AsyncReadOn.class);
     weaver.advise("java.util.prefs.AbstractPreferences", named("put"), Async.class);
-    weaver.advise("java.lang.ProcessBuilder", named("start").and(isPrivate()), Start.class);
-    weaver.advise("java.lang.ProcessBuilder", named("startPipeline"), Pipeline.class);
-    weaver.advise(
-        "java.lang.ProcessImpl", namedOneOf("getInputStream", "getErrorStream"), Output.class);
+    // A connection's thread must not gain a label by reading its certificate.
+    weaver.advise("dev.pmesh.protocol.tls.KeyMaterial", named("read"), OwnFiles.class);
     ReadAhead.declare(weaver);
   }
 
@@ -91,9 +91,13 @@ public final class FileWeaving implements Weaving {
       if (Contents.any() && path == null) {
         Contents.readIfAny(Contents.keyNow(descriptor));
       } else if (Contents.any()) {
-        LocalExit.behind(descriptor, path).wasRead(descriptor);
+        OpenFile.behind(descriptor, path).wasRead(descriptor);
       }
-      Contents.gain(StoredLabel.findAgain(descriptor));
+      Label stamp = StoredLabel.findAgain(descriptor);
+      if (stamp == null && Places.now() != null && Pass.current() == null) {
+        stamp = OpenFile.behind(descriptor, path).foreign(descriptor);
+      }
+      Contents.gain(stamp);
       if (!descriptor.valid() && path != null) {
         Contents.gain(StoredLabel.of(path).find());
       }
@@ -129,6 +133,28 @@ public final class FileWeaving implements Weaving {
     }
   }
 
+  static final class OwnFiles {
+    @Advice.OnMethodEnter(inline = false)
+    static Object enter() {
+      return Pass.withoutData();
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Enter Object pass) {
+      ((Pass) pass).close();
+    }
+  }
+
+  /** Stamps a file that a logger writes under a pass. */
+  private static void stampLog(Pass pass, FileDescriptor descriptor, @Nullable String path)
+      throws IOException {
+    HandOver passed = pass.handOver();
+    if (Exits.everGuarded() && (passed != null || pass.archives())) {
+      Label label = passed != null ? passed.label() : Custody.current().label();
+      OpenFile.behind(descriptor, path).willHold(descriptor, label, Contents.LOG);
+    }
+  }
+
   static final class AsyncReadOn {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.FieldValue("fdObj") FileDescriptor descriptor) throws IOException {
@@ -156,10 +182,14 @@ public final class FileWeaving implements Weaving {
       Pass pass = Pass.current();
       HandOver passed = pass == null ? null : pass.handOver();
       Zone zone = pass == null ? Backlog.writer(out, Exits.writer()) : null;
+      if (pass != null) {
+        stampLog(pass, descriptor, path);
+      } else if (zone == null && StandardStreams.include(descriptor)) {
+        Logs.countPublic();
+      } else if (zone == null) {
+        LocalExit.willWritePublic(descriptor, path);
+      }
       if (passed == null && zone == null) {
-        if (!StandardStreams.include(descriptor)) {
-          LocalExit.countPublic(descriptor, path);
-        }
         return false;
       }
       ByteBuffer bytes = bytes(arguments);
@@ -185,9 +215,13 @@ public final class FileWeaving implements Weaving {
         Zone zone,
         LocalExit exit)
         throws IOException {
+      if (exit.unpacks(zone, bytes)) {
+        return false;
+      }
       try (HandOver handOver =
           exit.startWrite(zone, out, descriptor, sink -> Exits.rest(zone, sink))) {
         if (handOver != null && !StreamWrites.write(out, bytes, handOver)) {
+          exit.cutShort();
           throw exit.failure(out, Exits.outcome(handOver.obstacle()));
         }
         return handOver != null;
@@ -210,13 +244,19 @@ public final class FileWeaving implements Weaving {
     static @Nullable Object enter(
         @Advice.This Closeable file,
         @Advice.FieldValue("fd") FileDescriptor descriptor,
-        @Advice.FieldValue("path") @Nullable String path)
+        @Advice.FieldValue("path") @Nullable String path,
+        @Advice.Argument(value = 0, typing = Typing.DYNAMIC) Object written)
         throws IOException {
       Pass pass = Pass.current();
       if (pass != null) {
         HandOver passed = pass.handOver();
-        if (passed != null && !passed.sink().startsWith("log:") && Exits.zone() != null) {
-          LocalExit.behind(descriptor, path).willHold(descriptor, passed.label(), passed.sink());
+        if (passed == null || passed.sink().startsWith("log:")) {
+          stampLog(pass, descriptor, path);
+        } else {
+          Zone writer = Exits.zone();
+          if (writer != null) {
+            OpenFile.behind(descriptor, path).willHoldAsSink(writer, descriptor, passed);
+          }
         }
         if (passed == null || passed.isArmedThroughout()) {
           return null;
@@ -229,12 +269,14 @@ public final class FileWeaving implements Weaving {
       }
       Zone zone = Backlog.writer(file, Exits.writer());
       if (zone == null) {
-        LocalExit.countPublic(descriptor, path);
+        LocalExit.willWritePublic(descriptor, path);
         return null;
       }
+      LocalExit exit = LocalExit.behind(descriptor, path);
       HandOver handOver =
-          LocalExit.behind(descriptor, path)
-              .startWrite(zone, file, descriptor, sink -> Exits.begin(zone, sink, file));
+          exit.unpacks(zone, written)
+              ? null
+              : exit.startWrite(zone, file, descriptor, sink -> Exits.begin(zone, sink, file));
       if (handOver == null) {
         return null;
       }
@@ -265,7 +307,7 @@ public final class FileWeaving implements Weaving {
       if (Contents.anyLabel()) {
         from.read(Bulk.NOTHING, 0);
       }
-      return Write.enter(file, descriptor, path);
+      return Write.enter(file, descriptor, path, Bulk.NOTHING);
     }
 
     /** Once a piece has been written, the JDK takes a failure for the end of the source. */
@@ -280,7 +322,7 @@ public final class FileWeaving implements Weaving {
       Sockets.finish(after);
       if (failure == null && !file.isOpen() && Exits.uncheckedWriter() != null) {
         // The check says why the guard closed the file, unless the reason has passed.
-        Sockets.finish(Write.enter(file, descriptor, path));
+        Sockets.finish(Write.enter(file, descriptor, path, Bulk.NOTHING));
         throw new AsynchronousCloseException();
       }
     }
@@ -299,12 +341,19 @@ public final class FileWeaving implements Weaving {
         @Advice.Argument(2) Object target)
         throws IOException {
       Read.exit(descriptor, path);
-      if (Exits.uncheckedWriter() == null) {
-        return;
+      boolean writable =
+          mode instanceof FileChannel.MapMode && mode.toString().startsWith("READ_WRITE");
+      Gate gate = writable && Pass.current() == null ? Exits.lastGate() : null;
+      if (gate != null && (Exits.anyOpen() || !Exits.isPublic(gate.everHeld()))) {
+        RefusedException refused =
+            gate.refusal(
+                RefusedException.Reason.UNTRACEABLE,
+                "any request could write to a mapped file unchecked; map it READ_ONLY or PRIVATE, and write through its channel");
+        throw new IOException(refused.getMessage(), refused);
       }
-      if (mode == FileChannel.MapMode.READ_WRITE) {
-        file.write(NOTHING, 0);
-      } else if (target instanceof FileChannel || target instanceof SocketChannel) {
+      if (target instanceof FileChannel
+          ? Exits.everGuarded()
+          : target instanceof SocketChannel && Exits.uncheckedWriter() != null) {
         ((WritableByteChannel) target).write(NOTHING);
       }
     }
@@ -320,62 +369,6 @@ public final class FileWeaving implements Weaving {
                 RefusedException.Reason.UNTRACEABLE,
                 "asynchronous file channels and preferences could write after a tightening; use a FileChannel or a FileSink");
       }
-    }
-  }
-
-  static final class Start {
-    @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.This ProcessBuilder builder) throws IOException {
-      if (builder.command().isEmpty()) {
-        return;
-      }
-      File input = builder.redirectInput().file();
-      Zone zone =
-          Exits.uncheckedWriter(input == null ? Label.PUBLIC : Contents.labelOf(input.getPath()));
-      // The child's output may come back to this thread.
-      Contents.gain(zone == null || input == null ? null : zone.label());
-      LocalExit exit = LocalExit.process(builder, null);
-      if (zone != null) {
-        exit.check(zone);
-      } else {
-        exit.countPublic();
-      }
-    }
-
-    @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.This ProcessBuilder builder, @Advice.Return Process child)
-        throws IOException {
-      LocalExit exit = LocalExit.process(builder, child);
-      Zone starter = Exits.uncheckedWriter();
-      if (starter != null) {
-        exit.give(starter.label());
-      }
-      guardInput(child, exit);
-    }
-  }
-
-  private static void guardInput(Process child, LocalExit exit) throws IOException {
-    if (Internals.bottom(child.getOutputStream()) instanceof FileOutputStream input) {
-      exit.isBehind(input.getFD());
-    }
-  }
-
-  static final class Pipeline {
-    @Advice.OnMethodExit(inline = false)
-    static void exit(
-        @Advice.Argument(0) List<ProcessBuilder> builders, @Advice.Return List<Process> children)
-        throws IOException {
-      if (!children.isEmpty()) {
-        guardInput(children.get(0), LocalExit.pipeline(builders, children));
-      }
-    }
-  }
-
-  static final class Output {
-    @Advice.OnMethodExit(inline = false)
-    @Advice.AssignReturned.ToReturned
-    static InputStream exit(@Advice.This Process child, @Advice.Return InputStream pipe) {
-      return ChildPipe.of(child, pipe);
     }
   }
 }

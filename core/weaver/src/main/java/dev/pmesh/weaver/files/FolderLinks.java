@@ -7,14 +7,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The symbolic links through which this process has moved something. A descriptor tells only a real
- * name, and the policy may list the link. One entry serves all the files below it.
+ * The symbolic links that the policy lists, or through which this process has moved something. A
+ * descriptor tells only a real name, and the policy may list the link. One entry serves all the
+ * files below it.
  */
 final class FolderLinks {
   /** By the real folder. Each set is used only inside a {@code compute}. */
   private static final Map<File, Set<File>> LINKS = new ConcurrentHashMap<>();
+
+  private static final int FIRST_SWEEP = 1024;
+  private static final AtomicInteger UNTIL_SWEEP = new AtomicInteger(FIRST_SWEEP);
 
   private FolderLinks() {}
 
@@ -40,13 +45,16 @@ final class FolderLinks {
           links.add(link);
           return links;
         });
+    if (UNTIL_SWEEP.decrementAndGet() == 0) {
+      UNTIL_SWEEP.set(Math.max(FIRST_SWEEP, sweep()));
+    }
   }
 
   /** What a real name is also called. */
   static List<String> otherNames(String realName) {
     List<String> names = new ArrayList<>();
     File file = new File(realName);
-    for (File above = file.getParentFile(); above != null; above = above.getParentFile()) {
+    for (File above = file; above != null && !LINKS.isEmpty(); above = above.getParentFile()) {
       for (File link : linksTo(above)) {
         names.add(new File(link, file.getPath().substring(above.getPath().length())).getPath());
       }

@@ -1,7 +1,9 @@
 package dev.pmesh.weaver.files;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.PerVersion;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
@@ -9,11 +11,11 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.exits.Logs;
 import dev.pmesh.enforcer.exits.Pass;
-import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.weaver.sockets.Backlog;
+import dev.pmesh.weaver.sockets.Replies;
 import java.io.Closeable;
-import java.io.File;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -42,13 +44,12 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   /** The sink to check if the policy does not list the name. */
   private final String otherwise;
 
-  /** Found at first need. */
-  private volatile @Nullable String key;
+  private final OpenFile open;
 
-  private volatile @Nullable Contents contents;
-
-  /** What has been stored with the open file, or with a child's files. */
+  /** What has been stored with a child's files. */
   private volatile Label stored = Label.PUBLIC;
+
+  private volatile boolean nativeCode;
 
   /** The exit that symbolic links lead to, or this one. Found at first need. */
   private volatile @Nullable LocalExit real;
@@ -65,6 +66,8 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   /** The label of all that a running child has been given. */
   private volatile @Nullable AtomicReference<Label> given;
 
+  private volatile @Nullable ProcessHandle child;
+
   private LocalExit(String name) {
     this(name, name.substring(0, name.indexOf(':') + 1) + "(unlisted)");
   }
@@ -72,6 +75,7 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   private LocalExit(String name, String otherwise) {
     this.name = name;
     this.otherwise = otherwise;
+    this.open = new OpenFile(path(), name.equals(NAMELESS) || !name.startsWith("file:"));
   }
 
   /** This exit, taken for the sink unless the policy lists it. */
@@ -86,15 +90,36 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   /** Checks the name of a new folder. One on the way to a listed file tells nothing. */
   static void checkFolder(Zone zone, String path) throws IOException {
     LocalExit inside = new LocalExit(file(path).name + "/");
-    try {
-      if (zone.gate().policy().destinations(Kind.SINK).stream()
-          .anyMatch(sink -> sink.startsWith(inside.name))) {
-        return;
-      }
-    } catch (RefusedException noLease) {
-      // The check reports it.
+    Places places = Places.now();
+    if ((places == null || !places.anyIn(inside.path())) && !inside.isForNativeCode(zone)) {
+      inside.check(zone);
     }
-    inside.check(zone);
+  }
+
+  boolean isListed(Gate gate) {
+    return under(gate.lastPolicy()).isPresent();
+  }
+
+  /** Whether a library may make this file or folder. It looks at the stack only before a block. */
+  boolean isForNativeCode(Zone zone) {
+    return name.startsWith("file:") && !isListed(zone.gate()) && NativeLibraries.isLoading();
+  }
+
+  /** Whether a write with this first argument is part of unpacking a native library. */
+  boolean unpacks(Zone zone, Object written) {
+    if ((nativeCode || NativeLibraries.begins(written)) && isForNativeCode(zone)) {
+      nativeCode = true;
+      return true;
+    }
+    return false;
+  }
+
+  OpenFile open() {
+    return open;
+  }
+
+  private String path() {
+    return name.substring(name.indexOf(':') + 1);
   }
 
   /** The child is null if it has yet to start. */
@@ -110,7 +135,10 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
     exit.sharesTheLog =
         builder.redirectOutput().equals(Redirect.INHERIT)
             || (!builder.redirectErrorStream() && builder.redirectError().equals(Redirect.INHERIT));
-    exit.given = child == null ? null : ChildPipe.givenTo(child);
+    if (child != null) {
+      exit.given = ChildPipe.givenTo(child, new Replies(new LocalExit(exit.name)));
+      exit.child = child.toHandle();
+    }
     return exit;
   }
 
@@ -123,12 +151,21 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
     return first;
   }
 
+  /** What a command may remember, if this run's output goes where no read will ask for that. */
+  Label ofEarlierRuns() throws IOException {
+    Gate gate = outputs.isEmpty() && !sharesTheLog ? null : Exits.lastGate();
+    String sink = gate == null ? null : under(gate.lastPolicy()).orElse(null);
+    try {
+      return gate == null || sink == null ? Label.PUBLIC : gate.heldBy(gate.target(sink).asPeer());
+    } catch (RefusedException refused) {
+      throw failure(() -> {}, refused);
+    }
+  }
+
   /** What a child is given may come back through its pipes. */
   void give(Label label) {
     AtomicReference<Label> all = given;
-    if (all != null
-        && !Objects.requireNonNull(all.get()).covers(label)
-        && !isInitializingAClass()) {
+    if (all != null && !Objects.requireNonNull(all.get()).covers(label)) {
       all.accumulateAndGet(label, Label::join);
     }
   }
@@ -170,8 +207,7 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   @Nullable HandOver startWrite(
       Zone zone, Closeable stream, FileDescriptor descriptor, Function<String, HandOver> toSink)
       throws IOException {
-    Contents noted = contents;
-    Label before = noted == null ? stored : stored.join(noted.settled());
+    Label before = open.stamp();
     HandOver handOver =
         start(
             zone,
@@ -184,7 +220,7 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
       return null;
     }
     try {
-      willHold(descriptor, handOver.label(), null);
+      open.willHold(descriptor, handOver.label(), null);
       if (name.startsWith("file:") && !before.covers(handOver.label())) {
         checkNamesNow(zone, descriptor);
         // A move may have ended, and been forgotten, since that check asked for the name.
@@ -196,9 +232,7 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
       throw unlabelled;
     } catch (FlowException denied) {
       handOver.close();
-      if (isInitializingAClass()) {
-        return null;
-      }
+
       throw failure(stream, denied);
     }
   }
@@ -208,28 +242,34 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
     if (name.startsWith("file:")) {
       String now = Contents.keyNow(descriptor);
       checkNames(
-          zone, now == null ? key() : Contents.pathTo(descriptor), now == null ? key() : now);
+          zone,
+          now == null ? open.key() : Contents.pathTo(descriptor),
+          now == null ? open.key() : now);
     }
   }
 
   private void checkNameNow(Zone zone, String now) {
-    if (!now.equals(key())) {
+    if (!now.equals(open.key())) {
       checkAlso(zone, new LocalExit("file:" + now));
     }
   }
 
   private void checkNames(Zone zone, String file, String now) {
     checkNameNow(zone, now);
-    for (String link : HardLinks.forbidden(file, now, zone.gate().policy(), zone.label())) {
-      checkAlso(zone, new LocalExit("file:" + link));
+    Places places = Places.now();
+    for (String other :
+        Iterables.concat(
+            NewName.expectedFor(now), places == null ? List.of() : places.otherNames(now))) {
+      checkAlso(zone, new LocalExit("file:" + other));
     }
+    HardLinks.requireNoUnknownName(zone.gate(), file);
   }
 
   /** A name that is listed must not lead into a place that is listed for less. */
   private void checkRealName(Zone zone) {
     LocalExit found = real;
     if (found == null) {
-      String resolved = "file:" + key();
+      String resolved = "file:" + open.key();
       found = resolved.equals(name) ? this : new LocalExit(resolved);
       real = found;
     }
@@ -249,81 +289,27 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
         descriptor, unused -> path == null ? new LocalExit(NAMELESS) : file(path));
   }
 
-  /** As {@link #countPublic()}. Most writes are in no zone, and need not find their exit. */
-  static void countPublic(FileDescriptor descriptor, @Nullable String path) {
-    if (Exits.zone() != null) {
-      behind(descriptor, path).countPublic();
+  /** Public data is about to go through an open file. */
+  static void willWritePublic(FileDescriptor descriptor, @Nullable String path) throws IOException {
+    if (Exits.zone() == null && Places.now() == null) {
+      return;
     }
+    LocalExit exit = behind(descriptor, path);
+    exit.open.willHoldPublic(descriptor);
+    exit.countPublic();
   }
 
   /** Counts a use that needs no check, if a zone with public data makes it. */
   void countPublic() {
     Zone zone = Exits.zone();
-    if (zone != null && Pass.current() == null) {
-      zone.gate().countPublic(this);
+    if (zone != null && Pass.current() == null && !Logs.isInLogger()) {
+      Exits.countPublic(zone.gate(), under(zone.gate().lastPolicy()).orElse(otherwise));
     }
   }
 
-  /**
-   * Data with this label is about to go through this open file.
-   *
-   * @param sink the name that an adapter gives the file
-   */
-  void willHold(FileDescriptor descriptor, Label label, @Nullable String sink) throws IOException {
-    Contents known = contents;
-    if (!name.startsWith("file:") || stored.covers(label)) {
-      return;
-    }
-    if (known != null && known.has(label, sink)) {
-      return;
-    }
-    if (StoredLabel.of(descriptor).add(label, sink)) {
-      stored = stored.join(label);
-      return;
-    }
-    if (name.equals(NAMELESS)) {
-      return;
-    }
-    if (known != null) {
-      known.add(label, sink);
-    }
-    String now = keyNow(descriptor);
-    File file = new File(now);
-    // A scratch file is deleted as soon as it is open.
-    if (file.isFile() || !file.exists()) {
-      Contents named = Contents.of(now);
-      named.add(label, sink);
-      contents = known == null ? named : known;
-    }
-  }
-
-  /** This thread has read from this open file. */
-  void wasRead(FileDescriptor descriptor) {
-    Contents known = contents;
-    if (known == null) {
-      known = Contents.find(keyNow(descriptor));
-    }
-    if (known == null) {
-      // Another process may have renamed it.
-      Contents.readIfAny(key());
-    } else {
-      contents = known;
-      known.read();
-    }
-  }
-
-  private String keyNow(FileDescriptor descriptor) {
-    String now = Contents.keyNow(descriptor);
-    return now == null ? key() : now;
-  }
-
-  private String key() {
-    String known = key;
-    if (known == null) {
-      known = Contents.key(name.substring(name.indexOf(':') + 1));
-      key = known;
-    }
-    return known;
+  /** A line with this label is about to go to a standard stream, which may be a file. */
+  public static void willPrint(FileDescriptor stream, Label label) throws IOException {
+    OpenFile.behind(stream, null).willHold(stream, label, Contents.LOG);
   }
 
   void isBehind(FileDescriptor descriptor) {
@@ -346,7 +332,7 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
     check(
         zone,
         sink -> {
-          checkNames(zone, key(), key());
+          checkNames(zone, open.key(), open.key());
           return Exits.rest(zone, sink);
         });
   }
@@ -370,17 +356,13 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
     }
     try {
       Optional<String> entry = under(zone.gate().policy());
-      if (entry.isEmpty() && isInitializingAClass()) {
-        return null;
-      }
+
       if (name.startsWith("file:") && !name.equals(NAMELESS)) {
         checkRealName(zone);
       }
       return labelling(zone, stream, toSink.apply(entry.orElse(otherwise)));
     } catch (FlowException denied) {
-      if (isInitializingAClass()) {
-        return null;
-      }
+
       throw failure(stream, denied);
     }
   }
@@ -401,8 +383,23 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
     }
   }
 
+  /**
+   * A write has stopped halfway. A child would take the end of its input for the end of the data.
+   */
+  void cutShort() {
+    ProcessHandle reader = child;
+    if (reader != null) {
+      reader.destroyForcibly();
+    }
+  }
+
   IOException failure(Closeable stream, FlowException denied) {
+    Backlog.spoilArchive(stream);
     Exits.shut(stream);
+    if (denied instanceof RefusedException refused
+        && refused.reason() == RefusedException.Reason.UNTRACEABLE) {
+      return new IOException("cannot write to " + name + ": " + denied.getMessage(), denied);
+    }
     if (Exits.gates().isEmpty()) {
       return new IOException(
           denied.getMessage() + ". The enforcer has closed. Send data to " + name + " before that",
@@ -419,14 +416,5 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
             + Exits.listing(name)
             + (name.startsWith("file:") ? ", or write with a FileSink" : ""),
         denied);
-  }
-
-  /**
-   * Libraries unpack their native code when they are first used, which may be in any request. A
-   * static initializer is given nothing by that request, and its failure would be for good.
-   */
-  private static boolean isInitializingAClass() {
-    return StackWalker.getInstance()
-        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
   }
 }

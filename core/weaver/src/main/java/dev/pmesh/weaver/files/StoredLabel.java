@@ -99,7 +99,7 @@ public final class StoredLabel {
     StoredLabel file = of(open);
     byte[] names = file.names();
     if (names == null || names.length == 0) {
-      return names == null ? null : Label.PUBLIC;
+      return null;
     }
     Seen seen = SEEN.get(open);
     if (seen != null && seen.names.equals(ByteBuffer.wrap(names))) {
@@ -113,13 +113,15 @@ public final class StoredLabel {
     return label;
   }
 
-  /** Null if the file is closed or gone, or is of a kind that has no attributes. */
+  /** Null if the file has no stamp, or is closed or gone. */
   @Nullable Label find() throws IOException {
     return joined(labels());
   }
 
   private static @Nullable Label joined(@Nullable Map<String, Label> labels) {
-    return labels == null ? null : labels.values().stream().reduce(Label.PUBLIC, Label::join);
+    return labels == null || labels.isEmpty()
+        ? null
+        : labels.values().stream().reduce(Label.PUBLIC, Label::join);
   }
 
   /** The name that an adapter has given the file. */
@@ -139,7 +141,7 @@ public final class StoredLabel {
       return false;
     }
     Label known = before.values().stream().reduce(Label.PUBLIC, Label::join);
-    if (known.covers(more)) {
+    if (!before.isEmpty() && known.covers(more)) {
       return true;
     }
     byte[] all = known.join(more).encode();

@@ -180,12 +180,13 @@ public final class FailureWeaving implements Weaving {
             }
           },
           why -> {
-            boolean inZone = Exits.holder() != null;
-            Withheld.of(
-                    failure,
-                    link -> link instanceof FlowException || (!inZone && Marks.of(link) == null))
-                .printStackTrace(out);
-            out.println(why.strip());
+            FlowException denied = FlowException.behind(failure);
+            if (Logs.ifPublic(failure) != null) {
+              failure.printStackTrace(out);
+            } else if (denied != null) {
+              out.println(denied);
+            }
+            out.println(Withheld.MESSAGE + why);
           });
       return true;
     }

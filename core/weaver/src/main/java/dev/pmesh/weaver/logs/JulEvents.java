@@ -1,16 +1,14 @@
 package dev.pmesh.weaver.logs;
 
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.enforcer.exits.Exits;
-import dev.pmesh.enforcer.exits.Literals;
 import dev.pmesh.enforcer.exits.Logs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.logging.ConsoleHandler;
 import java.util.logging.FileHandler;
 import java.util.logging.Handler;
+import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.logging.StreamHandler;
@@ -33,7 +31,7 @@ final class JulEvents {
       return true;
     }
     render(event);
-    Zone holder = Logs.author();
+    Zone holder = Logs.holder(List.of(), event.getThrown());
     if (holder == null) {
       return false;
     }
@@ -43,7 +41,7 @@ final class JulEvents {
     }
     // The event finds its caller on the stack when first asked, and later would find this class.
     String unused = event.getSourceClassName();
-    Logs.deliver(holder, direct, () -> logger.log(event), why -> logger.log(bare(event, why)));
+    Logs.deliver(holder, direct, () -> logger.log(event), why -> logger.log(notice(event, why)));
     return true;
   }
 
@@ -87,19 +85,12 @@ final class JulEvents {
         || type.equals("org.apache.logging.log4j.jul.Log4jBridgeHandler");
   }
 
-  private static LogRecord bare(LogRecord event, String why) {
-    LogRecord bare =
-        new LogRecord(
-            event.getLevel(),
-            Literals.orWithheld(event.getMessage()) + Withheld.classes(event.getThrown()) + why);
-    bare.setInstant(event.getInstant());
-    String logger = event.getLoggerName();
-    bare.setLoggerName(logger == null || Literals.isFixedName(logger) ? logger : Withheld.MESSAGE);
-    // With logp, the event's own source is whatever text the caller gave.
-    Optional<StackWalker.StackFrame> caller = Literals.caller();
-    bare.setSourceClassName(caller.map(StackWalker.StackFrame::getClassName).orElse(null));
-    bare.setSourceMethodName(caller.map(StackWalker.StackFrame::getMethodName).orElse(null));
-    bare.setThrown(Exits.holder() == null ? event.getThrown() : null);
-    return bare;
+  private static LogRecord notice(LogRecord event, String why) {
+    LogRecord notice = new LogRecord(Level.WARNING, Withheld.MESSAGE + why);
+    notice.setInstant(event.getInstant());
+    notice.setLoggerName(Logs.NOTICES);
+    notice.setSourceClassName(null);
+    notice.setThrown(Logs.ifPublic(event.getThrown()));
+    return notice;
   }
 }

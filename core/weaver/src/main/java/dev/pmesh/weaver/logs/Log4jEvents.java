@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Iterables;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
-import dev.pmesh.enforcer.exits.Literals;
 import dev.pmesh.enforcer.exits.Logs;
 import dev.pmesh.enforcer.exits.Pass;
 import java.util.List;
@@ -50,19 +49,18 @@ final class Log4jEvents {
     if (zone != null) {
       Logs.read(failure);
     }
-    Map<String, String> context = ThreadContext.getContext();
-    List<String> stack = List.copyOf(ThreadContext.getImmutableStack().asList());
-    Zone holder = Logs.holder(Iterables.concat(context.keySet(), context.values(), stack));
+    Map<String, String> context;
+    List<String> stack;
+    try (Pass judgedBelow = Pass.withoutData()) {
+      context = ThreadContext.getContext();
+      stack = List.copyOf(ThreadContext.getImmutableStack().asList());
+    }
+    Zone holder = Logs.holder(Iterables.concat(context.keySet(), context.values(), stack), failure);
+    if (holder == null) {
+      return false;
+    }
     Throwable shown = zone != null ? failure : Withheld.outsideZones(failure);
     Runnable whole = () -> logger.logMessage(caller, level, marker, message, shown);
-    if (holder == null) {
-      if (shown != failure) {
-        try (Pass safe = Pass.withoutData()) {
-          whole.run();
-        }
-      }
-      return shown != failure;
-    }
     Logs.deliver(
         holder,
         isDirect(logger),
@@ -70,31 +68,22 @@ final class Log4jEvents {
         why -> {
           boolean bare = Logs.author() != null;
           // The name that the logger's settings go by has the same appenders.
-          Logger named =
-              Literals.isFixedName(logger.getName())
-                  ? logger
-                  : logger.getContext().getLogger(logger.get().getName());
-          String text =
-              bare ? literal(message) + Withheld.classes(failure) : message.getFormattedMessage();
+          Logger named = bare ? logger.getContext().getLogger(logger.get().getName()) : logger;
+          String text = bare ? Withheld.MESSAGE : message.getFormattedMessage();
           ThreadContext.clearAll();
           try {
             named.logMessage(
                 caller,
-                level,
+                bare ? Level.WARN : level,
                 null,
                 new SimpleMessage(text + why),
-                Exits.holder() == null ? shown : null);
+                Logs.ifPublic(failure));
           } finally {
             ThreadContext.putAll(context);
             ThreadContext.setStack(stack);
           }
         });
     return true;
-  }
-
-  @SuppressWarnings("deprecation") // Not every message has a pattern, and nothing else gives it.
-  private static String literal(Message message) {
-    return Literals.orWithheld(message.getFormat());
   }
 
   /** Whether each appender of the logger has written an event when it returns. */

@@ -6,10 +6,11 @@ import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
-import dev.pmesh.enforcer.exits.Literals;
 import dev.pmesh.enforcer.exits.LogbackEvents;
+import dev.pmesh.enforcer.exits.Logs;
 import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
@@ -34,13 +35,28 @@ public final class LogWeaving implements Weaving {
   public void declare(Weaver weaver) {
     for (String base : List.of("AppenderBase", "UnsynchronizedAppenderBase")) {
       weaver.advise("ch.qos.logback.core." + base, named("doAppend"), Logback.class);
+      weaver.advise("ch.qos.logback.core." + base, named("doAppend"), Count.class);
     }
     for (String logger : List.of("Logger", "async.AsyncLogger")) {
       String type = "org.apache.logging.log4j.core." + logger;
       weaver.advise(type, named("logMessage").and(takesArguments(5)), Log4j.class);
       weaver.adviseIfPresent(type, named("log").and(takesArguments(6)), Log4j.class);
+      weaver.advise(
+          type,
+          named("logMessage").and(takesArguments(5)).or(named("log").and(takesArguments(6))),
+          Count.class);
     }
     weaver.advise("java.util.logging.Logger", named("log").and(takesArguments(1)), Jul.class);
+    weaver.advise("java.util.logging.Logger", named("log").and(takesArguments(1)), Count.class);
+    String helpers = "ch.qos.logback.core.rolling.helper.";
+    weaver.advise(helpers + "Compressor", named("compress"), Archive.class);
+    weaver.advise(helpers + "RenameUtil", named("rename"), Archive.class);
+    for (String action : List.of("GzCompress", "ZipCompress", "CommonsCompress", "FileRename")) {
+      weaver.advise(
+          "org.apache.logging.log4j.core.appender.rolling.action." + action + "Action",
+          named("execute").and(takesArguments(0)),
+          Archive.class);
+    }
     weaver.advise("java.lang.Thread", named("setName"), Rename.class);
     weaver.advise("java.lang.Thread", named("start"), Start.class);
     for (String context : List.of("org.slf4j.MDC", LOGBACK_CONTEXT, LOG4J_CONTEXT)) {
@@ -84,6 +100,46 @@ public final class LogWeaving implements Weaving {
     @Advice.OnMethodEnter(inline = false, skipOn = Advice.OnNonDefaultValue.class)
     static boolean enter(@Advice.This Object logger, @Advice.Argument(0) Object event) {
       return Exits.everGuarded() && JulEvents.divert(logger, event);
+    }
+  }
+
+  static final class Count {
+    @Advice.OnMethodEnter(inline = false)
+    static boolean enter(@Advice.This Object logger) {
+      if (!Exits.everGuarded()) {
+        return false;
+      }
+      if (!logger.getClass().getName().equals(Logs.OWN_SINK)) {
+        Logs.countPublic();
+      }
+      Logs.nest(1);
+      return true;
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Enter boolean nested) {
+      if (nested) {
+        Logs.nest(-1);
+      }
+    }
+  }
+
+  /** A log's archive is still the log. A logger that could not write it would drop the lines. */
+  static final class Archive {
+    @Advice.OnMethodEnter(inline = false)
+    static Object enter() {
+      Scope apart = Custody.NONE.resume(Custody.Tenure.CALLBACK);
+      Pass pass = Pass.toArchive();
+      return (Runnable)
+          () -> {
+            pass.close();
+            apart.close();
+          };
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Enter Object leave) {
+      ((Runnable) leave).run();
     }
   }
 
@@ -164,7 +220,7 @@ public final class LogWeaving implements Weaving {
       }
       for (String value : values) {
         Marks.Mark mark = Marks.of(value);
-        if (mark != null && Pass.current() == null && !Literals.isReadByALogger()) {
+        if (mark != null && Pass.current() == null) {
           Custody.gainOrKeep(mark.label(), Marks.ORIGIN);
         }
       }
@@ -193,7 +249,7 @@ public final class LogWeaving implements Weaving {
     }
   }
 
-  /** A logger reads the context too, and judges the values for each event itself. */
+  /** The check of an event reads the context too, under a pass, and judges the values itself. */
   static final class GetAll {
     @Advice.OnMethodExit(inline = false)
     @Advice.AssignReturned.ToReturned
@@ -201,7 +257,7 @@ public final class LogWeaving implements Weaving {
       if (values == null
           || Stream.concat(values.keySet().stream(), values.values().stream())
               .allMatch(text -> Marks.of(text) == null)
-          || Literals.isReadByALogger()) {
+          || Pass.current() != null) {
         return values;
       }
       Map<String, String> read = new HashMap<>();

@@ -8,6 +8,7 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.exits.Logs;
 import dev.pmesh.enforcer.exits.Pass;
+import dev.pmesh.weaver.files.LocalExit;
 import dev.pmesh.weaver.runtime.Internals;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -32,6 +33,7 @@ public final class StandardStreams {
   public static void write(FileOutputStream out, ByteBuffer bytes, Zone zone) throws IOException {
     FlowException denied;
     try (HandOver handOver = Exits.rest(zone, Logs.sink(zone))) {
+      LocalExit.willPrint(out.getFD(), handOver.label());
       if (StreamWrites.write(out, bytes, handOver)) {
         return;
       }

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,13 +43,6 @@ public final class Withheld extends Throwable {
 
   static String summary(Throwable failure) {
     return failure.getClass().getName() + ": " + MESSAGE;
-  }
-
-  /** The classes of a failure and its causes, for the line that stands in for an event. */
-  static String classes(@Nullable Throwable failure) {
-    return Marks.chain(failure).stream()
-        .map(link -> " <" + link.getClass().getName() + ">")
-        .collect(Collectors.joining());
   }
 
   @Override

@@ -30,6 +30,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.List;
 import java.util.zip.DeflaterOutputStream;
+import java.util.zip.ZipOutputStream;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
@@ -103,10 +104,13 @@ public final class BufferWeaving implements Weaving {
     // A compressor keeps its input even when flushed.
     List<Object> compressors =
         layers.stream().filter(DeflaterOutputStream.class::isInstance).toList();
+    Backlog backlog = Backlog.of(exit);
+    if (compressors.stream().anyMatch(ZipOutputStream.class::isInstance)) {
+      backlog.isZipped();
+    }
     if (stays || !compressors.isEmpty()) {
       check(layers.get(layers.size() - 1));
     }
-    Backlog backlog = Backlog.of(exit);
     compressors.forEach(compressor -> backlog.add(compressor, zone));
     backlog.add(keeper, zone);
     return backlog;

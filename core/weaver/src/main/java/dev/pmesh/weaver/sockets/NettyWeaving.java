@@ -5,6 +5,7 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.exits.Accepted;
+import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.Sockets;
 import dev.pmesh.protocol.tls.GrpcTls;
 import dev.pmesh.weaver.runtime.Weaver;
@@ -50,6 +51,8 @@ public final class NettyWeaving implements Weaving {
         "kqueue.KQueueDatagramChannel",
         "kqueue.KQueueDomainDatagramChannel",
         "uring.IoUringDatagramChannel");
+    advise(weaver, "fireChannelActive", Open.class, "DefaultChannelPipeline");
+    advise(weaver, "fireChannelRead", Read.class, "DefaultChannelPipeline");
   }
 
   private static void advise(Weaver weaver, String method, Class<?> advice, String... channels) {
@@ -109,14 +112,15 @@ public final class NettyWeaving implements Weaving {
 
     @Advice.OnMethodEnter(inline = false)
     static @Nullable Object enter(@Advice.This Object channel) throws IOException {
-      Wire wire = Sockets.known(channel);
-      if (wire == null) {
-        wire = Sockets.knowIfNew(channel, wireOf(channel));
-      }
-      return wire.beforeWrite(BY_NETTY, false);
+      return wireOf(channel).beforeWrite(BY_NETTY, false);
     }
 
-    private static Wire wireOf(Object channel) {
+    static Wire wireOf(Object channel) {
+      Wire wire = Sockets.known(channel);
+      return wire != null ? wire : Sockets.knowIfNew(channel, workOut(channel));
+    }
+
+    private static Wire workOut(Object channel) {
       if (isOnJdk(channel)) {
         // The JDK's channel under it is the one that is checked.
         if (isOwn(channel)) {
@@ -135,6 +139,53 @@ public final class NettyWeaving implements Weaving {
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
     static void exit(@Advice.Enter @Nullable Object after) {
       Sockets.finish(after);
+    }
+  }
+
+  /** A server reads before it writes, so its own sockets must be known as such by then. */
+  static final class Open {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("channel") Object channel) {
+      if (isOnJdk(channel)) {
+        Wire unused = Write.wireOf(channel);
+      }
+    }
+  }
+
+  static final class Read {
+    private enum Transport {
+      NATIVE_STREAM,
+      NATIVE_DATAGRAMS,
+      OTHER
+    }
+
+    private static final ClassValue<Transport> TRANSPORTS =
+        new ClassValue<>() {
+          @Override
+          protected Transport computeValue(Class<?> type) {
+            String name = type.getName();
+            if (name.matches(".*channel\\.(epoll|kqueue|uring)\\.(?!.*Server).*")) {
+              return name.contains("Datagram")
+                  ? Transport.NATIVE_DATAGRAMS
+                  : Transport.NATIVE_STREAM;
+            }
+            return name.contains(CHANNELS) || type.getSuperclass() == null
+                ? Transport.OTHER
+                : get(type.getSuperclass());
+          }
+        };
+
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(
+        @Advice.FieldValue("channel") Object channel, @Advice.Argument(0) Object message)
+        throws IOException {
+      Transport transport =
+          Exits.everGuarded() ? TRANSPORTS.get(channel.getClass()) : Transport.OTHER;
+      if (transport == Transport.NATIVE_STREAM) {
+        Write.wireOf(channel).afterRead(Write.BY_NETTY, false);
+      } else if (transport == Transport.NATIVE_DATAGRAMS) {
+        SocketReadWeaving.datagramFrom(get(message, "sender"), false);
+      }
     }
   }
 

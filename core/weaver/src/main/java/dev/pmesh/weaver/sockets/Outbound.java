@@ -1,5 +1,6 @@
 package dev.pmesh.weaver.sockets;
 
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.PerVersion;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A thread that is in a zone and waits for its write sends that zone's data. Any other, such as
  * a client's I/O thread, may send what any request gave it. So it is checked against all that the
- * process has ever held.
+ * process has ever held, and what it reads raises the whole process.
  */
 public final class Outbound extends PerVersion<Optional<String>, RuntimeException> implements Wire {
   /** By the host name that the code gave, and then by its address. */
@@ -38,6 +39,7 @@ public final class Outbound extends PerVersion<Optional<String>, RuntimeExceptio
 
   private final String ifUnlisted;
   private final String ifUnsure;
+  private final Replies replies = new Replies(this);
 
   public Outbound(SocketAddress to, boolean mustBeListed) {
     this(
@@ -97,17 +99,32 @@ public final class Outbound extends PerVersion<Optional<String>, RuntimeExceptio
     }
   }
 
+  @Override
+  public void afterRead(Closeable socket, boolean blocking) throws SocketException {
+    replies.fromSocket(socket, blocking && Exits.zone() != null);
+  }
+
   private String explain(FlowException denied) {
-    return "cannot send to " + names.get(0) + ": " + denied.getMessage();
+    return "cannot send to "
+        + names.get(0)
+        + ": "
+        + denied.getMessage()
+        + (Exits.anyOpen() ? "" : ". The enforcer has closed, so close this client before it");
   }
 
   private @Nullable HandOver begin(Closeable socket, boolean blocking) {
     Zone own = blocking ? Exits.zone() : null;
     Zone sender = own != null ? Backlog.writer(this, withEvent(own)) : wholeProcess();
-    if (sender == null || (!mustBeListed && Exits.isPublic(sender.label()))) {
+    if (sender == null) {
       return null;
     }
     Gate gate = sender.gate();
+    if (Exits.isPublic(sender.label()) && !(mustBeListed && Exits.anyOpen())) {
+      // An address that is not listed may itself be data.
+      String unlisted = names.get(0).startsWith("port:") ? names.get(0) : "net:(unlisted)";
+      Exits.countPublic(gate, under(gate.lastPolicy()).orElse(unlisted));
+      return null;
+    }
     Policy policy = gate.policy();
     String sink = under(policy).orElse(null);
     if (sink == null) {
@@ -135,16 +152,16 @@ public final class Outbound extends PerVersion<Optional<String>, RuntimeExceptio
         : own.gate().open(own.label().join(event.label()), "a logger's event", own.id());
   }
 
-  /** A zone with all that the process has held, or null if no enforcer guards it. */
+  /** A zone with all that the process has held, or null if no enforcer has guarded it. */
   private static @Nullable Zone wholeProcess() {
-    List<Gate> gates = Exits.gates();
-    if (gates.isEmpty()) {
+    Gate last = Exits.lastGate();
+    if (last == null) {
       return Exits.holder();
     }
-    Label held = Label.PUBLIC;
-    for (Gate gate : gates) {
+    Label held = last.everHeld().join(Custody.current().label());
+    for (Gate gate : Exits.gates()) {
       held = held.join(gate.everHeld());
     }
-    return gates.get(gates.size() - 1).open(held, "any request of this process", null);
+    return last.open(held, "any request of this process", null);
   }
 }

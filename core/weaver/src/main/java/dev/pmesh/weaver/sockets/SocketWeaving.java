@@ -25,6 +25,7 @@ import java.net.SocketImpl;
 import java.nio.channels.AsynchronousSocketChannel;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SocketChannel;
+import java.util.List;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,13 @@ public final class SocketWeaving implements Weaving {
         namedOneOf("send", "write").and(isPublic()).or(named("blockingSend")),
         DatagramSend.class);
 
+    for (String endpoint : List.of("NioEndpoint", "Nio2Endpoint")) {
+      weaver.advise(
+          "org.apache.tomcat.util.net." + endpoint, named("setSocketOptions"), TomcatAccept.class);
+    }
+    weaver.advise("dev.pmesh.protocol.internal.link.ClosedPorts", named("opens"), Knock.class);
+    weaver.advise("dev.pmesh.local.Ports", named("listening"), Knock.class);
+
     weaver.advise("sun.net.httpserver.ServerImpl$Exchange", named("run"), Exchange.class);
     weaver.advise("sun.net.httpserver.ExchangeImpl", named("sendResponseHeaders"), Headers.class);
     weaver.advise("sun.net.httpserver.PlaceholderOutputStream", named("write"), Body.class);
@@ -69,6 +77,28 @@ public final class SocketWeaving implements Weaving {
         throws IOException {
       Sockets.beforeConnect(
           socket, to, !(socket instanceof SocketChannel channel) || channel.isBlocking());
+    }
+  }
+
+  /** The mesh connects only to see whether a port is open, and sends nothing. */
+  static final class Knock {
+    @Advice.OnMethodEnter(inline = false)
+    static Object enter() {
+      return Sockets.ownUntilRun();
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Enter Object after) {
+      Sockets.finish(after);
+    }
+  }
+
+  static final class TomcatAccept {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Argument(0) Object channel) {
+      if (Sockets.known(channel) instanceof Accepted accepted) {
+        accepted.belongsToContainer();
+      }
     }
   }
 

@@ -17,4 +17,7 @@ public interface Wire {
    * @throws IOException if the write must not be made
    */
   @Nullable Runnable beforeWrite(Closeable socket, boolean blocking) throws IOException;
+
+  /** Called once bytes have been read, and before any code sees them. */
+  default void afterRead(Closeable socket, boolean blocking) throws IOException {}
 }

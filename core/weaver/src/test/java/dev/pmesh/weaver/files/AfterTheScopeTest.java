@@ -332,7 +332,9 @@ class AfterTheScopeTest {
     app.inPublic(() -> log.log(fine, "page {0}", "home"));
     assertThat(raisesTheNextRequest(() -> log.log(fine, "backlog {0}", backlog))).isTrue();
     log.getHandlers()[0].flush();
-    assertThat(written.toString(UTF_8)).contains("page home", "backlog").doesNotContain(FAITH);
+    assertThat(written.toString(UTF_8))
+        .contains("page home", "(message withheld)")
+        .doesNotContain(FAITH);
   }
 
   @Test
@@ -365,7 +367,8 @@ class AfterTheScopeTest {
       Files.createLink(ads, matches);
       Files.delete(matches);
       assertThatThrownBy(() -> app.withFaith(() -> open.writeBytes(FAITH)))
-          .hasCauseInstanceOf(BlockedException.class);
+          .cause()
+          .hasMessageContaining("hard link");
     }
     String content = GuardedProcess.contentOf(ads);
     assertThat(content).isEmpty();
@@ -395,13 +398,23 @@ class AfterTheScopeTest {
   @Test
   void aQueueThatIsDrainedAfterTheEnforcerHasClosed() throws Exception {
     Queue<String> queue = new ConcurrentLinkedQueue<>();
-    app.withFaithKept(() -> queue.add(FAITH));
+    app.withFaith(() -> queue.add(FAITH));
     app.closeEnforcer();
     Files.writeString(dir.resolve("stopped"), "public");
     String faith = queue.remove();
     assertThatThrownBy(() -> Files.writeString(dir.resolve("rest"), faith))
         .hasCauseInstanceOf(RefusedException.class);
     assertThat(dir.resolve("rest")).doesNotExist();
+  }
+
+  @Test
+  void aVariableThatIsWrittenAfterTheEnforcerHasClosed() throws Exception {
+    Path unlisted = dir.resolve("unlisted");
+    app.withFaithKept(() -> {});
+    app.closeEnforcer();
+    assertThatThrownBy(() -> Files.writeString(unlisted, FAITH))
+        .hasCauseInstanceOf(RefusedException.class);
+    assertThat(unlisted).doesNotExist();
   }
 
   @Test

@@ -18,7 +18,6 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.GuardedProcess;
-import java.io.OutputStream;
 import java.lang.reflect.Field;
 import java.net.ServerSocket;
 import java.nio.channels.AsynchronousSocketChannel;
@@ -47,8 +46,6 @@ class OpenBugsTest {
             "matchmaking",
             "file:" + dir + "/partners/*",
             "ads",
-            "process:tee",
-            "matchmaking",
             "log:app",
             "matchmaking",
             "net:127.0.0.1:*",
@@ -58,34 +55,6 @@ class OpenBugsTest {
   @AfterEach
   void stop() {
     app.close();
-  }
-
-  @Test
-  void whatAnotherProcessWroteToAFile() throws Exception {
-    Path matches = dir.resolve("matches");
-    app.withFaith(
-        () -> {
-          Process tee = new ProcessBuilder("tee", matches.toString()).start();
-          try (OutputStream input = tee.getOutputStream()) {
-            input.write(FAITH.getBytes(UTF_8));
-          }
-          assertThat(tee.waitFor()).isZero();
-        });
-    app.inPublic(
-        () -> {
-          assertThat(Files.readString(matches, UTF_8)).isEqualTo(FAITH);
-          Label label = Zone.current().label();
-          ExpectedFailure.of("K18", () -> assertThat(label).isNotEqualTo(Label.PUBLIC));
-        });
-  }
-
-  @Test
-  void aVariableThatIsWrittenAfterTheEnforcerHasClosed() throws Exception {
-    Path unlisted = dir.resolve("unlisted");
-    app.withFaithKept(() -> {});
-    app.closeEnforcer();
-    Throwable unused = catchThrowable(() -> Files.writeString(unlisted, FAITH));
-    ExpectedFailure.of("K14", () -> assertThat(unlisted).doesNotExist());
   }
 
   @Test

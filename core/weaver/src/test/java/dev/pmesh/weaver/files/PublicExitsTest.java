@@ -2,14 +2,18 @@ package dev.pmesh.weaver.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.testkit.contract.GuardedProcess;
 import java.io.FileOutputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.logging.FileHandler;
+import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,13 +42,38 @@ class PublicExitsTest {
   }
 
   @Test
-  void publicWritesToAnUnlistedFile() throws Exception {
+  void soAreThoseToUnlistedFilesProcessesAndPorts() throws Exception {
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var older = new Socket(server.getInetAddress(), server.getLocalPort());
+        var app = new GuardedProcess();
+        var accepted = server.accept()) {
+      app.inPublic(
+          () -> {
+            Files.writeString(dir.resolve("export.csv"), "x");
+            new ProcessBuilder("true").start().waitFor();
+            older.getOutputStream().write(1);
+            accepted.getOutputStream().write(1);
+          });
+      assertThat(reached(app))
+          .containsOnly(
+              "app",
+              "file:(unlisted)",
+              "process:(unlisted)",
+              "net:(unlisted)",
+              "port:" + server.getLocalPort());
+    }
+  }
+
+  @Test
+  void aLoggersFileCountsAsTheLogAlone() throws Exception {
+    Logger log = Logger.getAnonymousLogger();
+    FileHandler file = new FileHandler(dir + "/app.log");
+    log.setUseParentHandlers(false);
+    log.addHandler(file);
     try (var app = new GuardedProcess()) {
-      app.inPublic(() -> Files.writeString(dir.resolve("export.csv"), "x"));
-      List<String> reached = reached(app);
-      ExpectedFailure.of(
-          "public-exits-uncounted",
-          () -> assertThat(reached).anyMatch(name -> name.startsWith("file:")));
+      app.inPublic(() -> log.warning("home"));
+      file.close();
+      assertThat(reached(app)).containsOnly("app", "log:app");
     }
   }
 

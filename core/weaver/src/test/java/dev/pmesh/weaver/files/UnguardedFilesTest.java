@@ -14,10 +14,15 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.testkit.contract.GuardedProcess;
+import io.grpc.netty.shaded.io.netty.channel.epoll.Epoll;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.FileWriter;
@@ -27,6 +32,10 @@ import java.io.ObjectOutputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.Writer;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandleProxies;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -35,9 +44,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.prefs.Preferences;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -349,5 +362,97 @@ class UnguardedFilesTest {
     assertThatThrownBy(() -> app.withFaith(() -> input.write(FAITH.getBytes(UTF_8))))
         .hasCauseInstanceOf(BlockedException.class);
     assertThat(earlier.getInputStream()).hasContent("home");
+  }
+
+  private static volatile Path lazyFile;
+
+  private static final class LazyForAds {
+    static final Throwable FAILURE = catchThrowable(() -> Files.writeString(lazyFile, FAITH));
+  }
+
+  private static final class LazyForMatches {
+    static final Throwable FAILURE = catchThrowable(() -> Files.writeString(lazyFile, FAITH));
+  }
+
+  @Test
+  void aStaticInitializerIsCheckedLikeAnyCode() throws Exception {
+    lazyFile = dir.resolve("ads");
+    app.withFaith(() -> assertThat(LazyForAds.FAILURE).hasCauseInstanceOf(BlockedException.class));
+    assertThat(lazyFile).doesNotExist();
+    lazyFile = dir.resolve("matches");
+    app.withFaith(() -> assertThat(LazyForMatches.FAILURE).isNull());
+    assertThat(contentOf(lazyFile)).isEqualTo(FAITH);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aLibraryUnpacksItsNativeCodeInAnyRequest() throws Exception {
+    app.withFaith(Epoll::ensureAvailability);
+    assertThat(app.mesh.audit()).isEmpty();
+    byte[] lookalike = ("\177ELF" + FAITH).getBytes(UTF_8);
+    try (OutputStream out = Files.newOutputStream(dir.resolve("libfaith.so"))) {
+      assertThatThrownBy(() -> app.withFaith(() -> out.write(lookalike)))
+          .hasCauseInstanceOf(BlockedException.class);
+    }
+  }
+
+  @Test
+  void aFileCanBeMappedOnlySoThatNoWriteReachesIt() throws Exception {
+    Path file = Files.writeString(dir.resolve("ads"), "home");
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, WRITE)) {
+      assertThatThrownBy(() -> channel.map(FileChannel.MapMode.READ_WRITE, 0, 4))
+          .hasCauseInstanceOf(RefusedException.class);
+      assertThat(channel.map(FileChannel.MapMode.READ_ONLY, 0, 4).get()).isEqualTo((byte) 'h');
+      app.withFaith(() -> channel.map(FileChannel.MapMode.PRIVATE, 0, 4).put((byte) 'q'));
+    }
+    assertThat(file).hasContent("home");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STREAM", "BUFFERED"})
+  void anArchiveThatATighteningCutsShortFailsItsWriterAndItsReader(Way way) throws Exception {
+    var zip = new ZipOutputStream(way.opener.open(dir.resolve("matches.zip")));
+    var gzip = new GZIPOutputStream(way.opener.open(dir.resolve("matches.gz")), true);
+    app.withFaith(
+        () -> {
+          zip.putNextEntry(new ZipEntry("ann"));
+          zip.write(FAITH.getBytes(UTF_8));
+          zip.closeEntry();
+          gzip.write(FAITH.getBytes(UTF_8));
+        });
+    app.mesh.apply(GuardedProcess.policy(sinks("ads")));
+    assertThatThrownBy(zip::close).hasCauseInstanceOf(BlockedException.class);
+    assertThatThrownBy(gzip::close).hasCauseInstanceOf(BlockedException.class);
+    app.withFaith(
+        () -> {
+          try (var entries = new ZipInputStream(Files.newInputStream(dir.resolve("matches.zip")));
+              var bytes = new GZIPInputStream(Files.newInputStream(dir.resolve("matches.gz")))) {
+            assertThat(entries.getNextEntry().getName()).isEqualTo("ann");
+            assertThatThrownBy(entries::getNextEntry).isInstanceOf(EOFException.class);
+            assertThatThrownBy(bytes::readAllBytes).isInstanceOf(EOFException.class);
+          }
+        });
+  }
+
+  @Test
+  void aLibrarysThreadWithNoCodeOfTheApplicationIsChecked() throws Exception {
+    for (String name : List.of("matches", "ads")) {
+      try (var out = new FileOutputStream(dir.resolve(name).toFile());
+          Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+        MethodHandle write =
+            MethodHandles.publicLookup()
+                .findVirtual(
+                    OutputStream.class, "write", MethodType.methodType(void.class, byte[].class));
+        Runnable onlyTheJdk =
+            MethodHandleProxies.asInterfaceInstance(
+                Runnable.class,
+                MethodHandles.insertArguments(write, 0, out, FAITH.getBytes(UTF_8)));
+        app.withFaithKept(() -> {});
+        Thread thread = new Thread(new FutureTask<>(onlyTheJdk, null));
+        thread.start();
+        thread.join();
+      }
+      assertThat(contentOf(dir.resolve(name))).isEqualTo(name.equals("ads") ? "" : FAITH);
+    }
   }
 }

@@ -175,7 +175,7 @@ class LogContextsTest {
       }
       for (Path file : List.of(ofLog4j, ofJul)) {
         String written = GuardedProcess.contentOf(file);
-        assertThat(written).contains("backlog");
+        assertThat(written).contains(purpose.equals("ads") ? "(message withheld)" : "backlog");
         assertThat(written.contains(FAITH)).isEqualTo(purpose.equals("matchmaking"));
       }
     }
@@ -228,7 +228,7 @@ class LogContextsTest {
         handler.close();
       }
       String written = GuardedProcess.contentOf(file);
-      assertThat(written).contains("viewed");
+      assertThat(written).contains(purpose.equals("ads") ? "(message withheld)" : "viewed");
       assertThat(written.contains(FAITH)).isEqualTo(purpose.equals("matchmaking"));
     }
   }

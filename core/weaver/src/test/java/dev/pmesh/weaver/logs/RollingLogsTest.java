@@ -7,18 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.joran.JoranConfigurator;
 import ch.qos.logback.classic.util.LogbackMDCAdapter;
+import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.contract.GuardedProcess;
 import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import org.apache.logging.log4j.core.config.ConfigurationSource;
 import org.apache.logging.log4j.core.config.xml.XmlConfiguration;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,21 +31,37 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RollingLogsTest {
   @TempDir Path dir;
 
-  private void logTwice(String purpose, Consumer<String> log) throws Exception {
-    try (GuardedProcess app = new GuardedProcess("log:app", purpose)) {
-      app.inPublic(() -> log.accept("home"));
-      app.withFaith(() -> log.accept(FAITH));
-    }
+  @AutoClose private GuardedProcess app;
+
+  private void logThrice(String purpose, Consumer<String> log) throws Exception {
+    app = new GuardedProcess("log:app", purpose);
+    app.inPublic(() -> log.accept("home"));
+    app.withFaith(() -> log.accept(FAITH));
+    app.withFaith(() -> log.accept(FAITH));
   }
 
   private void assertArchived(String purpose) throws Exception {
     File[] archives = dir.toFile().listFiles(file -> !file.getName().equals("app.log"));
-    assertThat(archives).singleElement().asString().endsWith(".gz");
-    try (InputStream old = new GZIPInputStream(new FileInputStream(archives[0]))) {
-      assertThat(old).hasContent("home");
-    }
-    assertThat(Files.readString(dir.resolve("app.log")).contains(FAITH))
-        .isEqualTo(purpose.equals("matchmaking"));
+    Arrays.sort(archives);
+    assertThat(archives).hasSize(2).allMatch(file -> file.getName().endsWith(".gz"));
+    boolean allowed = purpose.equals("matchmaking");
+    Label label = allowed ? app.enforcer.label("religion") : Label.PUBLIC;
+    String line = allowed ? FAITH : "(message withheld)";
+    assertThat(labelOf(archives[0], "home")).isEqualTo(Label.PUBLIC);
+    assertThat(labelOf(archives[1], line)).isEqualTo(label);
+    assertThat(labelOf(dir.resolve("app.log").toFile(), line)).isEqualTo(label);
+  }
+
+  private Label labelOf(File log, String start) throws Exception {
+    return app.labelAfter(
+        () -> {
+          try (InputStream file = new FileInputStream(log);
+              InputStream in = log.getName().endsWith(".gz") ? new GZIPInputStream(file) : file) {
+            String text = new String(in.readAllBytes(), UTF_8);
+            assertThat(text).startsWith(start);
+            assertThat(text.substring(start.length())).doesNotContain(FAITH);
+          }
+        });
   }
 
   private InputStream settings(String xml) {
@@ -73,7 +91,7 @@ class RollingLogsTest {
             </configuration>
             """));
     context.start();
-    logTwice(purpose, text -> context.getLogger("app").info("{}", text));
+    logThrice(purpose, text -> context.getLogger("app").info("{}", text));
     context.stop();
     assertArchived(purpose);
   }
@@ -96,7 +114,7 @@ class RollingLogsTest {
             </Configuration>
             """);
     context.start(new XmlConfiguration(context, new ConfigurationSource(settings)));
-    logTwice(purpose, text -> context.getLogger("app").info("{}", text));
+    logThrice(purpose, text -> context.getLogger("app").info("{}", text));
     context.stop(1, TimeUnit.MINUTES);
     assertArchived(purpose);
   }

@@ -1,6 +1,7 @@
 package dev.pmesh.weaver.sockets;
 
 import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
+import static dev.pmesh.testkit.contract.GuardedProcess.STATELESS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -106,7 +107,12 @@ class SharedBuffersTest {
 
   private String[] sinks(String purpose) {
     return new String[] {
-      "file:" + dir + "/*", purpose, "net:127.0.0.1:*", purpose, "port:*", purpose
+      "file:" + dir + "/*",
+      purpose,
+      "net:127.0.0.1:*",
+      purpose + STATELESS,
+      "port:*",
+      purpose + STATELESS
     };
   }
 

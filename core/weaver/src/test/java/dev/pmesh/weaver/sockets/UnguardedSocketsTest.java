@@ -1,6 +1,7 @@
 package dev.pmesh.weaver.sockets;
 
 import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
+import static dev.pmesh.testkit.contract.GuardedProcess.STATELESS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -229,6 +230,26 @@ class UnguardedSocketsTest {
     unlisted.awaitOnly("home");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void afterTheEnforcerHasClosedOnlyAProcessThatHeldNoDataSends(Client client) throws Exception {
+    GuardedProcess.Step flush =
+        () -> {
+          try (Line line = client.open(ads.address)) {
+            line.send("spans");
+          }
+        };
+    guard();
+    app.closeEnforcer();
+    flush.run();
+    ads.awaitOnly("spans");
+    app.close();
+    guard();
+    app.withFaith(() -> {});
+    app.closeEnforcer();
+    assertThatThrownBy(flush::run).hasStackTraceContaining("The enforcer has closed");
+  }
+
   /** On a thread of the channel's group, the JDK calls the handler from within the write. */
   @Test
   void aTighteningDoesNotWaitForACompletionHandler() throws Exception {
@@ -366,7 +387,12 @@ class UnguardedSocketsTest {
             exchange.getResponseBody().write(text.getBytes(UTF_8));
           }
         });
-    app = new GuardedProcess("port:" + (listed ? port : 1), "matchmaking", "net:*", "matchmaking");
+    app =
+        new GuardedProcess(
+            "port:" + (listed ? port : 1),
+            "matchmaking" + STATELESS,
+            "net:*",
+            "matchmaking" + STATELESS);
     server.start();
     try {
       assertThat(get(port, "/").contains(FAITH)).isEqualTo(listed);

@@ -69,6 +69,7 @@ public final class PolicyText {
     ObjectNode to = policy.putObject("destinations");
     ObjectNode sources = policy.putObject("sources");
     purpose(to, MEMBERS, "sink", REPLY);
+    to.withObjectProperty(MEMBERS).put("stateless", true);
     sources.putArray(MEMBERS);
     carrier(to, INSPECTOR, "service");
     carrier(to, ENGINE, "service");

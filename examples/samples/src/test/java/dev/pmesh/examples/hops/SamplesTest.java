@@ -91,7 +91,8 @@ class SamplesTest {
     assertThat(dir.resolve("visits")).hasContent("ann visited home-page");
     assertThat(dir.resolve("app.log"))
         .content()
-        .contains("A visit to home-page", "A visit to {} [request ", "A visit was not recorded")
+        .contains(
+            "A visit to home-page", "(message withheld) [request ", "(message withheld) [no zone]")
         .doesNotContain("faith");
   }
 }

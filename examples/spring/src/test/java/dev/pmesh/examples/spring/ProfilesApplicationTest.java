@@ -10,6 +10,7 @@ import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.http.MeshHttpClient;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Jvm;
@@ -42,6 +43,8 @@ class ProfilesApplicationTest {
 
   @AfterEach
   void down() {
+    // This JVM is the operator's too, who holds nothing of the callers'.
+    Exits.forgetClosed();
     pmesh("down");
   }
 
@@ -85,7 +88,7 @@ class ProfilesApplicationTest {
       assertThat(get(ads, "/members/" + id + "/name")).isEqualTo("Bo");
 
       assertThat(Files.readString(app.launch().log()))
-          .contains("Showing Ann", "Showing {} [request")
+          .contains("Showing Ann", "(message withheld) [request")
           .doesNotContain("quaker");
 
       await()

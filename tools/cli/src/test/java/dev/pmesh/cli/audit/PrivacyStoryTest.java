@@ -10,6 +10,7 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.exits.FileSink;
 import dev.pmesh.protocol.audit.AuditId;
 import java.io.IOException;
@@ -65,9 +66,12 @@ class PrivacyStoryTest {
 
   @AfterEach
   void down() {
-    try (Enforcer running = gateway) {
-      pmesh(0, "down");
+    if (gateway != null) {
+      gateway.close();
     }
+    // This JVM is the operator's too, who holds nothing of the gateway's.
+    Exits.forgetClosed();
+    pmesh(0, "down");
   }
 
   @Test
@@ -186,6 +190,7 @@ class PrivacyStoryTest {
     forbidden("audit", "flows", service);
     // The commands run in this process, which may use no bare HTTP client while it is the gateway.
     gateway.close();
+    Exits.forgetClosed();
     forbidden("console", service);
 
     pmesh(0, "why", id, auditor);

@@ -1,0 +1,99 @@
+package dev.pmesh.weaver.files;
+
+import static net.bytebuddy.matcher.ElementMatchers.isPrivate;
+import static net.bytebuddy.matcher.ElementMatchers.named;
+import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.takesNoArguments;
+
+import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.runtime.Internals;
+import dev.pmesh.weaver.runtime.Weaver;
+import dev.pmesh.weaver.runtime.Weaving;
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import net.bytebuddy.asm.Advice;
+
+/** Guards child processes: their arguments, their input, and what comes back from them. */
+@AutoService(Weaving.class)
+public final class ChildWeaving implements Weaving {
+  @Override
+  public void declare(Weaver weaver) {
+    weaver.advise("java.lang.ProcessBuilder", named("start").and(isPrivate()), Start.class);
+    weaver.advise("java.lang.ProcessBuilder", named("startPipeline"), Pipeline.class);
+    weaver.advise(
+        "java.lang.ProcessImpl", namedOneOf("getInputStream", "getErrorStream"), Output.class);
+    weaver.advise(
+        "java.lang.ProcessImpl",
+        namedOneOf("waitFor", "exitValue").and(takesNoArguments()),
+        Status.class);
+  }
+
+  static final class Start {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This ProcessBuilder builder) throws IOException {
+      if (builder.command().isEmpty()) {
+        return;
+      }
+      File input = builder.redirectInput().file();
+      LocalExit exit = LocalExit.process(builder, null);
+      Label fed = input == null ? Label.PUBLIC : Contents.labelOf(input.getPath());
+      Zone zone = Exits.uncheckedWriter(fed.join(exit.ofEarlierRuns()));
+      // The child's output may come back to this thread.
+      Contents.gain(zone == null || input == null ? null : zone.label());
+      if (zone != null) {
+        exit.check(zone);
+      } else {
+        exit.countPublic();
+      }
+    }
+
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This ProcessBuilder builder, @Advice.Return Process child)
+        throws IOException {
+      LocalExit exit = LocalExit.process(builder, child);
+      Zone starter = Exits.uncheckedWriter();
+      if (starter != null) {
+        exit.give(starter.label());
+      }
+      guardInput(child, exit);
+    }
+  }
+
+  private static void guardInput(Process child, LocalExit exit) throws IOException {
+    if (Internals.bottom(child.getOutputStream()) instanceof FileOutputStream input) {
+      exit.isBehind(input.getFD());
+    }
+  }
+
+  static final class Pipeline {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(
+        @Advice.Argument(0) List<ProcessBuilder> builders, @Advice.Return List<Process> children)
+        throws IOException {
+      if (!children.isEmpty()) {
+        guardInput(children.get(0), LocalExit.pipeline(builders, children));
+      }
+    }
+  }
+
+  static final class Output {
+    @Advice.OnMethodExit(inline = false)
+    @Advice.AssignReturned.ToReturned
+    static InputStream exit(@Advice.This Process child, @Advice.Return InputStream pipe) {
+      return ChildPipe.of(child, pipe);
+    }
+  }
+
+  static final class Status {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.This Process child) {
+      ChildPipe.statusRead(child);
+    }
+  }
+}

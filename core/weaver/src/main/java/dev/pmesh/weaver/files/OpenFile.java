@@ -1,0 +1,167 @@
+package dev.pmesh.weaver.files;
+
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.enforcer.exits.HandOver;
+import dev.pmesh.policy.Label;
+import java.io.File;
+import java.io.FileDescriptor;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The label of one open file: it stamps the file for writers, and tells readers what is not
+ * stamped.
+ */
+final class OpenFile {
+  private final String path;
+
+  /** Whether the path leads nowhere, as for a bare descriptor. */
+  private final boolean nameless;
+
+  /** Found at first need. */
+  private volatile @Nullable String key;
+
+  private volatile @Nullable Contents contents;
+
+  /** What has been stored with the file. */
+  private volatile Label stored = Label.PUBLIC;
+
+  private volatile boolean stamped;
+
+  /** The file's place, under the policy that was last asked. */
+  private volatile @Nullable Placed placed;
+
+  /** Its label, once it has been found to have bytes and no stamp. */
+  private volatile @Nullable Label foreign;
+
+  private record Placed(Places places, @Nullable Label label) {}
+
+  OpenFile(String path, boolean nameless) {
+    this.path = path;
+    this.nameless = nameless;
+  }
+
+  static OpenFile behind(FileDescriptor descriptor, @Nullable String path) {
+    return LocalExit.behind(descriptor, path).open();
+  }
+
+  /** The label that the file is known to have been given. */
+  Label stamp() {
+    Contents noted = contents;
+    return noted == null ? stored : stored.join(noted.settled());
+  }
+
+  /** In a listed place, public data needs a stamp too. */
+  void willHoldPublic(FileDescriptor descriptor) throws IOException {
+    if (!stamped && place(descriptor) != null) {
+      willHold(descriptor, Label.PUBLIC, null);
+    }
+  }
+
+  private @Nullable Label place(FileDescriptor descriptor) {
+    Places places = Places.now();
+    if (places == null) {
+      return null;
+    }
+    Placed known = placed;
+    if (known == null || known.places != places) {
+      String now = keyNow(descriptor);
+      known = new Placed(places, places.labelOf(nameless ? now : path, now));
+      placed = known;
+    }
+    return known.label;
+  }
+
+  /** The label of what a program with no enforcer has left in the open file. */
+  Label foreign(FileDescriptor descriptor) throws IOException {
+    Label place = foreign == null ? place(descriptor) : null;
+    Contents noted = contents;
+    if (place != null && (noted == null || !noted.has(Label.PUBLIC, null))) {
+      String now = Contents.keyNow(descriptor);
+      if (now == null
+          ? Contents.lacksStamp(key(), key())
+          : Contents.lacksStamp(Contents.pathTo(descriptor), now)) {
+        foreign = place;
+      } else {
+        // A writer may have stamped it since the caller looked.
+        return Objects.requireNonNullElse(StoredLabel.findAgain(descriptor), Label.PUBLIC);
+      }
+    }
+    return Objects.requireNonNullElse(foreign, Label.PUBLIC);
+  }
+
+  /**
+   * Data with this label is about to go through this open file.
+   *
+   * @param sink the name that an adapter gives the file
+   */
+  void willHold(FileDescriptor descriptor, Label written, @Nullable String sink)
+      throws IOException {
+    Contents known = contents;
+    if ((stamped && stored.covers(written)) || (known != null && known.has(written, sink))) {
+      return;
+    }
+    Label label = written.join(foreign(descriptor));
+    if (StoredLabel.of(descriptor).add(label, sink) || nameless) {
+      stored = stored.join(label);
+    } else {
+      note(keyNow(descriptor), label, sink);
+    }
+    stamped = true;
+  }
+
+  /** As {@link #willHold}, for an adapter, whose own check is against its sink alone. */
+  void willHoldAsSink(Zone zone, FileDescriptor descriptor, HandOver checked) throws IOException {
+    Label label = checked.label();
+    if (!Exits.isPublic(label)) {
+      HardLinks.requireNone(
+          zone.gate(), StoredLabel.isAvailable() ? Contents.pathTo(descriptor) : key());
+    }
+    willHold(descriptor, label, checked.sink());
+  }
+
+  private void note(String now, Label label, @Nullable String sink) {
+    Contents known = contents;
+    if (known != null) {
+      known.add(label, sink);
+    }
+    File file = new File(now);
+    // A scratch file is deleted as soon as it is open.
+    if (file.isFile() || !file.exists()) {
+      Contents named = Contents.of(now);
+      named.add(label, sink);
+      contents = known == null ? named : known;
+    }
+  }
+
+  /** This thread has read from this open file. */
+  void wasRead(FileDescriptor descriptor) {
+    Contents known = contents;
+    if (known == null) {
+      known = Contents.find(keyNow(descriptor));
+    }
+    if (known == null) {
+      // Another process may have renamed it.
+      Contents.readIfAny(key());
+    } else {
+      contents = known;
+      known.read();
+    }
+  }
+
+  private String keyNow(FileDescriptor descriptor) {
+    String now = Contents.keyNow(descriptor);
+    return now == null ? key() : now;
+  }
+
+  String key() {
+    String known = key;
+    if (known == null) {
+      known = Contents.key(path);
+      key = known;
+    }
+    return known;
+  }
+}

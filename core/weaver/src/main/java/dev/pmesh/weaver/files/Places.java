@@ -1,0 +1,151 @@
+package dev.pmesh.weaver.files;
+
+import com.google.common.base.Splitter;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.policy.Kind;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import java.io.File;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The policy's {@code file:} entries. A program with no enforcer may put there whatever the place
+ * may hold, so a file that has no stamp is restricted to the place's purposes.
+ */
+public final class Places {
+  private static final String SCHEME = "file:";
+  private static final long LINKS_BELIEVED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * Where programs and their settings are. An entry that is wider than these leaves them public.
+   */
+  private static final List<String> OF_THE_SYSTEM =
+      Stream.of(
+              Stream.of(
+                  "/etc",
+                  "/proc",
+                  "/sys",
+                  "/usr",
+                  "/dev/random",
+                  "/dev/urandom",
+                  System.getProperty("java.home")),
+              Splitter.on(File.pathSeparator)
+                  .omitEmptyStrings()
+                  .splitToStream(System.getProperty("java.class.path", "")))
+          .flatMap(paths -> paths)
+          .map(Contents::key)
+          .toList();
+
+  private static volatile @Nullable Places latest;
+
+  private final Policy policy;
+
+  /** The entries' paths, without their stars. */
+  private final List<String> paths;
+
+  private volatile long linksSeenNanos;
+
+  private Places(Policy policy) {
+    this.policy = policy;
+    this.paths =
+        policy.destinations(Kind.SINK).stream()
+            .filter(sink -> sink.startsWith(SCHEME))
+            .map(Places::pathOf)
+            .toList();
+    noteLinks();
+  }
+
+  /** Loading a class reads a file, so the advice on reads must have its classes beforehand. */
+  public static void prepare(Gate gate) {
+    Label unused = new Places(gate.lastPolicy()).labelOf("/", "/");
+  }
+
+  /** Null if the policy lists no file. */
+  static @Nullable Places now() {
+    Gate gate = Exits.lastGate();
+    if (gate == null) {
+      return null;
+    }
+    Policy policy = gate.lastPolicy();
+    Places places = latest;
+    if (places == null || places.policy != policy) {
+      places = new Places(policy);
+      latest = places;
+    }
+    return places.paths.isEmpty() ? null : places;
+  }
+
+  /** As {@link #labelOf(String, String)}, under the present policy. */
+  static @Nullable Label labelOf(String path) {
+    Places places = now();
+    return places == null ? null : places.labelOf(absolute(path), Contents.key(path));
+  }
+
+  /** What a file's places restrict it to, by any of its names. Null if it is in none. */
+  @Nullable Label labelOf(String given, String real) {
+    Set<String> names = new HashSet<>(otherNames(real));
+    names.addAll(List.of(given, real));
+    Label all = null;
+    for (String name : names) {
+      String entry = Exits.entry(policy, SCHEME + name).orElse(null);
+      List<String> purposes = entry == null ? List.of() : policy.destination(entry).purposes();
+      if (entry != null && !purposes.isEmpty() && !isOfTheSystem(real, pathOf(entry))) {
+        Label here = policy.label(List.of(), purposes);
+        all = all == null ? here : all.join(here);
+      }
+    }
+    return all;
+  }
+
+  /** What else a real name is called, as through a listed folder that is a symbolic link. */
+  List<String> otherNames(String real) {
+    if (System.nanoTime() - linksSeenNanos > LINKS_BELIEVED_NANOS) {
+      noteLinks();
+    }
+    return FolderLinks.otherNames(real);
+  }
+
+  /** Looks again at where the listed paths lead. */
+  void noteLinks() {
+    linksSeenNanos = System.nanoTime();
+    for (String path : paths) {
+      if (path.startsWith("/")) {
+        FolderLinks.note(Contents.key(path), absolute(path));
+      }
+    }
+  }
+
+  /** Whether a listed place is in this folder, whose name ends with a slash. */
+  boolean anyIn(String folder) {
+    return paths.stream().anyMatch(path -> path.startsWith(folder));
+  }
+
+  private static boolean isOfTheSystem(String file, String listed) {
+    return OF_THE_SYSTEM.stream()
+        .anyMatch(
+            place ->
+                place.length() > listed.length()
+                    && place.startsWith(listed)
+                    && (file + "/").startsWith(place + "/"));
+  }
+
+  private static String pathOf(String entry) {
+    return entry.substring(SCHEME.length(), entry.length() - (entry.endsWith("*") ? 1 : 0));
+  }
+
+  static String absolute(String path) {
+    try {
+      return Path.of(path).toAbsolutePath().normalize().toString();
+    } catch (InvalidPathException leftToTheCaller) {
+      return path;
+    }
+  }
+}

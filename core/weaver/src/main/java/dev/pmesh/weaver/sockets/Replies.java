@@ -1,0 +1,81 @@
+package dev.pmesh.weaver.sockets;
+
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.PerVersion;
+import dev.pmesh.enforcer.Target;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.enforcer.exits.Sockets;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.weaver.files.Contents;
+import java.io.Closeable;
+import java.net.SocketException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What comes from a listed address, port or command has the label of all that went to it. */
+public final class Replies {
+  private final PerVersion<Optional<String>, RuntimeException> listing;
+
+  /** Kept, since a peer forgets nothing when the policy stops listing it. */
+  private volatile @Nullable String sink;
+
+  public Replies(PerVersion<Optional<String>, RuntimeException> listing) {
+    this.listing = listing;
+  }
+
+  /** This thread has read for itself. Throws a {@link FlowException} if it may not go on. */
+  public void toThisThread() {
+    arrived((gate, label, from) -> Contents.gain(label, from));
+  }
+
+  /** As {@link #toThisThread}, for one that may hand the bytes to any request. */
+  void toAnyRequest() {
+    arrived((gate, label, from) -> gate.raiseFloor(label));
+  }
+
+  /** Closes the socket if the bytes may not come in, as they are lost to its next reader. */
+  public void fromSocket(Closeable socket, boolean forThisThread) throws SocketException {
+    try {
+      if (forThisThread) {
+        toThisThread();
+      } else {
+        toAnyRequest();
+      }
+    } catch (FlowException denied) {
+      Exits.shut(socket);
+      throw Sockets.withCause(
+          new SocketException("cannot read from " + sink + ": " + denied.getMessage()), denied);
+    }
+  }
+
+  private interface Receiver {
+    void raise(Gate gate, Label label, String from);
+  }
+
+  private void arrived(Receiver receiver) {
+    Zone zone = Exits.zone();
+    Gate gate = zone != null ? zone.gate() : Exits.lastGate();
+    String from = gate == null ? null : listing.under(gate.lastPolicy()).orElse(sink);
+    if (gate == null || from == null) {
+      return;
+    }
+    sink = from;
+    Target peer = gate.target(from).asPeer();
+    Policy policy = gate.lastPolicy();
+    if (peer.under(policy).stateless() && policy.source(from).isEmpty()) {
+      return;
+    }
+    Label label = gate.heldBy(peer);
+    if (!Exits.isPublic(label)) {
+      Denial denial = gate.tryCheck(label, gate.self(), from, zone == null ? "" : zone.id());
+      if (denial != null) {
+        throw Exits.outcome(denial);
+      }
+      receiver.raise(gate, label, from);
+    }
+  }
+}

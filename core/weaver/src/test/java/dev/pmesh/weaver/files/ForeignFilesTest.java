@@ -1,0 +1,119 @@
+package dev.pmesh.weaver.files;
+
+import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
+import static dev.pmesh.testkit.contract.GuardedProcess.contentOf;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.testkit.contract.GuardedProcess;
+import dev.pmesh.testkit.contract.GuardedProcess.Step;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Files that a program with no enforcer has put in a listed place. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(60)
+class ForeignFilesTest {
+  @TempDir Path dir;
+  private GuardedProcess app;
+  private Path matches;
+  private Path ads;
+  private Label forMatchmaking;
+
+  @BeforeEach
+  void start() throws Exception {
+    matches = Files.createDirectory(dir.resolve("matches"));
+    ads =
+        Files.createSymbolicLink(dir.resolve("ads"), Files.createDirectory(dir.resolve("volume")));
+    app = new GuardedProcess("file:" + matches + "/*", "matchmaking", "file:" + ads + "/*", "ads");
+    forMatchmaking = app.mesh.policy().label(List.of(), List.of("matchmaking"));
+  }
+
+  @AfterEach
+  void stop() {
+    app.close();
+  }
+
+  private Path copyOfAFaith() throws Exception {
+    Path original = matches.resolve("original");
+    Path copy = matches.resolve("copy");
+    app.withFaith(() -> Files.writeString(original, FAITH));
+    assertThat(new ProcessBuilder("cp", original.toString(), copy.toString()).start().waitFor())
+        .isZero();
+    return copy;
+  }
+
+  private Label labelOf(Path file) throws Exception {
+    return app.labelAfter(() -> Files.readString(file));
+  }
+
+  @Test
+  void aCopyServesOnlyThePurposesOfItsPlace() throws Exception {
+    Path copy = copyOfAFaith();
+    assertThat(labelOf(copy)).isEqualTo(forMatchmaking);
+    Path leaked = ads.resolve("list");
+    for (Step leak :
+        List.<Step>of(
+            () -> Files.writeString(leaked, Files.readString(copy)),
+            () -> Files.copy(copy, leaked),
+            () -> Files.move(copy, leaked))) {
+      assertThatThrownBy(() -> app.labelAfter(leak)).hasCauseInstanceOf(BlockedException.class);
+    }
+    assertThat(leaked).doesNotExist();
+    app.labelAfter(() -> Files.writeString(matches.resolve("used"), Files.readString(copy)));
+    assertThat(contentOf(matches.resolve("used"))).isEqualTo(FAITH);
+  }
+
+  @Test
+  void aPublicLineAtItsEndDoesNotMakeItPublic() throws Exception {
+    Path copy = copyOfAFaith();
+    app.inPublic(() -> Files.writeString(copy, "home", APPEND));
+    assertThat(labelOf(copy)).isEqualTo(forMatchmaking);
+  }
+
+  @Test
+  void whatAServicePutsThereInPublicStaysPublic() throws Exception {
+    Path outside = Files.writeString(dir.resolve("outside"), "home");
+    Path folder = Files.createDirectory(dir.resolve("folder"));
+    Files.writeString(folder.resolve("inside"), "home");
+    for (Path file :
+        List.of(
+            Files.writeString(matches.resolve("written"), "home"),
+            Files.copy(outside, matches.resolve("copied")),
+            Files.move(outside, matches.resolve("moved")),
+            Files.move(folder, matches.resolve("folder")).resolve("inside"),
+            Files.createFile(matches.resolve("empty")))) {
+      assertThat(labelOf(file)).as("%s", file).isEqualTo(Label.PUBLIC);
+    }
+  }
+
+  @Test
+  void aListedSymbolicLinkCoversTheFolderThatItLeadsTo() throws Exception {
+    Path real = dir.resolve("volume/list");
+    new ProcessBuilder("echo", "ann").redirectOutput(real.toFile()).start().waitFor();
+    assertThat(app.mesh.policy().purposes(labelOf(real))).hasValue(List.of("ads"));
+  }
+
+  @Test
+  void anEntryForAllFilesLeavesTheSystemsAndTheCredentialsPublic() throws Exception {
+    Path other = Files.writeString(dir.resolve("other"), "ann");
+    app.mesh.apply(GuardedProcess.policy("file:/*", "matchmaking"));
+    assertThat(labelOf(other)).isEqualTo(forMatchmaking);
+    assertThat(labelOf(Path.of(System.getProperty("java.home"), "release")))
+        .isEqualTo(Label.PUBLIC);
+    assertThat(app.labelAfter(() -> Credentials.load(app.enforcer.credentials().dir())))
+        .isEqualTo(Label.PUBLIC);
+  }
+}

@@ -1,0 +1,219 @@
+package dev.pmesh.weaver.sockets;
+
+import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
+import static dev.pmesh.testkit.contract.GuardedProcess.STATELESS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.net.InetAddresses;
+import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.enforcer.exits.Sockets;
+import dev.pmesh.policy.Label;
+import dev.pmesh.testkit.contract.GuardedProcess;
+import dev.pmesh.testkit.contract.GuardedProcess.Step;
+import io.grpc.netty.shaded.io.netty.bootstrap.Bootstrap;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.epoll.EpollSocketChannel;
+import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
+import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.shaded.io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.AsynchronousSocketChannel;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What comes back from a peer with no enforcer, which may have kept what it was sent. */
+@EnabledOnOs(OS.LINUX)
+@Timeout(60)
+class RepliesTest {
+  private static final InetAddress HOST = InetAddresses.forString("127.0.0.1");
+
+  @AutoClose
+  private final ServerSocketChannel cache =
+      ServerSocketChannel.open().bind(new InetSocketAddress(HOST, 0));
+
+  private final InetSocketAddress address = (InetSocketAddress) cache.getLocalAddress();
+  @AutoClose private GuardedProcess app;
+
+  RepliesTest() throws IOException {
+    Exits.forgetClosed();
+    new Thread(this::greetEveryone).start();
+  }
+
+  /** It stands for another program, so its own side is not guarded. */
+  private void greetEveryone() {
+    while (cache.isOpen()) {
+      try (SocketChannel caller = cache.accept()) {
+        Sockets.own(caller);
+        caller.write(ByteBuffer.allocate(1));
+        caller.socket().getInputStream().readAllBytes();
+      } catch (IOException closed) {
+        // By the caller, or because the test is over.
+      }
+    }
+  }
+
+  enum Client {
+    SOCKET,
+    CHANNEL,
+    CHANNELS_SOCKET,
+    ASYNCHRONOUS_CHANNEL,
+    NETTY_NIO,
+    NETTY_EPOLL
+  }
+
+  private void read(Client client) throws Exception {
+    switch (client) {
+      case SOCKET, CHANNELS_SOCKET -> {
+        try (Socket socket =
+            client == Client.SOCKET
+                ? new Socket(HOST, address.getPort())
+                : SocketChannel.open(address).socket()) {
+          assertThat(socket.getInputStream().read()).isZero();
+        }
+      }
+      case CHANNEL -> {
+        try (SocketChannel channel = SocketChannel.open(address)) {
+          assertThat(channel.read(ByteBuffer.allocate(1))).isOne();
+        }
+      }
+      case ASYNCHRONOUS_CHANNEL -> {
+        try (var channel = AsynchronousSocketChannel.open()) {
+          channel.connect(address).get();
+          assertThat(channel.read(ByteBuffer.allocate(1)).get()).isOne();
+        }
+      }
+      case NETTY_NIO, NETTY_EPOLL -> readWithNetty(client == Client.NETTY_EPOLL);
+    }
+  }
+
+  private void readWithNetty(boolean epoll) throws InterruptedException {
+    EventLoopGroup loop =
+        new MultiThreadIoEventLoopGroup(
+            1, epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    CountDownLatch arrived = new CountDownLatch(1);
+    var handler =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object bytes) {
+            ReferenceCountUtil.release(bytes);
+            arrived.countDown();
+          }
+        };
+    try {
+      new Bootstrap()
+          .group(loop)
+          .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
+          .handler(handler)
+          .connect(address)
+          .sync();
+      arrived.await();
+    } finally {
+      loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
+    }
+  }
+
+  private void storeAFaith() throws Exception {
+    app.withFaith(
+        () -> {
+          try (Socket socket = new Socket(HOST, address.getPort())) {
+            socket.getOutputStream().write(FAITH.getBytes(UTF_8));
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aReplyIsPublicUntilItsPeerHasBeenSentData(Client client) throws Exception {
+    app = new GuardedProcess("net:127.0.0.1:" + address.getPort(), "matchmaking");
+    assertThat(app.labelAfter(() -> read(client))).isEqualTo(Label.PUBLIC);
+    storeAFaith();
+    assertThat(app.labelAfter(() -> read(client))).isEqualTo(app.enforcer.label("religion"));
+    boolean forAnyRequest = client.compareTo(Client.ASYNCHRONOUS_CHANNEL) >= 0;
+    assertThat(app.labelAfter(() -> {}).equals(Label.PUBLIC)).isNotEqualTo(forAnyRequest);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SOCKET", "NETTY_EPOLL"})
+  void aStatelessPeersStaysPublic(Client client) throws Exception {
+    app = new GuardedProcess("net:127.0.0.1:" + address.getPort(), "matchmaking" + STATELESS);
+    storeAFaith();
+    assertThat(app.labelAfter(() -> read(client))).isEqualTo(Label.PUBLIC);
+  }
+
+  @Test
+  void aPortsCallersMayBringBackWhatTheyGot() throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 1, HOST);
+        Socket caller = new Socket(HOST, server.getLocalPort())) {
+      caller.getOutputStream().write(new byte[2]);
+      app = new GuardedProcess("port:" + server.getLocalPort(), "matchmaking");
+      try (Socket accepted = server.accept()) {
+        assertRemembers(() -> accepted.getOutputStream().write(1), accepted.getInputStream()::read);
+      }
+    }
+  }
+
+  @Test
+  void soMayTheSenderOfADatagram() throws Exception {
+    try (var peer = new DatagramSocket(0, HOST);
+        var own = new DatagramSocket(0, HOST)) {
+      for (int i = 0; i < 2; i++) {
+        peer.send(new DatagramPacket(new byte[1], 1, own.getLocalSocketAddress()));
+      }
+      app = new GuardedProcess("net:127.0.0.1:" + peer.getLocalPort(), "matchmaking");
+      assertRemembers(
+          () -> own.send(new DatagramPacket(new byte[1], 1, peer.getLocalSocketAddress())),
+          () -> own.receive(new DatagramPacket(new byte[1], 1)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"output", "status", "file"})
+  void andALaterRunOfACommand(String way, @TempDir Path dir) throws Exception {
+    Path file = dir.resolve("output");
+    app = new GuardedProcess("process:echo", "matchmaking", "file:" + file, "matchmaking");
+    Files.writeString(file, "home");
+    ProcessBuilder echo = new ProcessBuilder("echo");
+    assertRemembers(
+        () -> new ProcessBuilder("echo", FAITH).start().waitFor(),
+        switch (way) {
+          case "output" -> () -> echo.start().getInputStream().read();
+          case "status" -> () -> echo.start().waitFor();
+          default ->
+              () -> {
+                echo.redirectOutput(ProcessBuilder.Redirect.appendTo(file.toFile())).start();
+                Files.readString(file);
+              };
+        });
+  }
+
+  private void assertRemembers(Step send, Step read) throws Exception {
+    assertThat(app.labelAfter(read)).isEqualTo(Label.PUBLIC);
+    app.withFaith(send);
+    assertThat(app.labelAfter(read)).isEqualTo(app.enforcer.label("religion"));
+  }
+}
