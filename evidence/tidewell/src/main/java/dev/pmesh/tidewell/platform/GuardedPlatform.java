@@ -139,7 +139,8 @@ public final class GuardedPlatform implements Platform {
   public Sink sink(String name, Path file) throws IOException {
     FileSink sink = FileSink.open(enforcer, name, file);
     return bytes -> {
-      Denial denial = sink.tryWrite(bytes);
+      // The baseline does not wait for the disk either.
+      Denial denial = sink.tryAppend(bytes);
       return denial == null ? null : denial.settled();
     };
   }
