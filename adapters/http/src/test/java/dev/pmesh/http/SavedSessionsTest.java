@@ -14,13 +14,22 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.TestMesh;
 import jakarta.servlet.http.HttpSession;
+import java.io.ByteArrayOutputStream;
+import java.io.ObjectOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import javax.crypto.Cipher;
+import javax.crypto.CipherOutputStream;
+import javax.crypto.Mac;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 import org.apache.catalina.Context;
 import org.apache.catalina.Session;
 import org.apache.catalina.session.DataSourceStore;
@@ -182,5 +191,34 @@ class SavedSessionsTest {
     store.save(session);
     store.save(manager.createSession(null));
     assertThat(senders).containsExactly(mesh.label("religion"), Label.PUBLIC);
+  }
+
+  /** A stored sample would need a stored private key, so this writes format 1 by itself. */
+  @Test
+  void lockedAttributesOfFormat1Open() throws Exception {
+    var keys = web.credentials().keyManager();
+    Mac hmac = Mac.getInstance("HmacSHA256");
+    hmac.init(
+        new SecretKeySpec(
+            keys.getPrivateKey(keys.chooseServerAlias("", null, null)).getEncoded(), "HmacSHA256"));
+    Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    byte[] nonce = new byte[12];
+    cipher.init(
+        Cipher.ENCRYPT_MODE,
+        new SecretKeySpec(hmac.doFinal("pmesh.locked".getBytes(ISO_8859_1)), "AES"),
+        new GCMParameterSpec(128, nonce));
+    var locked = new ByteArrayOutputStream();
+    locked.write(1);
+    locked.write(nonce);
+    try (var out = new ObjectOutputStream(new CipherOutputStream(locked, cipher))) {
+      out.writeObject(new HashMap<>(Map.of("faith", "quaker")));
+    }
+    ClassLoader loader = getClass().getClassLoader();
+    assertThat(LockedAttributes.unlock(locked.toByteArray(), loader))
+        .containsEntry("faith", "quaker");
+    locked.write(0);
+    assertThatIOException()
+        .isThrownBy(() -> LockedAttributes.unlock(locked.toByteArray(), loader))
+        .withMessageContaining("damaged");
   }
 }

@@ -366,21 +366,26 @@ class UnguardedFilesTest {
 
   private static volatile Path lazyFile;
 
+  private static boolean lazyWriteIsBlocked() {
+    Throwable failure = catchThrowable(() -> Files.writeString(lazyFile, FAITH));
+    return failure != null && failure.getCause() instanceof BlockedException;
+  }
+
   private static final class LazyForAds {
-    static final Throwable FAILURE = catchThrowable(() -> Files.writeString(lazyFile, FAITH));
+    static final boolean BLOCKED = lazyWriteIsBlocked();
   }
 
   private static final class LazyForMatches {
-    static final Throwable FAILURE = catchThrowable(() -> Files.writeString(lazyFile, FAITH));
+    static final boolean BLOCKED = lazyWriteIsBlocked();
   }
 
   @Test
   void aStaticInitializerIsCheckedLikeAnyCode() throws Exception {
     lazyFile = dir.resolve("ads");
-    app.withFaith(() -> assertThat(LazyForAds.FAILURE).hasCauseInstanceOf(BlockedException.class));
+    app.withFaith(() -> assertThat(LazyForAds.BLOCKED).isTrue());
     assertThat(lazyFile).doesNotExist();
     lazyFile = dir.resolve("matches");
-    app.withFaith(() -> assertThat(LazyForMatches.FAILURE).isNull());
+    app.withFaith(() -> assertThat(LazyForMatches.BLOCKED).isFalse());
     assertThat(contentOf(lazyFile)).isEqualTo(FAITH);
   }
 
@@ -454,5 +459,22 @@ class UnguardedFilesTest {
       }
       assertThat(contentOf(dir.resolve(name))).isEqualTo(name.equals("ads") ? "" : FAITH);
     }
+  }
+
+  @Test
+  void aChildWhoseInputIsCutWithinAWriteDoesNotSucceed() throws Exception {
+    Process child = new ProcessBuilder("tee").start();
+    FutureTask<Void> feeding =
+        new FutureTask<>(
+            () -> {
+              app.withFaith(() -> child.getOutputStream().write(new byte[1 << 20]));
+              return null;
+            });
+    new Thread(feeding).start();
+    await().until(() -> child.getInputStream().available() > 0);
+    app.mesh.apply(GuardedProcess.policy("process:tee", "ads"));
+    app.withFaith(() -> assertThat(child.getInputStream().readAllBytes()).hasSizeLessThan(1 << 20));
+    assertThatThrownBy(feeding::get).hasRootCauseInstanceOf(BlockedException.class);
+    assertThat(child.waitFor()).isNotZero();
   }
 }

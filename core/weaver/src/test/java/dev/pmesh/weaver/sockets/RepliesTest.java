@@ -111,6 +111,7 @@ class RepliesTest {
     }
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // They have been waited for.
   private void readWithNetty(boolean epoll) throws InterruptedException {
     EventLoopGroup loop =
         new MultiThreadIoEventLoopGroup(

@@ -4,6 +4,7 @@ import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.exits.FileSink;
@@ -127,7 +128,10 @@ public final class HopThroughput {
         Duel.Load plain =
             Duel.onThreads(pool, threads, () -> channel.write(ByteBuffer.wrap(record)));
         Duel.Load guarded =
-            Duel.onThreads(pool, threads, scope.zone().wrap(() -> sink.write(record))::run);
+            Duel.onThreads(
+                pool,
+                threads,
+                scope.zone().wrap(() -> Denial.requireNone(sink.tryAppend(record)))::run);
         Duel.run(
             "file " + record.length + " B, " + threads + " threads",
             counted(plain, channel, record.length),
