@@ -24,7 +24,7 @@ record GuardedSession(HttpSession container, Gate gate) implements HttpSession {
   @Override
   public @Nullable Object getAttribute(String name) {
     Object value = container.getAttribute(name);
-    SessionLabels.of(container).afterRead(name, value);
+    SessionLabels.of(container).afterRead(name);
     return value;
   }
 

@@ -6,7 +6,7 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
-import dev.pmesh.weaver.caches.SharedValue;
+import dev.pmesh.weaver.heap.SerialForm;
 import jakarta.servlet.http.HttpSession;
 import java.util.Collections;
 import java.util.Enumeration;
@@ -71,8 +71,7 @@ record SessionLabels(
   }
 
   /** After the value, as a writer raises the label before it sets the value. */
-  void afterRead(String name, @Nullable Object value) {
-    raise(name, SharedValue.hold(value));
+  void afterRead(String name) {
     gain(name.startsWith(CALLBACK) ? ofValue(name) : label(name));
   }
 
@@ -86,12 +85,12 @@ record SessionLabels(
   void beforeWrite(String name, @Nullable Object value) {
     Gate gate = gate();
     Label writer = gate != null ? gate.zone().label() : Custody.ofResults();
-    raise(name, writer.join(SharedValue.hold(value)));
+    raise(name, writer);
   }
 
   /** The label of what an attribute holds now, with the changes that were made in place. */
   Label ofValue(String name) {
-    raise(name, SharedValue.hold(get.apply(name)));
+    raise(name, SerialForm.labelOf(get.apply(name)));
     return name.startsWith(CALLBACK)
         ? label(name).join(ofValue(name.substring(CALLBACK.length())))
         : label(name);

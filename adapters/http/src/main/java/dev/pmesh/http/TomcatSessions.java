@@ -55,7 +55,7 @@ public final class TomcatSessions implements Weaving {
         @Advice.FieldValue("session") Object session,
         @Advice.Argument(0) String name,
         @Advice.Return @Nullable Object value) {
-      Sessions.labels(session).afterRead(name, value);
+      Sessions.labels(session).afterRead(name);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
 import dev.pmesh.weaver.caches.CacheLibrary;
 import dev.pmesh.weaver.futures.Stages;
+import dev.pmesh.weaver.heap.HeapBarriers;
 import dev.pmesh.weaver.runtime.Installer;
 import dev.pmesh.weaver.threads.Threads;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ public final class WeavingAgent extends JavaAgent {
 
   @Override
   public Runnable guard(Gate gate) {
+    HeapBarriers.follow(gate);
     return Exits.guard(gate)::close;
   }
 
@@ -40,6 +42,7 @@ public final class WeavingAgent extends JavaAgent {
 
   @Override
   public void entered(Zone zone) {
+    HeapBarriers.follow(zone.gate());
     CacheLibrary.entered(zone);
   }
 

@@ -32,33 +32,27 @@ class OpenBugsTest extends MeshFixture {
     }
   }
 
-  private void shouldRaise(String bug, Step read) throws Exception {
-    boolean raised = raises(read);
-    ExpectedFailure.of(bug, () -> assertThat(raised).isTrue());
-  }
-
   @Test
   void aVariableThatOutlivesItsScope() throws Exception {
     String faith;
     try (Scope first = enforcer.enter("home")) {
       faith = readReligion();
     }
-    shouldRaise("K8", () -> assertThat(faith).isEqualTo(FAITH));
+    assertRaises(() -> assertThat(faith).isEqualTo(FAITH));
   }
 
   @Test
   void aLibrarysStoreThatIsNotCalledOne() throws Exception {
     StandardEnvironment settings = new StandardEnvironment();
     request(() -> settings.addActiveProfile(readReligion()));
-    shouldRaise("K11", () -> assertThat(settings.getActiveProfiles()).contains(FAITH));
+    assertRaises(() -> assertThat(settings.getActiveProfiles()).contains(FAITH));
   }
 
   @Test
   void aChangeAfterTheReaderHasTakenTheValue() throws Exception {
     Cache<String, List<String>> cache = Caffeine.newBuilder().build();
     request(() -> cache.put("ann", new ArrayList<>()));
-    shouldRaise(
-        "K13",
+    assertRaises(
         () -> {
           List<String> cart = cache.getIfPresent("ann");
           onForeignThread(
@@ -79,7 +73,7 @@ class OpenBugsTest extends MeshFixture {
           String faith = readReligion();
           onForeignThread(() -> reply.complete(faith));
         });
-    shouldRaise("K16", () -> assertThat(reply.join()).isEqualTo(FAITH));
+    assertRaises(() -> assertThat(reply.join()).isEqualTo(FAITH));
   }
 
   @Test
@@ -91,14 +85,14 @@ class OpenBugsTest extends MeshFixture {
             believers.increment();
           }
         });
-    shouldRaise("K17", () -> assertThat(believers.count()).isEqualTo(1));
+    assertRaises(() -> assertThat(believers.count()).isEqualTo(1));
   }
 
   @Test
   void aValueInAPlainMap() throws Exception {
     Map<String, String> faiths = new HashMap<>();
     request(() -> faiths.put("ann", readReligion()));
-    shouldRaise("K55", () -> assertThat(faiths.get("ann")).isEqualTo(FAITH));
+    assertRaises(() -> assertThat(faiths.get("ann")).isEqualTo(FAITH));
   }
 
   @Test

@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What each kind of access to a cache does with its {@link Ledger}. */
 public final class CacheAccess {
-  private static final ThreadLocal<Boolean> HOLDING_ALL = ThreadLocal.withInitial(() -> false);
-
   private CacheAccess() {}
 
   public static void write(
@@ -56,20 +54,6 @@ public final class CacheAccess {
       if (!Custody.covers(label)) {
         require(label);
       }
-    }
-  }
-
-  /** This thread is about to go through the values, and may change any of them. */
-  public static void holdAll(Map<?, ?> cache) {
-    Ledger ledger = Ledger.find(cache);
-    if (ledger == null || !ledger.hasMutableValues() || ledger.isSweeping() || HOLDING_ALL.get()) {
-      return;
-    }
-    HOLDING_ALL.set(true);
-    try {
-      cache.forEach((key, value) -> read(cache, key, value));
-    } finally {
-      HOLDING_ALL.set(false);
     }
   }
 
@@ -118,18 +102,14 @@ public final class CacheAccess {
   private static @Nullable Label lacking(
       Object cache, @Nullable Object key, @Nullable Object value) {
     Ledger ledger = Ledger.find(cache);
-    if (ledger == null) {
+    if (ledger == null || Custody.covers(ledger.whole())) {
       return null;
     }
-    Label changes = SharedValue.hold(value);
-    if (Custody.covers(ledger.whole())) {
-      return Custody.covers(changes) ? null : changes;
-    }
-    Label label = ledger.labelOf(key, value).join(changes);
+    Label label = ledger.labelOf(key, value);
     return Custody.covers(label) ? null : label;
   }
 
-  static void require(Label label) {
+  public static void require(Label label) {
     if (!Custody.gain(label, Ledger.ORIGIN)) {
       throw new RefusedException(
           RefusedException.Reason.NO_ZONE, "it read a cache's entry that has a label");

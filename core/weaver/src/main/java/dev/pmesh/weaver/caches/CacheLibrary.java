@@ -7,11 +7,12 @@ import dev.pmesh.weaver.authors.Callers;
 import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.marks.Users;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * What a library with caches that {@link OtherCaches} follows does on its own threads. A listener
- * or a loader there must enter a zone to send or read, and nothing tells for which entry.
+ * What a library of caches with no advice of its own does on its own threads. A listener or a
+ * loader there must enter a zone to send or read, and nothing tells for which entry.
  */
 public final class CacheLibrary {
   private static final Map<String, CacheLibrary> BY_PACKAGE = new ConcurrentHashMap<>();
@@ -22,25 +23,19 @@ public final class CacheLibrary {
   private final Mark stored = new Mark(Label.PUBLIC, null);
   private final Users callbacks = new Users();
 
-  private final String home;
+  private CacheLibrary() {}
 
-  CacheLibrary(String home) {
-    this.home = home;
-  }
-
-  static CacheLibrary of(Class<?> cache) {
-    anyInUse = true;
-    return BY_PACKAGE.computeIfAbsent(home(cache), CacheLibrary::new);
-  }
-
-  /**
-   * The package up to the part that is named for caches, such as {@code org.ehcache.}, or else the
-   * class.
-   */
-  private static String home(Class<?> cache) {
+  /** It is known by its package, up to the part that is named for caches: {@code org.ehcache.}. */
+  public static Optional<CacheLibrary> of(Class<?> cache) {
     String name = cache.getPackageName() + ".";
     int part = name.indexOf("cache");
-    return part < 0 ? cache.getName() : name.substring(0, name.indexOf('.', part) + 1);
+    if (part < 0) {
+      return Optional.empty();
+    }
+    anyInUse = true;
+    return Optional.of(
+        BY_PACKAGE.computeIfAbsent(
+            name.substring(0, name.indexOf('.', part) + 1), home -> new CacheLibrary()));
   }
 
   /** Code in no zone has entered this one. Under such a library, it shares all of its caches. */
@@ -56,15 +51,11 @@ public final class CacheLibrary {
     }
   }
 
-  boolean has(Class<?> type) {
-    return type.getName().startsWith(home);
-  }
-
-  void store(Label label) {
+  public void store(Label label) {
     stored.join(label);
   }
 
-  Label loadedApart() {
+  public Label loadedApart() {
     return callbacks.label();
   }
 }

@@ -7,11 +7,9 @@ import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Callers;
-import java.lang.ref.WeakReference;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,14 +46,12 @@ public final class Ledger {
   private volatile Custody writer = Custody.NONE;
   private volatile int sweepAt = SLACK;
   private volatile boolean outgrown;
-  private volatile boolean mutableValues;
 
   /**
    * @param label that of the newest value
    * @param ever that of every value under keys with this hash
-   * @param key that of the newest value, if {@link #holds} may be asked
    */
-  private record Entry(int value, Label label, Label ever, @Nullable WeakReference<Object> key) {}
+  private record Entry(int value, Label label, Label ever) {}
 
   /** Null if the cache is plumbing, or nothing has been written since the agent started. */
   public static @Nullable Ledger find(Object cache) {
@@ -93,28 +89,16 @@ public final class Ledger {
     if (!writer.hasZone()) {
       writer = Custody.current();
     }
-    record(key, value, Custody.ofResults().join(SharedValue.hold(value)), conditional);
+    record(key, value, Custody.ofResults(), conditional);
   }
 
   public void record(
       @Nullable Object key, @Nullable Object value, Label label, boolean conditional) {
-    record(key, value, label, conditional, null);
-  }
-
-  private void record(
-      @Nullable Object key,
-      @Nullable Object value,
-      Label label,
-      boolean conditional,
-      @Nullable WeakReference<Object> kept) {
     if (key == null || value == null) {
       return;
     }
     if (!whole.covers(label)) {
       raise(label);
-    }
-    if (!mutableValues && Fingerprint.canChange(value.getClass())) {
-      mutableValues = true;
     }
     if (!outgrown) {
       int id = System.identityHashCode(value);
@@ -127,39 +111,18 @@ public final class Ledger {
                     ? labelledValues.contains(value)
                     : !labelledValues.add(value);
             if (old == null || conditional || (labelledBefore && old.value != id)) {
-              return new Entry(id, ever, ever, kept);
+              return new Entry(id, ever, ever);
             }
             return new Entry(
-                id, LABELS.intern(old.value == id ? old.label.join(label) : label), ever, kept);
+                id, LABELS.intern(old.value == id ? old.label.join(label) : label), ever);
           });
     }
-  }
-
-  /** For a cache whose keys cannot be listed, and so are never forgotten one by one. */
-  void recordUnswept(Object key, @Nullable Object value, Label label, boolean conditional) {
-    if (entries.size() > MAX_KEYS) {
-      outgrow();
-    }
-    record(key, value, label, conditional, new WeakReference<>(key));
   }
 
   private void outgrow() {
     outgrown = true;
     entries.clear();
     labelledValues.clear();
-  }
-
-  boolean mayKnow(Object key) {
-    return outgrown || entries.containsKey(key.hashCode());
-  }
-
-  /** Whether this very value is the newest under the key. */
-  boolean holds(@Nullable Object key, @Nullable Object value) {
-    Entry entry = key == null ? null : entries.get(key.hashCode());
-    return entry != null
-        && entry.value == System.identityHashCode(value)
-        && entry.key != null
-        && Objects.equals(key, entry.key.get());
   }
 
   private synchronized void raise(Label label) {
@@ -194,10 +157,6 @@ public final class Ledger {
   public Custody apart(Label label) {
     Custody here = Custody.current();
     return (here.hasZone() ? here : writer).apart(label, ORIGIN);
-  }
-
-  boolean hasMutableValues() {
-    return mutableValues;
   }
 
   boolean isSweeping() {

@@ -7,8 +7,8 @@ import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.policy.Label;
-import dev.pmesh.weaver.authors.Callers;
 import dev.pmesh.weaver.authors.Profile;
+import dev.pmesh.weaver.heap.DirectCall;
 import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.runtime.OpensScope;
 import dev.pmesh.weaver.runtime.Weaver;
@@ -32,7 +32,7 @@ public final class QuartzJobs implements Weaving {
       Label label = Custody.ofResults();
       if (!DATA.settle().covers(label)
           && Profile.isBare(arguments[arguments.length - 1])
-          && Callers.isApplicationBehind(type -> type.matches("org\\.quartz\\..*(Map|Builder)"))) {
+          && DirectCall.isOf("org.quartz.")) {
         DATA.join(label);
       }
     }

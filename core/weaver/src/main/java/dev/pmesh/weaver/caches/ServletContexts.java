@@ -4,7 +4,7 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.policy.Label;
-import dev.pmesh.weaver.authors.Callers;
+import dev.pmesh.weaver.heap.DirectCall;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.util.Map;
@@ -32,7 +32,7 @@ public final class ServletContexts implements Weaving {
         @Advice.FieldValue("attributes") Map<?, ?> attributes,
         @Advice.Argument(0) @Nullable String name,
         @Advice.Argument(1) @Nullable Object value) {
-      if (Callers.isApplicationBehind(type -> type.startsWith(CONTEXT))) {
+      if (DirectCall.isOf(CONTEXT)) {
         CacheAccess.write(attributes, name, value, false);
       } else {
         Ledger ledger = Ledger.find(attributes);
@@ -56,7 +56,7 @@ public final class ServletContexts implements Weaving {
   static final class Names {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.FieldValue("attributes") Map<?, ?> attributes) {
-      if (Callers.isApplicationBehind(type -> type.startsWith(CONTEXT))) {
+      if (DirectCall.isOf(CONTEXT)) {
         CacheAccess.readAll(attributes);
       }
     }

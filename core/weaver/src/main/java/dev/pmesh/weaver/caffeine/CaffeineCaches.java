@@ -35,7 +35,6 @@ public final class CaffeineCaches implements Weaving {
 
   @Override
   public void declare(Weaver weaver) {
-    weaver.open("java.util"); // For the fingerprint of a view.
     for (String map : List.of(BOUNDED, UNBOUNDED)) {
       MapAdvice.declare(weaver, map);
       weaver.advise(map, named("getAllPresent"), GetAll.class);
@@ -54,11 +53,6 @@ public final class CaffeineCaches implements Weaving {
             map + view,
             isPublic().and(not(isConstructor())).and(not(namedOneOf("size", "isEmpty", "clear"))),
             View.class);
-      }
-      weaver.advise(map, nameMatches("forEach|toString|.*[sS]napshot"), HoldAll.class);
-      for (String view : List.of("$ValuesView", "$EntrySetView")) {
-        weaver.advise(
-            map + view, nameMatches(".*[iI]terator|forEach|removeIf|toArray"), HoldView.class);
       }
     }
     weaver.advise(BOUNDED, named("refreshIfNeeded"), Refresh.class);
@@ -100,20 +94,6 @@ public final class CaffeineCaches implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.FieldValue("cache") Object cache) {
       CacheAccess.readAll(cache);
-    }
-  }
-
-  static final class HoldAll {
-    @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.This Map<?, ?> cache) {
-      CacheAccess.holdAll(cache);
-    }
-  }
-
-  static final class HoldView {
-    @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.FieldValue("cache") Map<?, ?> cache) {
-      CacheAccess.holdAll(cache);
     }
   }
 

@@ -3,7 +3,6 @@ package dev.pmesh.weaver.futures;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.weaver.authors.Callers;
-import dev.pmesh.weaver.locals.ThreadLocals;
 import java.lang.StackWalker.StackFrame;
 import java.util.concurrent.ExecutionException;
 import net.bytebuddy.asm.Advice;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * not have been handed on: a direct executor runs it within the code that made it.
  */
 public final class FutureRun {
-  private static final ThreadLocal<@Nullable FutureRun> INNERMOST = ThreadLocals.unfollowed();
+  private static final ThreadLocal<@Nullable FutureRun> INNERMOST = new ThreadLocal<>();
 
   private final @Nullable FutureRun outer;
   private volatile boolean over;

@@ -13,7 +13,6 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
 import dev.pmesh.weaver.authors.Profile;
-import dev.pmesh.weaver.caches.SharedValue;
 import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.marks.MarkTable;
 import dev.pmesh.weaver.marks.MarkedFuture;
@@ -49,14 +48,12 @@ public final class Futures implements Weaving {
         future, namedOneOf("complete", "completeExceptionally", "cancel"), Complete.class);
     weaver.advise(future, isConstructor().and(takesNoArguments()), Make.class);
     weaver.advise(GUAVA + "SettableFuture", isConstructor(), Make.class);
-    weaver.advise(future, named("completeValue"), Fill.class);
     weaver.advise(future, namedOneOf("obtrudeValue", "obtrudeException"), Give.class);
     weaver.advise(future, named("completedFuture"), Completed.class);
     weaver.advise(future, namedOneOf("completedStage", "failedStage"), Made.class);
     weaver.advise(future, named("failedFuture"), Failed.class);
     weaver.advise(future, namedOneOf("getNow", "toString"), TakeIfDone.class);
     weaver.advise(FUTURE_TASK, namedOneOf("set", "setException", "cancel"), FinishTask.class);
-    weaver.advise(FUTURE_TASK, named("set"), Fill.class);
     weaver.advise(FUTURE_TASK, namedOneOf("run", "runAndReset"), FutureRun.Run.class);
     weaver.advise(GUAVA + "InterruptibleTask", named("run"), FutureRun.Run.class);
     weaver.advise(FUTURE_TASK, named("toString"), TakeIfFutureDone.class);
@@ -131,13 +128,6 @@ public final class Futures implements Weaving {
     }
   }
 
-  static final class Fill {
-    @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.This Future<?> future, @Advice.Argument(0) @Nullable Object value) {
-      SharedValue.fill(future, value);
-    }
-  }
-
   static final class Complete {
     @Advice.OnMethodEnter(inline = false)
     static void enter(
@@ -165,7 +155,6 @@ public final class Futures implements Weaving {
     static void enter(@Advice.This Future<?> future, @Advice.Argument(0) @Nullable Object value) {
       if (value == null || Profile.isBare(value)) {
         GiveIfPending.enter(future);
-        SharedValue.fill(future, value);
       }
     }
   }

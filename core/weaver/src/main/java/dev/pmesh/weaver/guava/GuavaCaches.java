@@ -52,7 +52,6 @@ public final class GuavaCaches implements Weaving {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.FieldValue("this$0") Map<?, ?> cache) {
       CacheAccess.readAll(cache);
-      CacheAccess.holdAll(cache);
     }
   }
 

@@ -9,9 +9,9 @@ import static net.bytebuddy.matcher.ElementMatchers.takesNoArguments;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.policy.Label;
-import dev.pmesh.weaver.authors.Author;
-import dev.pmesh.weaver.authors.Callers;
+import dev.pmesh.weaver.heap.DirectCall;
 import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.runtime.Kind;
 import dev.pmesh.weaver.runtime.Weaver;
@@ -21,8 +21,8 @@ import java.util.Set;
 import net.bytebuddy.asm.Advice;
 
 /**
- * Gives a meter the label of each amount that the application adds to it, sets or records. A count
- * of events, a timer and a library's own meters have none, or no service could be watched.
+ * Gives a meter the label of the woven code that counts, times, sets or records with it. What a
+ * framework measures for itself has none, or no service could be watched.
  */
 @AutoService(Weaving.class)
 public final class MeterAmounts implements Weaving {
@@ -31,12 +31,12 @@ public final class MeterAmounts implements Weaving {
   private static final String PROMETHEUS = "io.prometheus.";
   private static final Set<String> WRITES = Set.of("increment", "record");
   private static final Set<String> READS =
-      Set.of("count", "totalAmount", "max", "takeSnapshot", "histogramCounts");
+      Set.of("count", "totalAmount", "totalTime", "max", "takeSnapshot", "histogramCounts");
 
   /** Each registry has classes of its own for these. */
   private static final Kind OF_MICROMETER =
       new Kind(
-          List.of("Counter", "DistributionSummary"),
+          List.of("Counter", "DistributionSummary", "Timer"),
           name -> !name.replace('/', '.').startsWith(MICROMETER) || name.contains("Noop"),
           method -> WRITES.contains(method) || READS.contains(method));
 
@@ -44,10 +44,13 @@ public final class MeterAmounts implements Weaving {
   public void declare(Weaver weaver) {
     weaver.advise(
         OF_MICROMETER,
-        namedOneOf(WRITES.toArray(String[]::new)).and(takesArguments(double.class)),
-        Add.class);
+        namedOneOf(WRITES.toArray(String[]::new))
+            .and(takesArguments(double.class).or(takesArguments(2))),
+        AddToMicrometer.class);
     weaver.advise(OF_MICROMETER, namedOneOf(READS.toArray(String[]::new)), Read.class);
 
+    weaver.advise(
+        MICROMETER + "core.instrument.internal.DefaultGauge", named("value"), Sample.class);
     var writes = namedOneOf("inc", "dec", "mark", "update", "set", "observe");
     for (String meter : List.of("Counter", "Meter", "Histogram")) {
       weaver.advise(DROPWIZARD + meter, writes.and(takesArguments(1)), Add.class);
@@ -68,55 +71,58 @@ public final class MeterAmounts implements Weaving {
     }
   }
 
-  /** A timer is built on such meters, and a binder has its own. */
-  private static boolean passesAmountsOn(String type) {
-    return (type.startsWith(MICROMETER)
-            || type.startsWith(DROPWIZARD)
-            || type.startsWith(PROMETHEUS))
-        && !type.contains("Timer")
-        && !type.contains(".binder.");
-  }
-
   static final class Read {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This Object meter) {
       Label label = Mark.lacking(meter);
-      if (label != null && !Scrapes.leaveOut(label, MeterAmounts::isReadByACollector)) {
+      if (label != null && !Scrapes.leaveOut(label)) {
         Meters.Scrape.exit(meter);
       }
     }
   }
 
-  /** A gauge's function may read a meter too, and could do anything with the number. */
-  private static boolean isReadByACollector() {
-    return Callers.walk(
-        frames ->
-            frames
-                .takeWhile(frame -> !frame.getClassName().equals(Scrapes.REGISTRY))
-                .noneMatch(
-                    frame ->
-                        Callers.author(frame) == Author.APPLICATION
-                            && !Callers.isGoBetween(frame)));
+  /**
+   * A gauge's function runs apart from its reader, and the gauge gains what that reads. A scrape
+   * can then leave it out, and a publisher in no zone gets no number.
+   */
+  static final class Sample {
+    @Advice.OnMethodEnter(inline = false)
+    static Object enter() {
+      return Custody.current().apart(Label.PUBLIC, "a gauge").resume(Custody.Tenure.CALLBACK);
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    @Advice.AssignReturned.ToReturned
+    static double exit(
+        @Advice.This Object gauge, @Advice.Enter Object apart, @Advice.Return double value) {
+      Mark.give(gauge);
+      ((Scope) apart).close();
+      if (Custody.peekZone() == null && Mark.lacking(gauge) != null) {
+        return Double.NaN;
+      }
+      Read.exit(gauge);
+      return value;
+    }
   }
 
   static final class Add {
     @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.This Object meter, @Advice.AllArguments Object[] arguments) {
-      if (Math.abs(((Number) arguments[0]).doubleValue()) == 1 && isAStep(meter)) {
-        return;
-      }
-      Label held = Custody.ofResults();
-      Mark known = Mark.find(meter);
-      if (!(known == null ? Label.PUBLIC : known.settle()).covers(held)
-          && Callers.isApplicationItselfBehind(MeterAmounts::passesAmountsOn)) {
-        Mark.give(meter);
+    static void enter(@Advice.This Object meter) {
+      DirectCall call = DirectCall.current();
+      Label label = call == null ? Label.PUBLIC : call.label();
+      if (!Label.PUBLIC.covers(label)) {
+        Mark.of(meter).join(label);
       }
     }
+  }
 
-    /** The forms with no amount pass 1 to those that have one. */
-    private static boolean isAStep(Object meter) {
-      String type = meter.getClass().getName();
-      return !type.contains("Summary") && !type.contains("Histogram");
+  /** The code that a timer or an observation runs may call a framework that has meters too. */
+  static final class AddToMicrometer {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object meter) {
+      if (DirectCall.current() != null && Meters.callFor(Meters.ID.of(meter)) != null) {
+        Add.enter(meter);
+      }
     }
   }
 }

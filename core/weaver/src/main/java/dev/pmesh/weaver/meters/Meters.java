@@ -10,6 +10,7 @@ import dev.pmesh.enforcer.exits.Literals;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Callers;
 import dev.pmesh.weaver.caches.Ledger;
+import dev.pmesh.weaver.heap.DirectCall;
 import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.runtime.Members;
 import dev.pmesh.weaver.runtime.Weaver;
@@ -17,6 +18,7 @@ import dev.pmesh.weaver.runtime.Weaving;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import net.bytebuddy.asm.Advice;
@@ -31,7 +33,12 @@ public final class Meters implements Weaving {
   private static final String PROMETHEUS = MICROMETER + "prometheusmetrics.PrometheusMeterRegistry";
   private static final String BINDERS = MICROMETER + "core.instrument.binder.";
   private static final String ORIGIN = "a meter";
-  private static final Members ID = new Members("getId");
+
+  /** A client's tags that repeat the address that it was given, in which there may be data. */
+  private static final Set<String> ADDRESSES = Set.of("uri", "url", "path");
+
+  static final Members ID = new Members("getId");
+  private static final Members CONTEXT = new Members("getContext");
   private static final Members NAME = new Members("getName");
   private static final Members DESCRIPTION = new Members("getDescription");
   private static final Members UNIT = new Members("getBaseUnit");
@@ -49,6 +56,20 @@ public final class Meters implements Weaving {
     weaver.advise(REGISTRY, named("forEachMeter"), ForEach.class);
     weaver.advise(
         "io.prometheus.metrics.model.registry.PrometheusRegistry", named("scrape"), Scrape.class);
+  }
+
+  /** The call of woven code that is for the meter with this id, if there is one. */
+  static @Nullable DirectCall callFor(Object id) {
+    DirectCall call = DirectCall.current();
+    if (call == null) {
+      return null;
+    }
+    String type = call.receiver().getClass().getName();
+    Object named =
+        type.endsWith(".SimpleObservation")
+            ? CONTEXT.of(call.receiver())
+            : type.startsWith(MICROMETER) && type.endsWith("Timer") ? ID.of(call.receiver()) : id;
+    return Objects.equals(NAME.of(named), NAME.of(id)) ? call : null;
   }
 
   /** A publisher has no zone, and gets the other meters. To refuse it would lose them all. */
@@ -98,23 +119,33 @@ public final class Meters implements Weaving {
           && (type.getName().equals(PROMETHEUS) || isPrometheus(type.getSuperclass()));
     }
 
-    /** A binder makes meters of its own, such as the JVM's, whoever calls it. */
-    private static boolean passesTagsOn(String type) {
-      return type.startsWith(MICROMETER) && !type.contains(".binder.");
-    }
-
     private static Label labelOf(Object id, @Nullable Ledger ledger) {
       // Such as the gauge of a timer's percentile.
       Object parent = PARENT.of(id);
       if (parent != null) {
         return ledger == null ? Label.PUBLIC : ledger.labelOf(parent, null);
       }
-      Label held = Custody.ofResults();
-      return Label.PUBLIC.covers(held)
-              || !Callers.isApplicationItselfBehind(Register::passesTagsOn)
-              || Literals.areOfCallers(words(id))
-          ? Label.PUBLIC
-          : held;
+      DirectCall call = callFor(id);
+      Label held = call == null ? Custody.held() : call.label();
+      if (Label.PUBLIC.covers(held)) {
+        return held;
+      }
+      List<String> words = call == null ? addresses(id) : words(id);
+      boolean fromTheCaller = !words.isEmpty() && (call != null || Callers.includeTheApplication());
+      return fromTheCaller && !Literals.areOfCallers(words) ? held : Label.PUBLIC;
+    }
+
+    /** A template such as {@code /members/{id}} has no data in it. */
+    private static List<String> addresses(Object id) {
+      return ((List<?>) TAGS.of(id))
+          .stream()
+              .filter(
+                  tag ->
+                      ADDRESSES.contains(String.valueOf(KEY.of(tag)))
+                          && !String.valueOf(NAME.of(id)).contains("server"))
+              .map(tag -> String.valueOf(VALUE.of(tag)))
+              .filter(address -> address.contains("/") && !address.contains("{"))
+              .toList();
     }
 
     private static List<String> words(Object id) {

@@ -5,10 +5,9 @@ import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import com.google.auto.service.AutoService;
-import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.exits.Literals;
 import dev.pmesh.policy.Label;
-import dev.pmesh.weaver.authors.Callers;
+import dev.pmesh.weaver.heap.DirectCall;
 import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
@@ -37,10 +36,9 @@ public final class OtherMeters implements Weaving {
   }
 
   private static void give(Object holder, List<String> words) {
-    if (!Label.PUBLIC.covers(Custody.ofResults())
-        && Callers.isApplicationCalling(holder)
-        && !Literals.areOfCallers(words)) {
-      Mark.give(holder);
+    DirectCall call = DirectCall.current();
+    if (call != null && !Label.PUBLIC.covers(call.label()) && !Literals.areOfCallers(words)) {
+      Mark.of(holder).join(call.label());
     }
   }
 

@@ -6,6 +6,7 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.heap.DirectCall;
 import dev.pmesh.weaver.runtime.Members;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
@@ -14,7 +15,6 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import net.bytebuddy.asm.Advice;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +33,10 @@ public final class Scrapes implements Weaving {
 
   private static final class Scraping {
     final Set<Object> withheld = new HashSet<>();
+
+    /** A meter's function may make a call of its own, and could do anything with the number. */
+    final @Nullable DirectCall call = DirectCall.current();
+
     int collectors;
     boolean withholdsCollector;
   }
@@ -47,12 +51,12 @@ public final class Scrapes implements Weaving {
   }
 
   /** Whether the numbers that this thread has read will be dropped, so that it need not gain. */
-  static boolean leaveOut(Label label, BooleanSupplier staysInTheCollector) {
+  static boolean leaveOut(Label label) {
     Scraping scraping = CURRENT.get();
     if (scraping == null
         || scraping.collectors == 0
         || !Zone.find().map(zone -> zone.mayNotReply(label)).orElse(true)
-        || !staysInTheCollector.getAsBoolean()) {
+        || scraping.call != DirectCall.current()) {
       return false;
     }
     scraping.withholdsCollector = true;

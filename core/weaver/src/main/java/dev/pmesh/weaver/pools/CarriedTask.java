@@ -39,7 +39,7 @@ public record CarriedTask(Runnable task, Ticket ticket) implements Runnable {
   @Override
   public String toString() {
     // A lambda's text is only its class.
-    if (!task.getClass().isHidden()) {
+    if (!task.getClass().isSynthetic()) {
       Custody.gainOrKeep(ticket.custody().label(), ORIGIN);
     }
     return task.toString();

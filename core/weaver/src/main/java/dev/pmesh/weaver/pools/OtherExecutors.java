@@ -225,7 +225,7 @@ public final class OtherExecutors implements Weaving {
       Class<?> type = argument.getClass();
       return Author.of(type) == Author.APPLICATION
           && !Proxy.isProxyClass(type)
-          && (type.isHidden()
+          && (type.isSynthetic()
               || (type.isAnonymousClass() && type.getInterfaces().length == 1)
               || parameters.startsWith("(java.lang.Runnable")
               || parameters.startsWith("(java.util.concurrent.Callable"));

@@ -75,7 +75,7 @@ public final class Pools implements Weaving {
 
   /** Whether the application has a name for the task's class, and so may look for it in a queue. */
   public static boolean isKnownByItsClass(Runnable task) {
-    return !task.getClass().isHidden() && Author.of(task.getClass()) == Author.APPLICATION;
+    return !task.getClass().isSynthetic() && Author.of(task.getClass()) == Author.APPLICATION;
   }
 
   /**
@@ -107,7 +107,8 @@ public final class Pools implements Weaving {
         new ClassValue<>() {
           @Override
           protected Boolean computeValue(Class<?> task) {
-            return task.isHidden() && List.of(task.getInterfaces()).equals(List.of(Runnable.class));
+            return task.isSynthetic()
+                && List.of(task.getInterfaces()).equals(List.of(Runnable.class));
           }
         };
 

@@ -37,6 +37,11 @@ class CachedValuesTest extends MeshFixture {
   private static final class Cart {
     String note = "";
     final List<Map<String, String>> lines = List.of(new HashMap<>(Map.of("gift", "none")));
+
+    @Override
+    public String toString() {
+      return note + lines;
+    }
   }
 
   private static final class Notes extends ArrayList<String> {}
@@ -113,10 +118,14 @@ class CachedValuesTest extends MeshFixture {
             CacheBuilder.newBuilder().<String, Cart>build().asMap())) {
       request(() -> carts.put("ann", new Cart()));
       request(() -> List.of(List.copyOf(carts.values()), readReligion()));
-      assertDoesNotRaise(() -> List.copyOf(carts.values()));
+      assertDoesNotRaise(() -> List.copyOf(carts.values()).toString());
       request(() -> carts.forEach((member, cart) -> cart.note = readReligion()));
-      assertRaises(() -> List.copyOf(carts.values()));
+      assertRaises(() -> List.copyOf(carts.values()).toString());
     }
+  }
+
+  private static String text(Object value) {
+    return value instanceof int[] numbers ? Arrays.toString(numbers) : value.toString();
   }
 
   private <T> void assertLabelsAChange(Supplier<T> make, Consumer<T> change) throws Exception {
@@ -126,18 +135,18 @@ class CachedValuesTest extends MeshFixture {
             CacheBuilder.newBuilder().build(CacheLoader.from(make::get))::getUnchecked,
             new ConcurrentLruCache<String, T>(9, key -> make.get())::get)) {
       request(() -> change.accept(cache.apply("loaded")));
-      assertRaises(() -> cache.apply("loaded"));
+      assertRaises(() -> text(cache.apply("loaded")));
 
-      request(() -> List.of(cache.apply("ann"), readReligion()));
-      assertDoesNotRaise(() -> cache.apply("ann"));
+      request(() -> List.of(text(cache.apply("ann")), readReligion()));
+      assertDoesNotRaise(() -> text(cache.apply("ann")));
       request(
           () -> {
             T held = cache.apply("ann");
             onForeignThread(newZone().wrap((Runnable) () -> cache.apply("ann")));
             change.accept(held);
           });
-      assertRaises(() -> cache.apply("ann"));
-      assertRaises(() -> cache.apply("ann"));
+      assertRaises(() -> text(cache.apply("ann")));
+      assertRaises(() -> text(cache.apply("ann")));
     }
   }
 

@@ -9,9 +9,9 @@ import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.SettableFuture;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.testkit.contract.TransferContract.Step;
 import dev.pmesh.weaver.MeshFixture;
+import java.time.Duration;
 import java.util.AbstractMap.SimpleEntry;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +24,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,14 +32,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.springframework.util.StopWatch;
 
-/** Changes in place that only a look at all of a value, or at a memoized one, can find. */
+/** Changes in place that are deep inside a value, or in a memoized one. */
 @Timeout(60)
 class LargeAndMemoizedValuesTest extends MeshFixture {
   /**
    * A value that a request with religion only reads gains nothing, and one that it changes does.
    */
   private <T> void onlyAChangeRaises(Supplier<T> shared, Consumer<T> change) throws Exception {
-    Step read = () -> assertThat(shared.get()).isNotNull();
+    onlyAChangeRaises(shared, change, Object::toString);
+  }
+
+  private <T> void onlyAChangeRaises(Supplier<T> shared, Consumer<T> change, Function<T, ?> use)
+      throws Exception {
+    Step read = () -> assertThat(use.apply(shared.get())).isNotNull();
     request(read);
     request(
         () -> {
@@ -66,7 +72,9 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
   @Test
   void theLastByteOfALongArray() throws Exception {
     onlyAChangeRaises(
-        cached(new byte[100_000]), bytes -> bytes[99_999] = (byte) readReligion().length());
+        cached(new byte[100_000]),
+        bytes -> bytes[99_999] = (byte) readReligion().length(),
+        bytes -> bytes[99_999]);
   }
 
   @Test
@@ -78,34 +86,6 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
     }
     Supplier<List<Member>> shared = cached(members);
     onlyAChangeRaises(() -> shared.get().get(999).notes(), notes -> notes.set(0, readReligion()));
-  }
-
-  @Test
-  void aLargeValueIsLookedAtOnlyWhenThatCouldRaiseTheReader() throws Exception {
-    AtomicInteger looks = new AtomicInteger();
-    List<String> table =
-        new ArrayList<>(Collections.nCopies(100_000, "")) {
-          @Override
-          public Iterator<String> iterator() {
-            looks.incrementAndGet();
-            return super.iterator();
-          }
-        };
-    Supplier<List<String>> shared = cached(table);
-    Step read = () -> assertThat(shared.get()).isSameAs(table);
-    request(read);
-    int atFirst = looks.get();
-    request(read);
-    for (int i = 0; i < 3; i++) {
-      request(
-          () -> {
-            String faith = readReligion();
-            shared.get().set(99_999, faith);
-          });
-    }
-    assertThat(looks).hasValue(atFirst);
-    assertRaises(read);
-    assertThat(looks).hasValue(atFirst + 1);
   }
 
   @Test
@@ -123,7 +103,10 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
 
   @Test
   void aValueWithTheHashCodeOfNoneAndAnEntrysValue() throws Exception {
-    onlyAChangeRaises(cached(new Integer[1]), codes -> codes[0] = readReligion().indexOf('a'));
+    onlyAChangeRaises(
+        cached(new Integer[1]),
+        codes -> codes[0] = readReligion().indexOf('a'),
+        codes -> codes[0] + "");
     onlyAChangeRaises(cached(new SimpleEntry<>("ann", "")), pair -> pair.setValue(readReligion()));
   }
 
@@ -141,7 +124,10 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
             CompletableFuture.completedFuture(new ArrayList<>()),
             Futures.immediateFuture(new ArrayList<>()),
             task)) {
-      onlyAChangeRaises(cached(future), it -> Futures.getUnchecked(it).add(readReligion()));
+      onlyAChangeRaises(
+          cached(future),
+          it -> Futures.getUnchecked(it).add(readReligion()),
+          it -> Futures.getUnchecked(it).size());
     }
   }
 
@@ -160,11 +146,16 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
             onForeignThread(() -> other.set(new ArrayList<>()));
             String faith = readReligion();
             for (Future<List<String>> cart : both) {
-              cart.get().addAll(changes ? List.of(faith) : List.of());
+              List<String> items = cart.get();
+              if (changes) {
+                items.add(faith);
+              }
             }
           });
       for (Step read :
-          List.<Step>of(() -> carts.getIfPresent("ann").get(), () -> others.get().get())) {
+          List.<Step>of(
+              () -> carts.getIfPresent("ann").get().toString(),
+              () -> others.get().get().toString())) {
         if (changes) {
           assertRaises(read);
         } else {
@@ -181,14 +172,35 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
   }
 
   @Test
+  void aMemoizedValueHasTheLabelOfWhatItReadOrCaptured() throws Exception {
+    List<Supplier<String>> sensitive = new ArrayList<>();
+    List<Supplier<String>> captured = new ArrayList<>();
+    sensitive.add(Suppliers.memoize(this::readReligion));
+    sensitive.add(Suppliers.memoizeWithExpiration(this::readReligion, Duration.ofHours(1)));
+    request(
+        () -> {
+          String faith = readReligion();
+          captured.add(Suppliers.memoize(() -> faith));
+        });
+    assertRaises(() -> assertThat(captured.get(0).get()).isEqualTo("a faith"));
+    for (Supplier<String> memoized : sensitive) {
+      assertRaises(() -> assertThat(memoized.get()).isEqualTo("a faith"));
+      assertRaises(() -> assertThat(memoized.get()).isEqualTo("a faith"));
+    }
+
+    Supplier<String> constant = Suppliers.memoize(() -> "a client");
+    request(() -> assertThat(readReligion() + constant.get()).isNotEmpty());
+    assertDoesNotRaise(() -> assertThat(constant.get()).isEqualTo("a client"));
+  }
+
+  @Test
   void aLoggerIsNoPartOfAValue() throws Exception {
     record Page(Logger log, List<String> lines) {}
     Supplier<Page> shared = cached(new Page(LoggerFactory.getLogger("page"), new ArrayList<>()));
-    AtomicInteger loggers = new AtomicInteger();
     onlyAChangeRaises(
         () -> {
           Page page = shared.get();
-          LoggerFactory.getLogger("page.part" + loggers.incrementAndGet());
+          LoggerFactory.getLogger("page.part" + Zone.current().id());
           return page;
         },
         page -> page.lines().add(readReligion()));
@@ -208,7 +220,7 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
         () -> {
           assertThat(shared.get()).isNotNull();
           boolean raised = Zone.current().label().covers(religion);
-          ExpectedFailure.of("first-read-counts-as-change", () -> assertThat(raised).isFalse());
+          assertThat(raised).isFalse();
         });
   }
 
@@ -238,7 +250,7 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
             onForeignThread(() -> page.lines().complete(lines));
             page.lines().get().add(readReligion());
           });
-      assertRaises(() -> assertThat(shared.get()).isNotNull());
+      assertRaises(() -> assertThat(shared.get().lines().get().size()).isPositive());
     }
   }
 
@@ -270,7 +282,7 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
         () -> {
           assertThat(shared.get().find("York")).isZero();
           boolean raised = Zone.current().label().covers(religion);
-          ExpectedFailure.of("first-read-counts-as-change", () -> assertThat(raised).isFalse());
+          assertThat(raised).isFalse();
         });
   }
 
@@ -293,7 +305,6 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
             products.put(i, new Product(catalog));
           }
         });
-    ExpectedFailure.of(
-        "back-reference-makes-cache-slow", () -> assertThat(looks).hasValueLessThan(20));
+    assertThat(looks).hasValue(0);
   }
 }

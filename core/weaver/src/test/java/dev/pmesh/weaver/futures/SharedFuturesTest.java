@@ -15,7 +15,6 @@ import com.google.common.util.concurrent.SettableFuture;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.weaver.MeshFixture;
 import java.lang.ref.WeakReference;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -238,25 +237,5 @@ public class SharedFuturesTest extends MeshFixture {
           assertThat(constants.get(0).get()).isEqualTo("namenull");
         });
     assertDoesNotRaise(() -> assertThat(constants.get(0).get()).isEqualTo("namenull"));
-  }
-
-  @Test
-  void aMemoizedValueHasTheLabelOfWhatItReadOrCaptured() throws Exception {
-    List<Supplier<String>> sensitive = new ArrayList<>();
-    sensitive.add(Suppliers.memoize(this::readReligion));
-    sensitive.add(Suppliers.memoizeWithExpiration(this::readReligion, Duration.ofHours(1)));
-    request(
-        () -> {
-          String faith = readReligion();
-          sensitive.add(Suppliers.memoize(() -> faith));
-        });
-    for (Supplier<String> memoized : sensitive) {
-      assertRaises(() -> assertThat(memoized.get()).isEqualTo("a faith"));
-      assertRaises(() -> assertThat(memoized.get()).isEqualTo("a faith"));
-    }
-
-    Supplier<String> constant = Suppliers.memoize(() -> "a client");
-    request(() -> assertThat(readReligion() + constant.get()).isNotEmpty());
-    assertDoesNotRaise(() -> assertThat(constant.get()).isEqualTo("a client"));
   }
 }

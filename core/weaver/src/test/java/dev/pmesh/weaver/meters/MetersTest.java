@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.junit.jupiter.api.Test;
 import org.springframework.scheduling.support.ScheduledMethodRunnable;
@@ -41,12 +42,68 @@ class MetersTest extends MeshFixture {
   }
 
   @Test
+  void anExemptClassCountsAndTimesWithNoLabel() throws Exception {
+    mesh.apply(POLICY + "heap_exempt: [" + getClass().getName() + "]\n");
+    request(
+        () -> {
+          readReligion();
+          both.counter("views").increment();
+          both.timer("wait").record(Duration.ofMillis(7));
+        });
+    assertDoesNotRaise(() -> assertThat(prometheus.scrape()).contains("views_total 1", "wait"));
+    assertThat(simple.getMeters()).hasSize(2);
+  }
+
+  @Test
+  void aCountATimeAndTheFieldBehindAGaugeKeepTheirLabels() throws Exception {
+    AtomicLong age = both.gauge("age", new AtomicLong());
+    AtomicLong open = both.gauge("open", new AtomicLong());
+    Timer wait = both.timer("wait");
+    request(
+        () -> {
+          open.set(7);
+          age.set(faith().length());
+          both.counter("believers").increment();
+          wait.record(() -> {});
+        });
+    assertRaises(simple.counter("believers")::count);
+    assertRaises(wait::count);
+    assertRaises(() -> assertThat(simple.get("age").gauge().value()).isEqualTo(7));
+    assertThat(prometheus.scrape())
+        .contains("age NaN")
+        .doesNotContain("age 7", "believers", "wait");
+    assertDoesNotRaise(
+        () -> {
+          Zone.current().repliesTo(gate.target("ads"));
+          assertThat(prometheus.scrape())
+              .contains("open 7")
+              .doesNotContain("age", "believers", "wait");
+        });
+    request(() -> assertThat(age).hasValue(open.get()));
+  }
+
+  @Test
+  void aFrameworksTagWithAComputedAddressKeepsItsLabel() throws Exception {
+    request(() -> assertThat(faith() + timeAClient("/members/{faith}")).isNotEmpty());
+    assertDoesNotRaise(() -> assertThat(simple.getMetersAsString()).contains("/members/{faith}"));
+    request(() -> timeAClient("/members/" + faith()));
+    assertRaises(() -> assertThat(simple.getMetersAsString()).contains("A FAITH"));
+  }
+
+  /** As a framework's client does, so with no call of the registry from woven code. */
+  private Object timeAClient(String address) throws Exception {
+    return MeterRegistry.class
+        .getMethod("timer", String.class, String[].class)
+        .invoke(simple, "http.client.requests", new String[] {"uri", address});
+  }
+
+  @Test
   void constantTagsAndALibrarysMetersHaveNoLabel() throws Exception {
     simple.config().commonTags("host", "node".repeat(2));
     request(
         () -> {
           readReligion();
-          both.counter("views", "page", "home").increment();
+          both.counter("views", "page", "home");
           Timer.builder("wait").publishPercentiles(0.5).register(both);
           new JvmMemoryMetrics().bindTo(both);
         });
@@ -72,7 +129,7 @@ class MetersTest extends MeshFixture {
           both.counter("open").increment(7);
           both.summary("sizes").record(7);
           readReligion();
-          both.timer("wait").record(Duration.ofMillis(7));
+          both.timer("wait");
         });
     assertDoesNotRaise(() -> assertThat(prometheus.scrape()).contains("open_total 7"));
     request(() -> both.counter("believers").increment(faith().length()));
@@ -145,7 +202,7 @@ class MetersTest extends MeshFixture {
     request(
         () -> {
           readReligion();
-          views.labelValues("home").inc();
+          views.labelValues("home");
         });
     assertDoesNotRaise(() -> assertThat(prometheus.scrape()).contains("home"));
     request(() -> views.labelValues(faith()).inc());
@@ -199,7 +256,7 @@ class MetersTest extends MeshFixture {
     assertRaises(dropwizard.histogram("lengths")::getSnapshot);
     assertRaises(dropwizard.counter("sum")::getCount);
     assertRaises(age::collect);
-    assertDoesNotRaise(dropwizard.timer("wait")::getSnapshot);
+    assertRaises(dropwizard.timer("wait")::getSnapshot);
   }
 
   @Test
@@ -226,7 +283,7 @@ class MetersTest extends MeshFixture {
         });
     assertRaises(age::get);
     assertRaises(sizes::collect);
-    assertDoesNotRaise(views::collect);
+    assertRaises(views::collect);
   }
 
   @Test
@@ -243,7 +300,7 @@ class MetersTest extends MeshFixture {
         () -> {
           readReligion();
           dropwizard.counter("home").inc();
-          views.labels("home").inc();
+          views.labels("home");
         });
     assertDoesNotRaise(dropwizard::getCounters);
     assertDoesNotRaise(views::collect);

@@ -100,7 +100,8 @@ class HibernateSessionsTest extends MeshFixture {
                       Hibernate.initialize(loads ? part.apply(club) : null);
                     }));
         if (loads) {
-          assertRaises(() -> assertThat(clubs.getIfPresent("chess")).isNotNull());
+          assertRaises(
+              () -> assertThat(part.apply(clubs.getIfPresent("chess")).toString()).isNotEmpty());
         } else {
           assertDoesNotRaise(() -> assertThat(clubs.getIfPresent("chess")).isNotNull());
         }

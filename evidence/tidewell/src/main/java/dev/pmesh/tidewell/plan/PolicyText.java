@@ -27,6 +27,14 @@ public final class PolicyText {
   /** The owner of every category. */
   public static final String OWNER = "privacy";
 
+  /** The recorder, the meters and the load generator. Admission is a meter of the load. */
+  private static final List<String> HEAP_EXEMPT =
+      List.of(
+          "dev.pmesh.tidewell.service.Recorder",
+          "dev.pmesh.tidewell.meter.*",
+          "dev.pmesh.tidewell.service.Admission",
+          "dev.pmesh.tidewell.load.*");
+
   private final Workload workload;
   private final boolean carriers;
 
@@ -60,6 +68,7 @@ public final class PolicyText {
   private ObjectNode document(Rules rules) {
     ObjectNode policy = Json.MAPPER.createObjectNode();
     list(policy, "purposes", rules.purposes()).add(REPLY);
+    list(policy, "heap_exempt", HEAP_EXEMPT);
     ObjectNode categories = policy.putObject("categories");
     rules
         .allow()

@@ -25,8 +25,7 @@ final class Batches implements Platform.Subscriber {
   private final Interpreter interpreter;
   private final Flow.Consumer flow;
   private final boolean needsActors;
-  private long lastEnd;
-  private volatile double lastSecond = -1;
+  private final Recorder.LastBatch last = new Recorder.LastBatch();
 
   Batches(Setting setting, Interpreter interpreter, Flow.Consumer flow) {
     this.setting = setting;
@@ -40,7 +39,7 @@ final class Batches implements Platform.Subscriber {
     List<Message> events = batch.stream().map(record -> Message.decode(record.value())).toList();
     Provenance truth = Provenance.NONE;
     // The batch was checked after the last one ended, and after each of its records was sent.
-    long from = lastEnd;
+    long from = last.end;
     for (Message event : events) {
       truth = truth.join(event.truth());
       from = Math.max(from, event.sentAt());
@@ -48,18 +47,15 @@ final class Batches implements Platform.Subscriber {
     List<Integer> actors =
         needsActors ? events.stream().map(e -> e.cause().actor()).distinct().toList() : List.of();
     Cause cause = events.get(0).cause().consumedBy(flow.id(), actors);
-    lastSecond = events.get(0).second();
+    double second = events.get(0).second();
+    last.second = second;
     Work work =
         new Work(
-            setting.platform().current(),
-            cause,
-            lastSecond,
-            setting.now() + DEADLINE_MICROS,
-            truth);
+            setting.platform().current(), cause, second, setting.now() + DEADLINE_MICROS, truth);
     setting.recorder().received(work, flow.topic(), truth, from);
     BusyWork.spend(setting.service().cpuMicros());
     Outcome outcome = interpreter.runBelow(flow.root(), work, cause.seed()).join();
-    lastEnd = setting.now();
+    last.end = setting.now();
     if (outcome == Outcome.FAILED) {
       throw new IllegalStateException("a step of " + flow.name() + " failed");
     }
@@ -68,7 +64,7 @@ final class Batches implements Platform.Subscriber {
       consumed(batch.get(i).partition(), batch.get(i).offset());
       setting.meter().count(event.second(), Count.CONSUMED);
       if (outcome == Outcome.OK) {
-        setting.meter().time(event.second(), Wait.EMIT_TO_SINK, lastEnd - event.sentAt());
+        setting.meter().time(event.second(), Wait.EMIT_TO_SINK, last.end - event.sentAt());
       }
     }
   }
@@ -91,6 +87,6 @@ final class Batches implements Platform.Subscriber {
   }
 
   private void consumed(int partition, long offset) {
-    setting.recorder().record(lastSecond, h -> h.consumed(flow.name(), partition, offset));
+    setting.recorder().record(last.second, h -> h.consumed(flow.name(), partition, offset));
   }
 }

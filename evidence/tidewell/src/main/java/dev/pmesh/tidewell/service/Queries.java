@@ -11,23 +11,27 @@ import dev.pmesh.tidewell.workload.Flow;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** Joins over the warehouse. */
 final class Queries {
   private final Setting setting;
-  private final Map<Integer, Lane<Warehouse>> lanes = new ConcurrentHashMap<>();
+  private final List<Lane<Warehouse>> lanes;
 
   Queries(Setting setting) {
     this.setting = setting;
+    boolean asks = setting.workload().flows(Flow.Query.class).stream().anyMatch(setting::runs);
+    this.lanes =
+        IntStream.range(0, asks ? setting.plan().warehouseShards() : 0)
+            .mapToObj(this::lane)
+            .toList();
   }
 
   CompletableFuture<Outcome> run(Flow.Query query, Work work) {
     Join join = setting.draws().join(query, work.cause);
     return lanes
-        .computeIfAbsent(setting.plan().warehouseShardOf(join.seed()), this::lane)
+        .get(setting.plan().warehouseShardOf(join.seed()))
         .submit(
             work,
             query.service(),

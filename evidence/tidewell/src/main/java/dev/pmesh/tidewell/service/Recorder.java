@@ -34,6 +34,12 @@ final class Recorder {
   private final Meter meter;
   private volatile long start = Long.MAX_VALUE;
 
+  /** The times of a consumer's last batch, by which the entries of its next one are dated. */
+  static final class LastBatch {
+    long end;
+    volatile double second = -1;
+  }
+
   Recorder(String service, History history, RunClock clock, Meter meter) {
     this.service = service;
     this.history = history;

@@ -17,12 +17,11 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -31,15 +30,25 @@ import javax.sql.DataSource;
 final class Rows implements Interpreter.Hop {
   private final Setting setting;
   private final RowLabels labels;
-  private final Map<Integer, Lane<DataSource>> lanes = new ConcurrentHashMap<>();
+  private final Map<Integer, Lane<DataSource>> lanes = new HashMap<>();
 
-  /** Ids of appended rows: above every member, in a range that no other process is likely in. */
-  private final AtomicLong appended =
-      new AtomicLong(new SecureRandom().nextLong() >>> 3 | 1L << 62);
+  /** Ids of appended rows start above every member, where no other process is likely to be. */
+  private final long firstId = new SecureRandom().nextLong() >>> 3 | 1L << 62;
+
+  private final long startNanos = System.nanoTime();
 
   Rows(Setting setting) {
     this.setting = setting;
     this.labels = setting.platform().rowLabels();
+    // A lane that a request made would give that one's label to all that use it.
+    for (Step.Op op : List.of(Step.Op.READ, Step.Op.WRITE)) {
+      for (String table : setting.destinations(op)) {
+        setting
+            .plan()
+            .shardsOf(table)
+            .forEach(shard -> lanes.computeIfAbsent(shard, this::connect));
+      }
+    }
   }
 
   @Override
@@ -80,10 +89,17 @@ final class Rows implements Interpreter.Hop {
   }
 
   private Lane<DataSource> lane(int shard) {
-    return lanes.computeIfAbsent(
-        shard,
-        first ->
-            new Lane<>(setting, setting.platform().database(setting.plan().shards().get(shard))));
+    return Objects.requireNonNull(lanes.get(shard));
+  }
+
+  private Lane<DataSource> connect(int shard) {
+    return new Lane<>(setting, setting.platform().database(setting.plan().shards().get(shard)));
+  }
+
+  /** It rises with time. A shared counter would give each request the labels of those before it. */
+  private long newId() {
+    return firstId
+        + ((System.nanoTime() - startNanos) << 12 | (Thread.currentThread().getId() & 0xFFF));
   }
 
   /** Runs each of this service's statements on each shard, on a row that is never there. */
@@ -107,7 +123,7 @@ final class Rows implements Interpreter.Hop {
         PreparedStatement statement =
             connection.prepareStatement(
                 labels.sql(reads ? Sql.select(table) : writing(step, table)))) {
-      statement.setLong(1, appended.incrementAndGet());
+      statement.setLong(1, newId());
       if (reads) {
         statement.executeQuery().close();
       } else {
@@ -168,7 +184,7 @@ final class Rows implements Interpreter.Hop {
     try (Connection connection = pool.getConnection();
         PreparedStatement write = connection.prepareStatement(labels.sql(writing(step, table)))) {
       for (int member : members) {
-        write.setLong(1, append ? appended.incrementAndGet() : member);
+        write.setLong(1, append ? newId() : member);
         write.setBytes(2, Payloads.filler(Draws.bytes(table.size(), Seeds.mix(seed, member))));
         write.setObject(3, bits, Types.OTHER);
         labels.write(write, table.name());

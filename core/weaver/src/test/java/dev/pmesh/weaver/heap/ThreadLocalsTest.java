@@ -1,4 +1,4 @@
-package dev.pmesh.weaver.locals;
+package dev.pmesh.weaver.heap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,11 +41,11 @@ class ThreadLocalsTest extends MeshFixture {
           notes.get().add(faith);
           notes.get().clear();
         });
-    assertDoesNotRaise(notes::get);
+    assertDoesNotRaise(() -> notes.get().toString());
     request(() -> notes.get().add(readReligion()));
-    assertRaises(notes::get);
+    assertRaises(() -> notes.get().toString());
     notes.remove();
-    assertDoesNotRaise(notes::get);
+    assertDoesNotRaise(() -> notes.get().toString());
   }
 
   @Test

@@ -1,0 +1,116 @@
+package dev.pmesh.weaver.heap;
+
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Level;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import org.jspecify.annotations.Nullable;
+
+/** The work on this thread, as a writer and a reader of the heap. */
+final class Actor {
+  /** Whose policy has the exemptions for code in no zone. */
+  private static volatile @Nullable Gate newest;
+
+  private Actor() {}
+
+  static void follow(Gate gate) {
+    if (newest != gate) {
+      newest = gate;
+    }
+  }
+
+  /** Null if a write needs no stamp. */
+  static @Nullable Label labelOfWrites(@Nullable Zone zone) {
+    Label held = zone == null ? Custody.held() : zone.label();
+    if (Label.PUBLIC.covers(held) || (zone != null && zone.gate().hasOneLabel())) {
+      return null;
+    }
+    return Initialisation.narrow(held);
+  }
+
+  static @Nullable Level request(@Nullable Zone zone) {
+    return zone == null ? null : Level.of(zone).request();
+  }
+
+  /** What a write at the site would leave now. */
+  static @Nullable Stamp stamp(Site site) {
+    Zone zone = Custody.peekZone();
+    Label label = labelOfWrites(zone);
+    return label == null ? null : new Stamp(site, label, request(zone), null);
+  }
+
+  /** Woven code has read a place. A thread with no zone and no task keeps the label. */
+  static void take(@Nullable Stamp stamp) {
+    if (stamp != null) {
+      raise(stamp, true);
+    }
+  }
+
+  /** Any code may have read a place, such as a server's between two requests. */
+  static void pass(@Nullable Stamp stamp) {
+    if (stamp != null) {
+      raise(stamp, false);
+    }
+  }
+
+  private static void raise(Stamp stamp, boolean keep) {
+    Policy policy = policy();
+    Initialisation unfed = Initialisation.unfed();
+    for (Stamp each = stamp; each != null; each = each.next()) {
+      if (policy != null && each.site().isExemptUnder(policy)) {
+        continue;
+      }
+      Label label = each.label();
+      if (!Custody.covers(label) && !Custody.wasReleased(each.request(), label)) {
+        if (keep) {
+          Custody.gainOrKeep(label, each.site().origin());
+        } else {
+          Custody.gain(label, each.site().origin());
+        }
+      }
+      if (unfed != null) {
+        unfed.hasRead(label);
+      }
+    }
+  }
+
+  /**
+   * As {@link #take}, but code in no zone holds the label only until the result is run.
+   *
+   * @return null if there is nothing to give back
+   */
+  static @Nullable Runnable borrow(Stamp stamp) {
+    if (Custody.peekZone() != null) {
+      take(stamp);
+      return null;
+    }
+    if (isExempt(stamp.site())) {
+      return null;
+    }
+    Label before = lendAlso(stamp.label());
+    return () -> Custody.lend(before);
+  }
+
+  /** Gives what was lent before. */
+  static Label lendAlso(Label label) {
+    Label before = Custody.lend(label);
+    Custody.lend(before.join(label));
+    return before;
+  }
+
+  static boolean isExempt(Site writer) {
+    Policy policy = policy();
+    return policy != null && writer.isExemptUnder(policy);
+  }
+
+  /**
+   * It is asked at each read, so a change of the exemptions holds at once for what is in memory.
+   */
+  private static @Nullable Policy policy() {
+    Zone zone = Custody.peekZone();
+    Gate gate = zone == null ? newest : zone.gate();
+    return gate == null ? null : gate.lastPolicy();
+  }
+}

@@ -1,0 +1,64 @@
+package dev.pmesh.weaver.heap;
+
+import dev.pmesh.weaver.authors.Treatment;
+import java.util.regex.Pattern;
+import org.objectweb.asm.Type;
+
+/** Which arguments a method with no barriers reads, and which one it writes. */
+final class Arguments {
+  private static final Pattern OUTPUT =
+      Pattern.compile(
+          "java/(lang/(Appendable|StringBuilder|StringBuffer)|io/\\w*(Writer|OutputStream))");
+
+  private static final Pattern READS_AN_OUTPUT =
+      Pattern.compile("append|insert|contentEquals|compareTo|<init>|makeConcat.*");
+
+  private static final Pattern CHANGES_ITS_FIRST =
+      Pattern.compile("(parallelS|s)(ort|etAll)|swap|fill|copy|reverse|shuffle|rotate");
+
+  private static final Pattern FILLS_ITS_FIRST =
+      Pattern.compile("read\\w*|get|nextBytes|toArray|drainTo|copyInto");
+  private static final Pattern FILLED =
+      Pattern.compile("\\[.*|java/nio/\\w+Buffer|java/util/Collection");
+
+  private Arguments() {}
+
+  /** The position of the argument that the method writes to, or -1. */
+  static int written(String owner, String name, boolean isStatic, Type[] types) {
+    if (name.equals("arraycopy")
+        || (types.length == 4 && (name.equals("getChars") || name.equals("getBytes")))) {
+      return 2;
+    }
+    for (int i = 0; i < types.length; i++) {
+      if (OUTPUT.matcher(types[i].getInternalName()).matches()
+          && !READS_AN_OUTPUT.matcher(name).matches()) {
+        return i;
+      }
+    }
+    if (types.length == 0 || !mayHaveAStamp(types[0])) {
+      return -1;
+    }
+    boolean untyped =
+        types[0].getInternalName().equals(Code.OBJECT) && !owner.equals("java/lang/reflect/Array");
+    boolean first =
+        isStatic
+            ? !untyped
+                && (Effects.STORES.matcher(name).matches()
+                    || CHANGES_ITS_FIRST.matcher(name).matches())
+            : owner.startsWith("java/")
+                && FILLS_ITS_FIRST.matcher(name).matches()
+                && FILLED.matcher(types[0].getInternalName()).matches();
+    return first ? 0 : -1;
+  }
+
+  /** A collection only keeps or compares an item, and what it compares has barriers of its own. */
+  static boolean isRead(String owner, Type type) {
+    return mayHaveAStamp(type)
+        && !type.getInternalName().startsWith("java/util/function/")
+        && !(type.getInternalName().equals(Code.OBJECT) && owner.startsWith("java/util/"));
+  }
+
+  private static boolean mayHaveAStamp(Type type) {
+    return Code.isReference(type) && Treatment.of(type.getInternalName()) != Treatment.PLUMBING;
+  }
+}

@@ -1,0 +1,213 @@
+package dev.pmesh.weaver.heap;
+
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.weaver.authors.Treatment;
+import java.io.OutputStream;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.nio.Buffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Enumeration;
+import java.util.HashMap;
+import java.util.Hashtable;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What objects of a class keep their contents in. A view, an iterator or a wrapper shares the stamp
+ * of what it wraps. That is found from the types of its fields, with no table of classes.
+ */
+final class Backing {
+  /** The name under which the JDK's maps look for a stamp on each entry. */
+  static final int ENTRY_VALUE = "the value of an entry".hashCode();
+
+  private static final int MAX_DEPTH = 8;
+  private static final long NO_LINK = -1;
+
+  private static final List<Class<?>> CONTAINERS =
+      List.of(
+          Iterable.class,
+          Map.class,
+          Map.Entry.class,
+          Iterator.class,
+          Enumeration.class,
+          Appendable.class,
+          OutputStream.class,
+          Buffer.class);
+
+  /** Fields that lead away from the contents: views that are kept for reuse, and the like. */
+  private static final Pattern LEADS_AWAY =
+      Pattern.compile(
+          "(?i).*(keySet|values|entrySet|entries|keys|view|asMap|inverse|cellSet|rowMap|columnMap|elementSet)"
+              + "|descending.*|defaults|textOut|charOut|psOut");
+
+  private static final Set<String> UNTYPED_LINKS =
+      Set.of("java.util.Arrays$ArrayList.a", "java.nio.DirectByteBuffer.att");
+
+  private static final ClassValue<Backing> BY_CLASS =
+      new ClassValue<>() {
+        @Override
+        protected Backing computeValue(Class<?> type) {
+          return new Backing(type);
+        }
+      };
+
+  private final Class<?> type;
+  private final boolean container;
+  private final boolean inert;
+  private final boolean ofJdk;
+  private final boolean hashTable;
+  private final boolean keepsKeys;
+  private final boolean entry;
+  private final long link;
+
+  /** That of the first object that the link led to. */
+  private @Nullable Backing usualNext;
+
+  private Backing(Class<?> type) {
+    Class<?> base = type;
+    while (Outline.of(base) != null) {
+      base = base.getSuperclass();
+    }
+    this.type = type;
+    this.ofJdk = base.getClassLoader() == null;
+    this.container =
+        holdsContents(base) || base.getPackageName().equals("java.util.concurrent.atomic");
+    this.inert = !type.isArray() && Treatment.of(base.getName()) == Treatment.PLUMBING;
+    this.hashTable =
+        HashMap.class.isAssignableFrom(type)
+            || ConcurrentHashMap.class.isAssignableFrom(type)
+            || base == Hashtable.class
+            || base == WeakHashMap.class;
+    this.keepsKeys = ofJdk && !type.getName().contains("EntrySet");
+    this.entry = Map.Entry.class.isAssignableFrom(type);
+    Field field = container && !inert && !hashTable ? linkOf(base) : null;
+    this.link = field == null ? NO_LINK : Memory.LINKED.offset(field);
+  }
+
+  static Backing of(Class<?> type) {
+    return BY_CLASS.get(type);
+  }
+
+  private static boolean holdsContents(Class<?> type) {
+    return CONTAINERS.stream().anyMatch(kind -> kind.isAssignableFrom(type))
+        || Role.CONTAINER.covers(type);
+  }
+
+  /** The outer object of an inner class, or else the first field that can hold contents. */
+  private static @Nullable Field linkOf(Class<?> type) {
+    List<Field> links = new ArrayList<>();
+    try {
+      for (Class<?> each = type; each != null; each = each.getSuperclass()) {
+        Arrays.stream(each.getDeclaredFields())
+            .filter(Backing::leadsToContents)
+            .forEach(links::add);
+      }
+    } catch (NoClassDefFoundError namesAnAbsentClass) {
+      return null;
+    }
+    return links.stream()
+        .min(Comparator.comparing(field -> !field.getName().startsWith("this$")))
+        .orElse(null);
+  }
+
+  private static boolean leadsToContents(Field field) {
+    Class<?> type = field.getType();
+    if (Modifier.isStatic(field.getModifiers()) || LEADS_AWAY.matcher(field.getName()).matches()) {
+      return false;
+    }
+    return (holdsContents(type) && !Map.Entry.class.isAssignableFrom(type))
+        || (type.isArray() && Buffer.class.isAssignableFrom(field.getDeclaringClass()))
+        || UNTYPED_LINKS.contains(field.getDeclaringClass().getName() + "." + field.getName());
+  }
+
+  static void readThrough(Object holder) {
+    if (!(holder instanceof String)) {
+      of(holder.getClass()).read(holder);
+    }
+  }
+
+  static void writeThrough(Object holder, Site site) {
+    if (Actor.labelOfWrites(Custody.peekZone()) != null) {
+      of(holder.getClass()).write(holder, site);
+    }
+  }
+
+  boolean isContainer() {
+    return container;
+  }
+
+  private @Nullable Object next(Object holder) {
+    return link == NO_LINK ? null : Memory.LINKED.reference(holder, link);
+  }
+
+  private Backing ofNext(Object next) {
+    Backing known = usualNext;
+    if (known != null && known.type == next.getClass()) {
+      return known;
+    }
+    Backing found = of(next.getClass());
+    if (known == null) {
+      usualNext = found;
+    }
+    return found;
+  }
+
+  /** Raises this thread by the stamps of the object and of all that it wraps. */
+  void read(Object holder) {
+    Backing backing = this;
+    Object each = holder;
+    for (int depth = 0; depth < MAX_DEPTH; depth++) {
+      Actor.take(Stamps.ofAll(each));
+      each = backing.next(each);
+      if (each == null) {
+        return;
+      }
+      backing = backing.ofNext(each);
+    }
+  }
+
+  /** Stamps the innermost object, and each library's on the way, which may have more state. */
+  void write(Object holder, Site site) {
+    Backing backing = this;
+    Object each = holder;
+    for (int depth = 1; !backing.inert; depth++) {
+      Object next = depth < MAX_DEPTH ? backing.next(each) : null;
+      if (next == null || !backing.ofJdk) {
+        if (backing.entry) {
+          Memory.LINKED.watch(ENTRY_VALUE);
+        }
+        Scratch.noteIfEmpty(each);
+        Stamps.write(each, site);
+      }
+      if (next == null) {
+        return;
+      }
+      each = next;
+      backing = backing.ofNext(next);
+    }
+  }
+
+  /** The object that has the contents. */
+  Object root(Object holder) {
+    Object next = next(holder);
+    return next == null || !ofJdk ? holder : next;
+  }
+
+  /** The hash table that has the contents under the same keys, if there is one. */
+  @Nullable Object hashTable(Object holder) {
+    if (hashTable) {
+      return ofJdk ? holder : null;
+    }
+    Object next = keepsKeys ? next(holder) : null;
+    return next == null ? null : ofNext(next).hashTable(next);
+  }
+}

@@ -1,0 +1,127 @@
+package dev.pmesh.weaver.heap;
+
+import static java.util.Objects.requireNonNull;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+
+/** A call that may leave woven code. Its effect depends on the class of its receiver. */
+final class Call extends Site {
+  private static final int MAX_RECENT = 4;
+
+  private final String owner;
+  private final String name;
+  private final String descriptor;
+  private final int opcode;
+  private final boolean used;
+  private final Callbacks.@Nullable Wrapper wrapper;
+  private final boolean takesAFunction;
+
+  /** A race loses an entry, which is then worked out again. */
+  private @Nullable Seen recent;
+
+  private volatile @Nullable ClassValue<Optional<Effect>> others;
+
+  private record Seen(Class<?> type, @Nullable Effect effect, @Nullable Seen next) {}
+
+  /**
+   * Makes one.
+   *
+   * @param holder the field that the receiver was loaded from, if that is known
+   */
+  Call(Position position, MethodInsnNode call, boolean used, @Nullable FieldInsnNode holder) {
+    super(position, holder, call.owner);
+    this.owner = call.owner;
+    this.name = call.name;
+    this.descriptor = call.desc;
+    this.opcode = call.getOpcode();
+    this.used = used;
+    this.wrapper = Callbacks.wrapperFor(call);
+    this.takesAFunction =
+        call.desc.contains("Ljava/util/function/") || call.desc.contains("(Ljava/util/Comparator;");
+  }
+
+  @Nullable Effect effectOn(Object receiver) {
+    Class<?> type = receiver.getClass();
+    int count = 0;
+    for (Seen seen = recent; seen != null; seen = seen.next) {
+      if (seen.type == type) {
+        return seen.effect;
+      }
+      count++;
+    }
+    if (count >= MAX_RECENT) {
+      return others().get(type).orElse(null);
+    }
+    Effect effect = Effects.of(this, type);
+    recent = new Seen(type, effect, recent);
+    return effect;
+  }
+
+  private ClassValue<Optional<Effect>> others() {
+    ClassValue<Optional<Effect>> known = others;
+    if (known == null) {
+      known =
+          new ClassValue<>() {
+            @Override
+            protected Optional<Effect> computeValue(Class<?> type) {
+              return Optional.ofNullable(Effects.of(Call.this, type));
+            }
+          };
+      others = known;
+    }
+    return known;
+  }
+
+  String owner() {
+    return owner;
+  }
+
+  String name() {
+    return name;
+  }
+
+  String descriptor() {
+    return descriptor;
+  }
+
+  boolean isNamed(Pattern names) {
+    return names.matcher(name).matches();
+  }
+
+  boolean isStatic() {
+    return opcode == INVOKESTATIC;
+  }
+
+  boolean isOfSuper() {
+    return opcode == INVOKESPECIAL;
+  }
+
+  boolean hasArguments() {
+    return !descriptor.startsWith("()");
+  }
+
+  /** Whether the receiver stores what the call's last argument works out. */
+  boolean storesItsFunctionsResult() {
+    return wrapper != null;
+  }
+
+  /** That argument, with a step before it and a step after. */
+  Object between(Runnable first, Object function, Runnable last) {
+    return requireNonNull(wrapper).wrap(function, new Callbacks.Around(first, last));
+  }
+
+  boolean takesAFunction() {
+    return takesAFunction;
+  }
+
+  /** Whether it has a result that the caller does not drop. */
+  boolean isUsed() {
+    return used;
+  }
+}

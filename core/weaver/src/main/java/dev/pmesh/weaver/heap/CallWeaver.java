@@ -1,0 +1,227 @@
+package dev.pmesh.weaver.heap;
+
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.ISTORE;
+import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.POP2;
+
+import dev.pmesh.weaver.authors.Treatment;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
+import org.objectweb.asm.tree.analysis.BasicValue;
+
+/** Puts barriers around one call that may run code with none of its own. */
+final class CallWeaver {
+  /** A static method with such a name reads or writes a setting of its class. */
+  private static final Pattern STATIC_SETTING =
+      Pattern.compile("(get|set|put|clear|register)([A-Z].*)?");
+
+  private static final Pattern JDK_SETTING =
+      Pattern.compile("[gs]etDefault|(get|set|clear)Property");
+
+  private final Body body;
+  private final Body.Step step;
+  private final Site.Position position;
+  private final MethodInsnNode call;
+  private final Type[] types;
+  private final int[] slots;
+
+  private CallWeaver(Body body, Body.Step step, Site.Position position, MethodInsnNode call) {
+    this.body = body;
+    this.step = step;
+    this.position = position;
+    this.call = call;
+    this.types = Type.getArgumentTypes(call.desc);
+    this.slots = new int[types.length + 1];
+    slots[0] = body.spare();
+    for (int i = 0; i < types.length; i++) {
+      slots[i + 1] = slots[i] + types[i].getSize();
+    }
+  }
+
+  static void weave(Body body, Body.Step step, Site.Position position) {
+    if (step.code() instanceof MethodInsnNode call && leavesWovenCode(call, body.loader)) {
+      new CallWeaver(body, step, position, call).weave();
+    } else if (step.code() instanceof InvokeDynamicInsnNode join
+        && join.name.startsWith("makeConcat")) {
+      new CallWeaver(
+              body,
+              step,
+              position,
+              new MethodInsnNode(INVOKESTATIC, join.bsm.getOwner(), join.name, join.desc))
+          .weave();
+    }
+  }
+
+  private void weave() {
+    InsnList barriers = onArguments();
+    // A map that is bounded asks for its own size in each put.
+    if (hasAnEffect(call)
+        && !body.method.name.equals("removeEldestEntry")
+        && (isStatic() || !body.isPrivate(receiver()))) {
+      barriers.add(onReceiver());
+    }
+    if (barriers.size() > 0) {
+      for (int i = 0; i < types.length; i++) {
+        barriers.insert(new VarInsnNode(types[i].getOpcode(ISTORE), slots[i]));
+      }
+      barriers.add(Code.loadAll(types, slots[0]));
+      body.before(step, barriers);
+    }
+  }
+
+  /** Whether a reference to the method would miss a barrier that the JDK does not make up for. */
+  static boolean needsBarriers(MethodInsnNode call, ClassLoader loader) {
+    Type[] types = Type.getArgumentTypes(call.desc);
+    return (hasAnEffect(call)
+            || Arrays.stream(types).anyMatch(type -> type.getSort() == Type.ARRAY)
+            || Arguments.written(call.owner, call.name, call.getOpcode() == INVOKESTATIC, types)
+                >= 0)
+        && leavesWovenCode(call, loader);
+  }
+
+  private static boolean leavesWovenCode(MethodInsnNode call, ClassLoader loader) {
+    return Outline.find(call.owner, loader, type -> type.methods().contains(call.name + call.desc))
+        == null;
+  }
+
+  /** Whether the call may read or write its receiver, or its class if it has none. */
+  private static boolean hasAnEffect(MethodInsnNode call) {
+    if (call.getOpcode() == INVOKESTATIC) {
+      return call.owner.startsWith("java/")
+          ? JDK_SETTING.matcher(call.name).matches()
+          : (STATIC_SETTING.matcher(call.name).matches()
+                  && Treatment.of(call.owner) == Treatment.OPAQUE)
+              || call.owner.equals("io/micrometer/core/instrument/Metrics");
+    }
+    return !call.name.equals(Code.CONSTRUCTOR)
+        && !call.name.equals("getClass")
+        && !call.name.equals("hasNext")
+        && (Treatment.of(call.owner) != Treatment.PLUMBING || Role.names(call.owner));
+  }
+
+  private boolean isStatic() {
+    return call.getOpcode() == INVOKESTATIC;
+  }
+
+  private BasicValue receiver() {
+    return step.operand(types.length);
+  }
+
+  private InsnList onArguments() {
+    InsnList code = new InsnList();
+    int written = Arguments.written(call.owner, call.name, isStatic(), types);
+    boolean stamps = false;
+    for (int i = 0; i < types.length; i++) {
+      if (!Code.isReference(types[i]) || body.isPrivate(argument(i))) {
+        continue;
+      }
+      if (i == written) {
+        stamps = true;
+      } else if (Arguments.isRead(call.owner, types[i])) {
+        code.add(
+            Code.of(
+                Code.load(slots[i]),
+                Code.hook(types[i].getSort() == Type.ARRAY ? "readArray" : "readArgument")));
+      } else if (suppliesAStreamsResult(types[i])) {
+        code.add(
+            Code.of(
+                Code.load(slots[i]),
+                Code.site(new Site(position, "a stream's result", position.className())),
+                Code.hook("collectInto")));
+        code.add(replace(i));
+      }
+    }
+    if (stamps) {
+      Site site =
+          new Site(
+              position,
+              Origins.field(argument(written)),
+              types[written].getClassName().replace('.', '/'));
+      code.add(Code.of(Code.load(slots[written]), Code.site(site), Code.hook("writeArgument")));
+      // The call may read, and so raise its zone, before it writes.
+      body.after(
+          step, Code.of(Code.load(slots[written]), Code.site(site), Code.hook("writeArgument")));
+    }
+    if (call.name.equals("clone") && call.getOpcode() == INVOKESPECIAL) {
+      code.add(Code.of(Code.op(DUP), Code.hook("readArgument")));
+    }
+    return code;
+  }
+
+  private BasicValue argument(int index) {
+    return step.operand(types.length - 1 - index);
+  }
+
+  private boolean suppliesAStreamsResult(Type type) {
+    return call.owner.startsWith("java/util/stream/")
+        && !call.name.equals("generate")
+        && !call.owner.endsWith("Support")
+        && type.getInternalName().equals("java/util/function/Supplier");
+  }
+
+  private InsnList replace(int index) {
+    return Code.of(
+        new TypeInsnNode(CHECKCAST, types[index].getInternalName()), Code.store(slots[index]));
+  }
+
+  private InsnList onReceiver() {
+    int receiver = slots[types.length];
+    int effect = receiver + 1;
+    int last = types.length - 1;
+    Type result = Type.getReturnType(call.desc);
+    boolean used = result.getSize() > 0 && !Code.isIn(Code.next(step.code()), POP, POP2);
+    Call site = new Call(position, call, used, isStatic() ? null : Origins.field(receiver()));
+
+    InsnList code =
+        Code.of(holder(), Code.op(DUP), Code.store(receiver), reference(0), reference(last));
+    code.add(Code.of(Code.site(site), Code.hook("before"), Code.store(effect)));
+    if (site.storesItsFunctionsResult()) {
+      code.add(
+          Code.of(
+              Code.load(slots[last]),
+              Code.load(effect),
+              Code.load(receiver),
+              reference(0),
+              Code.hook("callback")));
+      code.add(replace(last));
+    }
+    body.after(
+        step,
+        Code.of(
+            Code.op(Code.isReference(result) ? DUP : ACONST_NULL),
+            Code.load(effect),
+            Code.load(receiver),
+            reference(0),
+            Code.hook("after")));
+    return code;
+  }
+
+  /** Gives the object whose stamp the call uses. */
+  private AbstractInsnNode holder() {
+    if (!isStatic()) {
+      return Code.op(DUP);
+    }
+    return call.owner.equals("java/lang/System")
+        ? new MethodInsnNode(INVOKESTATIC, call.owner, "getProperties", "()Ljava/util/Properties;")
+        : new LdcInsnNode(FieldSite.holderOfStatics(call.owner));
+  }
+
+  private AbstractInsnNode reference(int index) {
+    return index >= 0 && index < types.length && Code.isReference(types[index])
+        ? Code.load(slots[index])
+        : Code.op(ACONST_NULL);
+  }
+}

@@ -1,0 +1,77 @@
+package dev.pmesh.weaver.heap;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.MethodTooLargeException;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.slf4j.LoggerFactory;
+
+/** Puts the barriers in one class. */
+final class ClassWeaver {
+  private ClassWeaver() {}
+
+  /** Null if the class is to stay as it is. */
+  static byte @Nullable [] weave(byte[] file, ClassLoader loader, boolean loaded)
+      throws AnalyzerException {
+    Set<String> tooLarge = new HashSet<>();
+    while (true) {
+      ClassNode type = Code.parse(file, ClassReader.EXPAND_FRAMES);
+      if (Outline.define(type, loader) == null) {
+        return null;
+      }
+      weave(type, loader, tooLarge);
+      if (loaded && type.recordComponents != null) {
+        // The JVM corrupts a loaded record that is given these again: JDK-8376185. Its fields,
+        // accessors and parameters keep their copies.
+        type.recordComponents.forEach(component -> component.visibleTypeAnnotations = null);
+      }
+      try {
+        return Code.write(type);
+      } catch (MethodTooLargeException e) {
+        if (!tooLarge.add(e.getMethodName() + e.getDescriptor())) {
+          throw e;
+        }
+        LoggerFactory.getLogger(ClassWeaver.class)
+            .warn(
+                "{}.{} is too large for the heap's barriers, so what it stores has no label. Split it.",
+                type.name.replace('/', '.'),
+                e.getMethodName());
+      }
+    }
+  }
+
+  private static void weave(ClassNode type, ClassLoader loader, Set<String> tooLarge)
+      throws AnalyzerException {
+    List<Body> constructors = new ArrayList<>();
+    boolean stampsItself =
+        type.fields.stream().anyMatch(field -> FieldWeaver.isCaptured(field.name));
+    for (MethodNode method : type.methods) {
+      if (method.instructions.size() == 0 || tooLarge.contains(method.name + method.desc)) {
+        continue;
+      }
+      Body body = new Body(type, method, loader);
+      if (body.isConstructor()) {
+        constructors.add(body);
+      } else {
+        VariableWeaver.weave(body);
+        stampsItself |= InitialiserWeaver.weave(body) && !body.isStatic();
+      }
+      FieldWeaver fields = new FieldWeaver(body);
+      for (Body.Step step : body.steps) {
+        fields.weave(step);
+        CallWeaver.weave(body, step, body.position(step));
+        LambdaWeaver.weave(body, step);
+      }
+      body.finish();
+    }
+    if (stampsItself) {
+      constructors.forEach(body -> new FieldWeaver(body).stampTheNewObject());
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package dev.pmesh.weaver.heap;
+
+import static java.util.Objects.requireNonNull;
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ASTORE;
+import static org.objectweb.asm.Opcodes.DUP2_X1;
+import static org.objectweb.asm.Opcodes.ILOAD;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.POP2;
+import static org.objectweb.asm.Opcodes.RETURN;
+import static org.objectweb.asm.Opcodes.SIPUSH;
+import static org.objectweb.asm.Opcodes.SWAP;
+import static org.objectweb.asm.Opcodes.V17;
+
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/** Small steps in reading and writing bytecode. */
+final class Code {
+  static final String OBJECT = "java/lang/Object";
+  static final String CONSTRUCTOR = "<init>";
+  private static final int VERSION_OFFSET = 6;
+
+  private static final Map<String, String> HOOKS =
+      Arrays.stream(Hooks.class.getDeclaredMethods())
+          .filter(method -> Modifier.isPublic(method.getModifiers()))
+          .collect(Collectors.toMap(method -> method.getName(), Type::getMethodDescriptor));
+
+  private Code() {}
+
+  /** Code is where it always was, also in a version that the application's ASM would refuse. */
+  static ClassNode parse(byte[] file, int options) {
+    ClassNode node = new ClassNode();
+    new ClassReader(file) {
+      @Override
+      public short readShort(int offset) {
+        return offset == VERSION_OFFSET ? V17 : super.readShort(offset);
+      }
+    }.accept(node, options);
+    return node;
+  }
+
+  /** No weaver here adds a branch, so the frames that a class came with still hold. */
+  static byte[] write(ClassNode node) {
+    ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+    node.accept(writer);
+    return writer.toByteArray();
+  }
+
+  /** An empty class, named so that it passes for a lambda of its host. */
+  static ClassNode companion(String host, String kind, int number) {
+    ClassNode node = new ClassNode();
+    node.visit(
+        V17, ACC_FINAL | ACC_SYNTHETIC, host + "$$Lambda$" + kind + number, null, OBJECT, null);
+    return node;
+  }
+
+  static MethodInsnNode hook(String name) {
+    return new MethodInsnNode(
+        INVOKESTATIC, Linkage.HOOKS, name, requireNonNull(HOOKS.get(name)), false);
+  }
+
+  static InsnList of(AbstractInsnNode... steps) {
+    InsnList code = new InsnList();
+    for (AbstractInsnNode step : steps) {
+      code.add(step);
+    }
+    return code;
+  }
+
+  static InsnNode op(int opcode) {
+    return new InsnNode(opcode);
+  }
+
+  static AbstractInsnNode number(int value) {
+    return value == (short) value ? new IntInsnNode(SIPUSH, value) : new LdcInsnNode(value);
+  }
+
+  static AbstractInsnNode site(Site site) {
+    return number(Site.register(site));
+  }
+
+  static VarInsnNode load(int slot) {
+    return new VarInsnNode(ALOAD, slot);
+  }
+
+  static VarInsnNode store(int slot) {
+    return new VarInsnNode(ASTORE, slot);
+  }
+
+  /** Loads values that are in a row of variables. */
+  static InsnList loadAll(Type[] types, int firstSlot) {
+    InsnList code = new InsnList();
+    int slot = firstSlot;
+    for (Type type : types) {
+      code.add(new VarInsnNode(type.getOpcode(ILOAD), slot));
+      slot += type.getSize();
+    }
+    return code;
+  }
+
+  /** Puts the value on top of the stack under the reference below it. */
+  static InsnList tuck(int size) {
+    return size == 1 ? of(op(SWAP)) : of(op(DUP2_X1), op(POP2));
+  }
+
+  static boolean isReference(Type type) {
+    return type.getSort() >= Type.ARRAY;
+  }
+
+  static boolean isIn(@Nullable AbstractInsnNode step, int firstOpcode, int lastOpcode) {
+    return step != null && step.getOpcode() >= firstOpcode && step.getOpcode() <= lastOpcode;
+  }
+
+  static boolean isReturn(AbstractInsnNode step) {
+    return isIn(step, IRETURN, RETURN);
+  }
+
+  /** The next instruction that is no label, frame or line number. */
+  static @Nullable AbstractInsnNode next(@Nullable AbstractInsnNode step) {
+    AbstractInsnNode next = step == null ? null : step.getNext();
+    return next == null || next.getOpcode() >= 0 ? next : next(next);
+  }
+
+  static @Nullable AbstractInsnNode previous(AbstractInsnNode step) {
+    AbstractInsnNode previous = step.getPrevious();
+    return previous == null || previous.getOpcode() >= 0 ? previous : previous(previous);
+  }
+}

@@ -1,0 +1,176 @@
+package dev.pmesh.weaver.heap;
+
+import dev.pmesh.enforcer.Sealed;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Field;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The slow paths of {@link Hooks}. {@link Linkage} makes it a subclass of the copy. */
+final class Dispatch extends Hooks implements Memory {
+  @Override
+  public void start() {
+    switchOn();
+  }
+
+  @Override
+  public boolean isHashed(Object holder) {
+    return mayBeStamped(holder);
+  }
+
+  @Override
+  public void watch(int name) {
+    noteStamped(name);
+  }
+
+  @Override
+  public long offset(Field field) {
+    return rawOffset(field);
+  }
+
+  @Override
+  public @Nullable Object reference(Object holder, long offset) {
+    return rawReference(holder, offset);
+  }
+
+  @Override
+  public Class<?> define(Class<?> neighbour, byte[] file) {
+    return rawClass(neighbour, file);
+  }
+
+  @Override
+  public Object instantiate(Class<?> type, long firstAt, Object first, long secondAt, Object second)
+      throws InstantiationException {
+    return rawPair(type, firstAt, first, secondAt, second);
+  }
+
+  @Override
+  protected void onReadField(Object holder, int name) {
+    Actor.take(Stamps.ofField(holder, name));
+  }
+
+  @Override
+  protected void onWriteField(Object holder, @Nullable Object value, int site) {
+    if (!(value instanceof Sealed)) {
+      Stamps.writeField(holder, (FieldSite) Site.numbered(site));
+    }
+  }
+
+  @Override
+  protected void onRead(Object holder) {
+    Actor.take(Stamps.ofAll(holder));
+  }
+
+  @Override
+  protected void onReadArgument(Object argument) {
+    Backing.readThrough(argument);
+  }
+
+  @Override
+  protected void onWriteArray(Object array, @Nullable Object value, int site) {
+    if (!(value instanceof Sealed)) {
+      Stamps.write(array, Site.numbered(site));
+    }
+  }
+
+  @Override
+  protected void onWriteArgument(Object argument, int site) {
+    Backing.writeThrough(argument, Site.numbered(site));
+  }
+
+  @Override
+  protected void onReadInJdk(Object container) {
+    Actor.pass(Stamps.ofAll(container));
+  }
+
+  @Override
+  protected void onReadKeyInJdk(Object map, @Nullable Object key) {
+    Actor.pass(Stamps.ofKey(map, key));
+  }
+
+  @Override
+  protected void onReadReflected(Field field, @Nullable Object holder) {
+    ReflectedFields.read(field, holder);
+  }
+
+  @Override
+  protected void onWriteReflected(Field field, @Nullable Object holder) {
+    ReflectedFields.write(field, holder);
+  }
+
+  @Override
+  protected @Nullable Object onBefore(
+      Object receiver, @Nullable Object first, @Nullable Object last, int site) {
+    Effect effect = ((Call) Site.numbered(site)).effectOn(receiver);
+    return effect == null ? null : effect.before(receiver, first, last);
+  }
+
+  @Override
+  protected Object onCallback(
+      Object function, Object call, Object receiver, @Nullable Object first) {
+    return ((Effect) call).callback(function, receiver, first);
+  }
+
+  @Override
+  protected void onAfter(
+      @Nullable Object result, Object call, Object receiver, @Nullable Object first) {
+    ((Effect) call).after(receiver, first, result);
+  }
+
+  @Override
+  protected Object onCollectInto(Object supplier, int site) {
+    return Callbacks.stampingItsResult((Supplier<?>) supplier, Site.numbered(site));
+  }
+
+  @Override
+  protected Object onCapture(Object lambda, int site) {
+    return ((Closure) Site.numbered(site)).capture(lambda);
+  }
+
+  @Override
+  protected @Nullable Runnable onEnterClosure(Object stamp) {
+    return Actor.borrow((Stamp) stamp);
+  }
+
+  @Override
+  protected Runnable onEnterInitialiser(@Nullable Object self) {
+    return Initialisation.begin(self);
+  }
+
+  @Override
+  protected Runnable onEnterVariables(int count, int site) {
+    return new Variables(count, Site.numbered(site));
+  }
+
+  @Override
+  protected void onLoadVariable(Object variables, int slot) {
+    ((Variables) variables).load(slot);
+  }
+
+  @Override
+  protected void onStoreVariable(@Nullable Object value, Object variables, int slot) {
+    ((Variables) variables).store(slot, value);
+  }
+
+  @Override
+  protected void onStepVariable(Object variables, int slot) {
+    ((Variables) variables).step(slot);
+  }
+
+  @Override
+  protected void onEndCall(Object variables) {
+    ((Variables) variables).endCall();
+  }
+
+  @Override
+  protected void onEndStatement(Object variables) {
+    ((Variables) variables).endStatement();
+  }
+
+  @Override
+  protected MethodHandle onReference(MethodHandles.Lookup caller, int site)
+      throws ReflectiveOperationException {
+    return ((MethodReference) Site.numbered(site)).bridge(caller);
+  }
+}

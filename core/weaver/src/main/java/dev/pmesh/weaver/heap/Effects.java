@@ -1,0 +1,123 @@
+package dev.pmesh.weaver.heap;
+
+import dev.pmesh.weaver.authors.Treatment;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The rules that say what a call does to a receiver with no barriers of its own. */
+final class Effects {
+  /** These store, whatever they return. */
+  static final Pattern STORES =
+      Pattern.compile(
+          "(add|put|set|lazySet|remove|poll|pop|push|offer|append|insert|replace|compute|merge|retain"
+              + "|clear|getAnd|compareAnd|weakCompareAnd|increment|decrement|update|accumulate|register"
+              + "|write|print|printf|println|delete|store|forcePut|\\w+ThenReset|with(?=Array|Object))([A-Z].*)?");
+
+  /** These store nothing, also if they return nothing. */
+  private static final Pattern PASSES_ON =
+      Pattern.compile(
+          "(get|is|has|contains|peek|find|to|as|forEach|indexOf|equals|hashCode|size|length|charAt|sum"
+              + "|\\w+Value|next|tryAdvance|\\w*[iI]terator|stream|keySet|values|entrySet|wait|notify|close|flush"
+              + "|send|publish|execute|handle|invoke|run|call|apply|test|validate|verify|check|assert"
+              + "|convert|parse|process|render|encode|decode|matches|lock|unlock|acquire|release)([A-Z].*)?");
+
+  private static final Pattern BY_KEY =
+      Pattern.compile(
+          "get|getOrDefault|containsKey|put|putIfAbsent|compute(IfAbsent|IfPresent)?|merge|remove|replace"
+              + "|(get|set|clear)Property");
+
+  private static final Pattern BY_MEMBER = Pattern.compile("add|contains|remove");
+  private static final Pattern EMPTIES = Pattern.compile("clear|setLength|reset|delete");
+  private static final Pattern WRITES_ELSEWHERE = Pattern.compile("writeTo|appendTo");
+  private static final Pattern RAW_READS = Pattern.compile("get(?!And).*");
+
+  /** Classes with no state, whose methods only call those of a subclass. */
+  private static final Pattern SKELETON =
+      Pattern.compile(
+          "java\\.lang\\.(Object|Enum|Record|Number)|java\\.io\\.((In|Out)putStream|Reader|Writer)"
+              + "|java\\.util\\.Abstract(Map|List|Set|Collection|Queue|SequentialList)");
+
+  private static final Effect ASKS_THE_REQUEST =
+      (receiver, first, last) -> {
+        Initialisation.feed();
+        return null;
+      };
+
+  private Effects() {}
+
+  /** Null if the call needs no barrier. */
+  static @Nullable Effect of(Call call, Class<?> receiver) {
+    if (call.isStatic() && receiver == String.class) {
+      return Role.names(call.owner())
+          ? new DirectCall.Marker(call)
+          : new Access(
+              call,
+              Backing.of(Object.class),
+              call.isNamed(STORES) ? Access.Write.BEFORE : Access.Write.NEVER,
+              false,
+              false);
+    }
+    Class<?> base = baseThatAnswers(call, receiver);
+    if (base == null || SKELETON.matcher(base.getName()).matches()) {
+      return null;
+    }
+    if (Role.THREAD_LOCAL.covers(receiver)) {
+      return ThreadSlot.effectOf(call);
+    }
+    if (Role.RAW.covers(receiver)) {
+      return new ReflectedFields.RawAccess(call, !call.isNamed(RAW_READS));
+    }
+    if (Role.ADVISED.covers(receiver)) {
+      return new DirectCall.Marker(call);
+    }
+    if (Role.CACHE.covers(receiver)) {
+      return CacheUse.effectOf(call, receiver);
+    }
+    if (Treatment.of(base.getName()) == Treatment.PLUMBING || Role.SERVICE.covers(receiver)) {
+      return call.isUsed() && Role.REQUEST.covers(receiver) ? ASKS_THE_REQUEST : null;
+    }
+    if (ConcurrentMap.class.isAssignableFrom(base) && base.getClassLoader() != null) {
+      return CacheUse.effectOf(call, receiver);
+    }
+    boolean keyed =
+        call.descriptor().startsWith("(L")
+            && (Map.class.isAssignableFrom(receiver)
+                ? call.isNamed(BY_KEY)
+                : Set.class.isAssignableFrom(receiver) && call.isNamed(BY_MEMBER));
+    return new Access(call, Backing.of(receiver), writeOf(call), keyed, call.isNamed(EMPTIES));
+  }
+
+  /** The class with no barriers whose code the call runs, or null if it runs woven code. */
+  private static @Nullable Class<?> baseThatAnswers(Call call, Class<?> receiver) {
+    if (receiver.isHidden()) {
+      return null;
+    }
+    Class<?> type = receiver;
+    for (Outline own = Outline.of(type); own != null; own = Outline.of(type)) {
+      if (!call.isOfSuper() && own.methods().contains(call.name() + call.descriptor())) {
+        return null;
+      }
+      type = type.getSuperclass();
+    }
+    return type;
+  }
+
+  private static Access.Write writeOf(Call call) {
+    if (call.isNamed(STORES) && !call.isNamed(WRITES_ELSEWHERE)) {
+      return call.storesItsFunctionsResult() && !call.name().equals("merge")
+          ? Access.Write.BY_CALLBACK
+          : Access.Write.BEFORE;
+    }
+    boolean runsCode = call.takesAFunction() && !call.name().equals("sort");
+    if (runsCode || call.isNamed(PASSES_ON) || call.isNamed(WRITES_ELSEWHERE)) {
+      return Access.Write.NEVER;
+    }
+    if (!call.isUsed()) {
+      return Access.Write.BEFORE;
+    }
+    return call.hasArguments() ? Access.Write.IF_FLUENT : Access.Write.NEVER;
+  }
+}

@@ -1,0 +1,175 @@
+package dev.pmesh.weaver.heap;
+
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.DASTORE;
+import static org.objectweb.asm.Opcodes.DLOAD;
+import static org.objectweb.asm.Opcodes.DSUB;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.DUP2;
+import static org.objectweb.asm.Opcodes.DUP_X1;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.IADD;
+import static org.objectweb.asm.Opcodes.IALOAD;
+import static org.objectweb.asm.Opcodes.IASTORE;
+import static org.objectweb.asm.Opcodes.ICONST_0;
+import static org.objectweb.asm.Opcodes.ILOAD;
+import static org.objectweb.asm.Opcodes.ISTORE;
+import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Opcodes.PUTSTATIC;
+import static org.objectweb.asm.Opcodes.SALOAD;
+import static org.objectweb.asm.Opcodes.SASTORE;
+import static org.objectweb.asm.Opcodes.SWAP;
+
+import java.util.List;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/** Puts barriers around a method's loads and stores of fields and of arrays' elements. */
+record FieldWeaver(Body body) {
+  /** By opcode from {@code IALOAD} or {@code IASTORE} on. The rest are narrower integers. */
+  private static final List<Type> ELEMENTS =
+      List.of(
+          Type.INT_TYPE,
+          Type.LONG_TYPE,
+          Type.FLOAT_TYPE,
+          Type.DOUBLE_TYPE,
+          Type.getObjectType(Code.OBJECT));
+
+  /** Whether it is a variable that an anonymous class has captured. */
+  static boolean isCaptured(String field) {
+    return field.startsWith("val$");
+  }
+
+  void weave(Body.Step step) {
+    AbstractInsnNode code = step.code();
+    if (code instanceof FieldInsnNode field) {
+      switch (field.getOpcode()) {
+        case GETFIELD -> getField(step, field);
+        case PUTFIELD -> putField(step, field);
+        default -> accessStatic(step, field);
+      }
+    } else if (Code.isIn(code, IALOAD, SALOAD)
+        && !body.isPrivate(step.operand(1))
+        && !onlyCounts(code, DUP2)) {
+      body.before(step, Code.of(Code.op(SWAP), Code.op(DUP_X1), Code.op(SWAP)));
+      InsnList read = Code.tuck(element(code.getOpcode() - IALOAD).getSize());
+      read.add(Code.hook("readArray"));
+      body.after(step, read);
+    } else if (Code.isIn(code, IASTORE, SASTORE)
+        && !body.isPrivate(step.operand(2))
+        && !fillsANewArray(step)) {
+      Site site = new Site(body.position(step), Origins.field(step.operand(2)), "array");
+      write(
+          step,
+          element(code.getOpcode() - IASTORE),
+          Code.of(Code.op(DUP2), Code.op(POP)),
+          site,
+          "writeArray");
+    }
+  }
+
+  /** For a class whose objects are used by code that has not read them from a stamped place. */
+  void stampTheNewObject() {
+    for (Body.Step step : body.steps) {
+      if (Code.isReturn(step.code())) {
+        Site site = new FieldSite(body.position(step), body.owner.name, FieldSite.CONSTRUCTED);
+        body.before(
+            step,
+            Code.of(Code.load(0), Code.op(ACONST_NULL), Code.site(site), Code.hook("writeField")));
+      }
+    }
+  }
+
+  private static Type element(int offset) {
+    return offset < ELEMENTS.size() ? ELEMENTS.get(offset) : Type.INT_TYPE;
+  }
+
+  private static boolean fillsANewArray(Body.Step step) {
+    return Origins.isNew(step.operand(2))
+        && step.state().getStackSize() > 3
+        && step.operand(3).equals(step.operand(2));
+  }
+
+  private void getField(Body.Step step, FieldInsnNode field) {
+    boolean captured = isCaptured(field.name);
+    if (body.isPrivate(step.operand(0))
+        || (isOwnAndFinal(field) && !captured)
+        || onlyCounts(field, DUP)) {
+      return;
+    }
+    InsnList read = Code.tuck(Type.getType(field.desc).getSize());
+    read.add(Code.number((captured ? FieldSite.CONSTRUCTED : field.name).hashCode()));
+    read.add(Code.hook("readField"));
+    body.before(step, Code.of(Code.op(DUP)));
+    body.after(step, read);
+  }
+
+  /** A hash code that is kept for later tells nothing that the other fields do not. */
+  private void putField(Body.Step step, FieldInsnNode field) {
+    if (!body.isPrivate(step.operand(1))
+        && !isOwnAndFinal(field)
+        && !body.method.name.equals("hashCode")) {
+      Site site = new FieldSite(body.position(step), field.owner, field.name);
+      write(step, Type.getType(field.desc), Code.of(Code.op(DUP)), site, "writeField");
+    }
+  }
+
+  private void accessStatic(Body.Step step, FieldInsnNode field) {
+    Outline declaring =
+        Outline.find(field.owner, body.loader, type -> type.fields().contains(field.name));
+    if (declaring == null) {
+      return;
+    }
+    LdcInsnNode holder = new LdcInsnNode(FieldSite.holderOfStatics(declaring.name()));
+    if (field.getOpcode() == PUTSTATIC) {
+      Site site = new FieldSite(body.position(step), declaring.name(), field.name);
+      write(step, Type.getType(field.desc), Code.of(holder), site, "writeField");
+    } else if (!onlyCounts(field, -1)) {
+      body.after(step, Code.of(holder, Code.number(field.name.hashCode()), Code.hook("readField")));
+    }
+  }
+
+  private void write(Body.Step step, Type type, InsnList holder, Site site, String hook) {
+    int spare = body.spare();
+    InsnList code = Code.of(new VarInsnNode(type.getOpcode(ISTORE), spare));
+    code.add(holder);
+    code.add(Code.isReference(type) ? Code.load(spare) : Code.op(ACONST_NULL));
+    code.add(
+        Code.of(Code.site(site), Code.hook(hook), new VarInsnNode(type.getOpcode(ILOAD), spare)));
+    body.before(step, code);
+  }
+
+  private boolean isOwnAndFinal(FieldInsnNode field) {
+    return field.owner.equals(body.owner.name)
+        && body.owner.fields.stream()
+            .anyMatch(own -> own.name.equals(field.name) && (own.access & ACC_FINAL) != 0);
+  }
+
+  /**
+   * Whether the load is that of {@code n++} or {@code n += x}, whose result is only stored back.
+   *
+   * @param copy the instruction that copies the place for the store, or -1 if it takes none
+   */
+  private static boolean onlyCounts(AbstractInsnNode load, int copy) {
+    AbstractInsnNode amount = Code.next(load);
+    AbstractInsnNode sum = Code.next(amount);
+    AbstractInsnNode store = Code.next(sum);
+    boolean samePlace =
+        load instanceof FieldInsnNode from
+            ? store instanceof FieldInsnNode to
+                && to.getOpcode() == from.getOpcode() + 1
+                && to.owner.equals(from.owner)
+                && to.name.equals(from.name)
+            : Code.isIn(store, IASTORE, DASTORE);
+    return samePlace
+        && (copy < 0 || Code.isIn(Code.previous(load), copy, copy))
+        && Code.isIn(amount, ICONST_0, DLOAD)
+        && Code.isIn(sum, IADD, DSUB);
+  }
+}

@@ -1,0 +1,152 @@
+package dev.pmesh.weaver.heap;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.weaver.authors.Treatment;
+import dev.pmesh.weaver.runtime.Weaver;
+import dev.pmesh.weaver.runtime.Weaving;
+import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
+import java.lang.instrument.UnmodifiableClassException;
+import java.security.ProtectionDomain;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.slf4j.LoggerFactory;
+
+/** Weaves the barriers into every class that is to have them, loaded already or not. */
+@AutoService(Weaving.class)
+public final class HeapBarriers implements Weaving {
+  /**
+   * Whether the JDK's containers have read barriers of their own. {@code
+   * -Dpmesh.heap.containers=false} leaves them as they are. That spares all code, also gRPC's and
+   * Kafka's, a load and a branch for each read of a collection. It is not the default, since a
+   * serialiser or a template that walks into a shared list then gains no label. Use it only where
+   * no framework is given shared objects. See journal/heap-barriers.md.
+   */
+  private static final boolean IN_CONTAINERS =
+      !"false".equals(System.getProperty("pmesh.heap.containers"));
+
+  private static boolean weaving;
+
+  @Override
+  public void declare(Weaver weaver) {}
+
+  @Override
+  public void install(Instrumentation instrumentation) {
+    weave(instrumentation);
+    Memory.LINKED.start();
+  }
+
+  /** Has code in no zone take its exemptions from this enforcer's policy. */
+  public static void follow(Gate gate) {
+    Actor.follow(gate);
+  }
+
+  /**
+   * The agent's jar calls this before {@code main}, since a method that is running keeps its old
+   * code. The barriers do nothing until an enforcer starts.
+   */
+  public static synchronized void weave(Instrumentation instrumentation) {
+    if (weaving) {
+      return;
+    }
+    weaving = true;
+    instrumentation.redefineModule(
+        Object.class.getModule(),
+        Set.of(),
+        Map.of(),
+        Map.of("java.lang", Set.of(Memory.class.getModule())),
+        Set.of(),
+        Map.of());
+    Transformer transformer = new Transformer();
+    rehearse();
+    instrumentation.addTransformer(transformer, true);
+    retransform(
+        instrumentation,
+        Arrays.stream(instrumentation.getAllLoadedClasses())
+            .filter(transformer::covers)
+            .toArray(Class<?>[]::new));
+  }
+
+  /** Loading a class uses the JDK's containers, so what their barriers run is loaded first. */
+  private static void rehearse() {
+    Object holder = new Object();
+    Cells.of(holder);
+    Actor.pass(Stamps.ofAll(holder));
+    Actor.pass(Stamps.ofKey(holder, Treatment.of("unlisted")));
+    Code.hook("leave");
+  }
+
+  /** The JVM refuses all of them for one that it cannot link, such as one for an absent library. */
+  private static void retransform(Instrumentation instrumentation, Class<?>... types) {
+    try {
+      instrumentation.retransformClasses(types);
+    } catch (UnmodifiableClassException | LinkageError | InternalError e) {
+      if (types.length > 1) {
+        retransform(instrumentation, Arrays.copyOfRange(types, 0, types.length / 2));
+        retransform(instrumentation, Arrays.copyOfRange(types, types.length / 2, types.length));
+      } else if (!(e instanceof NoClassDefFoundError)) {
+        warn(types[0].getName(), e);
+      }
+    }
+  }
+
+  private static void warn(String className, Throwable cause) {
+    LoggerFactory.getLogger(HeapBarriers.class)
+        .warn(
+            "{} cannot have the heap's barriers, so what it stores has no label.",
+            className,
+            cause);
+  }
+
+  private static final class Transformer implements ClassFileTransformer {
+    /** They are loaded now, as the JVM shows a transformer no class that loads while it runs. */
+    private final Set<String> ofJdk =
+        Stream.concat(
+                Stream.of(JdkWeaver.FIELD, JdkWeaver.SERIALISER),
+                IN_CONTAINERS ? JdkWeaver.containers() : Stream.of())
+            .filter(name -> Class.forName(Object.class.getModule(), name.replace('/', '.')) != null)
+            .collect(Collectors.toUnmodifiableSet());
+
+    boolean covers(Class<?> type) {
+      return isOfJdk(type.getClassLoader())
+          ? ofJdk.contains(Type.getInternalName(type))
+          : !type.isHidden() && Treatment.of(type.getName()) == Treatment.WOVEN;
+    }
+
+    private static boolean isOfJdk(@Nullable ClassLoader loader) {
+      return loader == null || loader == ClassLoader.getPlatformClassLoader();
+    }
+
+    @Override
+    public byte @Nullable [] transform(
+        @Nullable ClassLoader loader,
+        @Nullable String name,
+        @Nullable Class<?> loaded,
+        @Nullable ProtectionDomain domain,
+        byte[] file) {
+      if (name == null) {
+        return null;
+      }
+      try {
+        if (isOfJdk(loader)) {
+          return ofJdk.contains(name) ? JdkWeaver.weave(file) : null;
+        }
+        return Treatment.of(name) == Treatment.WOVEN
+            ? ClassWeaver.weave(file, requireNonNull(loader), loaded != null)
+            : null;
+      } catch (AnalyzerException | RuntimeException | LinkageError e) {
+        warn(name.replace('/', '.'), e);
+        return null;
+      }
+    }
+  }
+}

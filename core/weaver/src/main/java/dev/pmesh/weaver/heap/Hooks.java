@@ -1,0 +1,303 @@
+package dev.pmesh.weaver.heap;
+
+import java.lang.invoke.CallSite;
+import java.lang.invoke.LambdaConversionException;
+import java.lang.invoke.LambdaMetafactory;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What woven code calls. {@link Linkage} defines a copy in {@code java.lang}, which every loader
+ * sees, so this class names no other of ours. The JDK's own containers call it, so it uses none.
+ *
+ * <p>The static methods are the fast paths, and are small enough for any compiler to inline.
+ */
+public abstract class Hooks {
+  private static final RawMemory MEMORY = RawMemory.getUnsafe();
+  private static final int LOCK_BITS = 3;
+  private static final int UNLOCKED = 1;
+  private static final long HASH_AND_LOCK_BITS = findHashAndLockBits();
+
+  /** By the low half of a name's hash code: whether any field of that name has a stamp. */
+  private static final boolean[] STAMPED_NAMES = new boolean[1 << Character.SIZE];
+
+  @SuppressWarnings("NullAway.Init") // It is set before any code is woven.
+  private static Hooks slow;
+
+  private static boolean on;
+
+  @SuppressWarnings({"StaticAssignmentInConstructor", "this-escape"})
+  protected Hooks() {
+    slow = this;
+  }
+
+  /** Zero if this JVM keeps hash codes elsewhere. Every object is then looked up. */
+  private static long findHashAndLockBits() {
+    for (int shift = 0; shift <= Integer.SIZE; shift++) {
+      if (hashIsAt(shift) && hashIsAt(shift)) {
+        return (long) Integer.MAX_VALUE << shift | LOCK_BITS;
+      }
+    }
+    return 0;
+  }
+
+  private static boolean hashIsAt(int shift) {
+    Object sample = new Object();
+    int hash = System.identityHashCode(sample);
+    return (MEMORY.getLong(sample, 0) >>> shift & Integer.MAX_VALUE) == hash;
+  }
+
+  /** An object gets a hash code with its first stamp, and most objects never get one. */
+  protected static boolean mayBeStamped(Object holder) {
+    return (MEMORY.getLong(holder, 0) & HASH_AND_LOCK_BITS) != UNLOCKED;
+  }
+
+  protected static void switchOn() {
+    on = true;
+    VarHandle.fullFence();
+  }
+
+  protected static void noteStamped(int name) {
+    if (!STAMPED_NAMES[(char) name]) {
+      STAMPED_NAMES[(char) name] = true;
+    }
+  }
+
+  protected static long rawOffset(Field field) {
+    return MEMORY.objectFieldOffset(field);
+  }
+
+  protected static @Nullable Object rawReference(Object holder, long offset) {
+    return MEMORY.getReference(holder, offset);
+  }
+
+  protected static Class<?> rawClass(Class<?> neighbour, byte[] file) {
+    return MEMORY.defineClass(
+        null, file, 0, file.length, neighbour.getClassLoader(), neighbour.getProtectionDomain());
+  }
+
+  protected static Object rawPair(
+      Class<?> type, long firstAt, Object first, long secondAt, Object second)
+      throws InstantiationException {
+    Object pair = MEMORY.allocateInstance(type);
+    MEMORY.putReference(pair, firstAt, first);
+    MEMORY.putReference(pair, secondAt, second);
+    VarHandle.storeStoreFence();
+    return pair;
+  }
+
+  /** After a load. The stamp is read second, since a writer sets it first. */
+  public static void readField(Object holder, int name) {
+    VarHandle.loadLoadFence();
+    if (STAMPED_NAMES[(char) name] && mayBeStamped(holder)) {
+      slow.onReadField(holder, name);
+    }
+  }
+
+  public static void writeField(@Nullable Object holder, @Nullable Object value, int site) {
+    if (on && holder != null) {
+      slow.onWriteField(holder, value, site);
+    }
+  }
+
+  public static void readArray(@Nullable Object array) {
+    VarHandle.loadLoadFence();
+    if (array != null && mayBeStamped(array)) {
+      slow.onRead(array);
+    }
+  }
+
+  /** Code that is not woven is given the object. */
+  public static void readArgument(@Nullable Object argument) {
+    if (on && argument != null) {
+      slow.onReadArgument(argument);
+    }
+  }
+
+  public static void writeArray(@Nullable Object array, @Nullable Object value, int site) {
+    if (on && array != null) {
+      slow.onWriteArray(array, value, site);
+    }
+  }
+
+  public static void writeArgument(@Nullable Object argument, int site) {
+    if (on && argument != null) {
+      slow.onWriteArgument(argument, site);
+    }
+  }
+
+  /** One of the JDK's containers is read, maybe by code that is not woven. */
+  public static void readInJdk(@Nullable Object container) {
+    if (container != null && mayBeStamped(container)) {
+      slow.onReadInJdk(container);
+    }
+  }
+
+  public static void readKeyInJdk(Object map, @Nullable Object key) {
+    if (mayBeStamped(map)) {
+      slow.onReadKeyInJdk(map, key);
+    }
+  }
+
+  /** A map's entry has no way back to its map, so it has a stamp of its own. */
+  public static void readEntryInJdk(Object entry, int name) {
+    if (STAMPED_NAMES[(char) name]) {
+      readInJdk(entry);
+    }
+  }
+
+  public static void readReflected(Field field, @Nullable Object holder) {
+    if (STAMPED_NAMES[(char) field.getName().hashCode()]) {
+      slow.onReadReflected(field, holder);
+    }
+  }
+
+  public static void writeReflected(Field field, @Nullable Object holder) {
+    if (on) {
+      slow.onWriteReflected(field, holder);
+    }
+  }
+
+  /** Before a call that may leave woven code. Gives what {@link #after} needs. */
+  public static @Nullable Object before(
+      @Nullable Object receiver, @Nullable Object first, @Nullable Object last, int site) {
+    return on && receiver != null ? slow.onBefore(receiver, first, last, site) : null;
+  }
+
+  /** Gives the function to pass in place of the given one. */
+  public static @Nullable Object callback(
+      @Nullable Object function, @Nullable Object call, Object receiver, @Nullable Object first) {
+    return call == null || function == null
+        ? function
+        : slow.onCallback(function, call, receiver, first);
+  }
+
+  public static void after(
+      @Nullable Object result, @Nullable Object call, Object receiver, @Nullable Object first) {
+    if (call != null) {
+      VarHandle.loadLoadFence();
+      slow.onAfter(result, call, receiver, first);
+    }
+  }
+
+  /** A stream will fill what this supplier gives. */
+  public static @Nullable Object collectInto(@Nullable Object supplier, int site) {
+    return on && supplier != null ? slow.onCollectInto(supplier, site) : supplier;
+  }
+
+  /** Gives the lambda to use in place of a new one. */
+  public static Object capture(Object lambda, int site) {
+    return on ? slow.onCapture(lambda, site) : lambda;
+  }
+
+  public static @Nullable Object enterClosure(Object stamp) {
+    return slow.onEnterClosure(stamp);
+  }
+
+  public static @Nullable Object enterInitialiser(@Nullable Object self) {
+    return on ? slow.onEnterInitialiser(self) : null;
+  }
+
+  /** Ends what was entered, if anything was. Gives null, for the variable that held it. */
+  public static @Nullable Object leave(@Nullable Object entered) {
+    if (entered != null) {
+      ((Runnable) entered).run();
+    }
+    return null;
+  }
+
+  public static Object enterVariables(int count, int site) {
+    return slow.onEnterVariables(count, site);
+  }
+
+  public static void loadVariable(Object variables, int slot) {
+    slow.onLoadVariable(variables, slot);
+  }
+
+  public static void storeVariable(@Nullable Object value, Object variables, int slot) {
+    slow.onStoreVariable(value, variables, slot);
+  }
+
+  public static void stepVariable(Object variables, int slot) {
+    slow.onStepVariable(variables, slot);
+  }
+
+  public static void endCall(Object variables) {
+    if (on) {
+      slow.onEndCall(variables);
+    }
+  }
+
+  public static void endStatement(Object variables) {
+    slow.onEndStatement(variables);
+  }
+
+  /** The bootstrap method of a method reference that needs barriers. */
+  public static CallSite reference(
+      MethodHandles.Lookup caller,
+      String name,
+      MethodType factory,
+      MethodType erased,
+      MethodType exact,
+      int site)
+      throws ReflectiveOperationException, LambdaConversionException {
+    return LambdaMetafactory.metafactory(
+        caller, name, factory, erased, slow.onReference(caller, site), exact);
+  }
+
+  protected abstract void onReadField(Object holder, int name);
+
+  protected abstract void onWriteField(Object holder, @Nullable Object value, int site);
+
+  protected abstract void onRead(Object holder);
+
+  protected abstract void onReadArgument(Object argument);
+
+  protected abstract void onWriteArray(Object array, @Nullable Object value, int site);
+
+  protected abstract void onWriteArgument(Object argument, int site);
+
+  protected abstract void onReadInJdk(Object container);
+
+  protected abstract void onReadKeyInJdk(Object map, @Nullable Object key);
+
+  protected abstract void onReadReflected(Field field, @Nullable Object holder);
+
+  protected abstract void onWriteReflected(Field field, @Nullable Object holder);
+
+  protected abstract @Nullable Object onBefore(
+      Object receiver, @Nullable Object first, @Nullable Object last, int site);
+
+  protected abstract Object onCallback(
+      Object function, Object call, Object receiver, @Nullable Object first);
+
+  protected abstract void onAfter(
+      @Nullable Object result, Object call, Object receiver, @Nullable Object first);
+
+  protected abstract Object onCollectInto(Object supplier, int site);
+
+  protected abstract Object onCapture(Object lambda, int site);
+
+  protected abstract @Nullable Runnable onEnterClosure(Object stamp);
+
+  protected abstract Runnable onEnterInitialiser(@Nullable Object self);
+
+  protected abstract Runnable onEnterVariables(int count, int site);
+
+  protected abstract void onLoadVariable(Object variables, int slot);
+
+  protected abstract void onStoreVariable(@Nullable Object value, Object variables, int slot);
+
+  protected abstract void onStepVariable(Object variables, int slot);
+
+  protected abstract void onEndCall(Object variables);
+
+  protected abstract void onEndStatement(Object variables);
+
+  protected abstract MethodHandle onReference(MethodHandles.Lookup caller, int site)
+      throws ReflectiveOperationException;
+}

@@ -1,0 +1,169 @@
+package dev.pmesh.weaver.heap;
+
+import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
+import static org.objectweb.asm.Opcodes.ACC_BRIDGE;
+import static org.objectweb.asm.Opcodes.ACC_NATIVE;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.SWAP;
+
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Puts barriers in the JDK's reflection and serialisation, and read barriers in its containers. A
+ * serialiser, a template or a {@code toString} that is not woven is then raised by what it walks
+ * over.
+ */
+final class JdkWeaver {
+  static final String FIELD = "java/lang/reflect/Field";
+  static final String SERIALISER = "java/io/ObjectOutputStream";
+
+  private static final List<String> CONTAINERS =
+      Splitter.on(' ')
+          .splitToList(
+              "lang/StringBuilder lang/StringBuffer io/ByteArrayOutputStream io/CharArrayWriter util/ArrayList"
+                  + " util/LinkedList util/ArrayDeque util/Vector util/PriorityQueue util/Arrays$ArrayList"
+                  + " util/HashMap util/LinkedHashMap util/HashSet util/TreeMap util/EnumMap util/RegularEnumSet"
+                  + " util/Hashtable util/IdentityHashMap util/BitSet util/StringJoiner"
+                  + " util/concurrent/ConcurrentHashMap util/concurrent/ConcurrentSkipListMap"
+                  + " util/concurrent/CopyOnWriteArrayList util/concurrent/atomic/AtomicLong"
+                  + " util/concurrent/atomic/AtomicInteger util/concurrent/atomic/AtomicBoolean"
+                  + " util/concurrent/atomic/AtomicReference util/concurrent/atomic/LongAdder"
+                  + " util/concurrent/atomic/DoubleAdder");
+
+  /** The inner classes that a container may have. The views may be kept while it changes. */
+  private static final List<String> PARTS =
+      Splitter.on(' ')
+          .splitToList(
+              "KeySet Values EntrySet LinkedKeySet LinkedValues LinkedEntrySet KeySetView ValuesView EntrySetView"
+                  + " Node Entry ValueIterator LinkedValueIterator ValueSpliterator");
+
+  private static final Pattern HAS_ENTRIES = Pattern.compile("java/util/(Linked)?(Hash|Tree)Map.*");
+  private static final Pattern IS_A_VIEW = Pattern.compile(".*\\$\\w*(Set|Values|View)");
+  private static final Set<String> BY_KEY = Set.of("get", "getOrDefault", "containsKey");
+
+  /** These show the contents before they return. */
+  private static final Set<String> WALKS = Set.of("forEach", "writeTo", "writeObject");
+
+  private static final Pattern READS =
+      Pattern.compile(
+          "get(First|Last|OrDefault)?|containsKey|size|(list|spl)?[iI]terator|stream|(keysT|t)o(Byte|Char)?Array|toString"
+              + "|(navigableK|k)eySet|values|entrySet|sum|(int|long|double)Value");
+
+  private JdkWeaver() {}
+
+  /** The internal names of the containers' classes, with some that this JDK does not have. */
+  static Stream<String> containers() {
+    return CONTAINERS.stream()
+        .map("java/"::concat)
+        .flatMap(name -> Stream.concat(Stream.of(name), parts(name)));
+  }
+
+  private static Stream<String> parts(String container) {
+    return PARTS.stream()
+        .map(part -> container + "$" + part)
+        .filter(
+            part ->
+                HAS_ENTRIES.matcher(part).matches()
+                    || (container.endsWith("HashMap") && IS_A_VIEW.matcher(part).matches()));
+  }
+
+  static byte[] weave(byte[] file) {
+    ClassNode type = Code.parse(file, 0);
+    for (MethodNode method : type.methods) {
+      if ((method.access & (ACC_STATIC | ACC_ABSTRACT | ACC_NATIVE | ACC_BRIDGE)) != 0) {
+        continue;
+      }
+      if (type.name.equals(FIELD)) {
+        weaveReflection(method);
+      } else if (type.name.equals(SERIALISER)) {
+        weaveSerialiser(method);
+      } else {
+        weaveContainer(type.name, method);
+      }
+    }
+    return Code.write(type);
+  }
+
+  private static void weaveReflection(MethodNode method) {
+    if (method.desc.startsWith("(Ljava/lang/Object;") && method.name.startsWith("get")) {
+      atReturns(method, () -> Code.of(Code.load(0), Code.load(1), Code.hook("readReflected")));
+    } else if (method.desc.startsWith("(Ljava/lang/Object;") && method.name.startsWith("set")) {
+      method.instructions.insert(Code.of(Code.load(0), Code.load(1), Code.hook("writeReflected")));
+    }
+  }
+
+  private static void weaveSerialiser(MethodNode method) {
+    if (method.name.equals("writeObject0")) {
+      method.instructions.insert(Code.of(Code.load(1), Code.hook("readInJdk")));
+    }
+  }
+
+  private static void weaveContainer(String type, MethodNode method) {
+    if (HAS_ENTRIES.matcher(type).matches() && (method.access & ACC_PUBLIC) != 0) {
+      weaveEntries(method);
+    }
+    // A map that is bounded asks for its own size in each put.
+    boolean bounds = type.endsWith("/HashMap") && method.name.equals("size");
+    if (bounds || (type.contains("Map$") && !IS_A_VIEW.matcher(type).matches())) {
+      return;
+    }
+    if (BY_KEY.contains(method.name) && type.matches(".*(?<!Identity)Hash(Map|table)")) {
+      atReturns(method, () -> Code.of(Code.load(0), Code.load(1), Code.hook("readKeyInJdk")));
+    } else if (WALKS.contains(method.name)) {
+      method.instructions.insert(readContents(type));
+    } else if (READS.matcher(method.name).matches()) {
+      atReturns(method, () -> readContents(type));
+    }
+  }
+
+  private static void weaveEntries(MethodNode method) {
+    for (AbstractInsnNode code : method.instructions.toArray()) {
+      if (code instanceof FieldInsnNode field
+          && field.getOpcode() == GETFIELD
+          && field.name.equals("value")) {
+        method.instructions.insertBefore(code, Code.op(DUP));
+        method.instructions.insert(
+            code,
+            Code.of(Code.op(SWAP), Code.number(Backing.ENTRY_VALUE), Code.hook("readEntryInJdk")));
+      }
+    }
+  }
+
+  private static InsnList readContents(String type) {
+    InsnList code = Code.of(Code.load(0));
+    if (type.endsWith("/HashSet")) {
+      code.add(new FieldInsnNode(GETFIELD, type, "map", "Ljava/util/HashMap;"));
+    } else if (type.endsWith("$ArrayList")) {
+      code.add(new FieldInsnNode(GETFIELD, type, "a", "[Ljava/lang/Object;"));
+    } else if (IS_A_VIEW.matcher(type).matches()) {
+      String outer = "L" + type.substring(0, type.indexOf('$')) + ";";
+      code.add(
+          type.endsWith("TreeMap$KeySet")
+              ? new FieldInsnNode(GETFIELD, type, "m", "Ljava/util/NavigableMap;")
+              : new FieldInsnNode(GETFIELD, type, type.endsWith("View") ? "map" : "this$0", outer));
+    }
+    code.add(Code.hook("readInJdk"));
+    return code;
+  }
+
+  private static void atReturns(MethodNode method, Supplier<InsnList> barrier) {
+    for (AbstractInsnNode code : method.instructions.toArray()) {
+      if (Code.isReturn(code)) {
+        method.instructions.insertBefore(code, barrier.get());
+      }
+    }
+  }
+}

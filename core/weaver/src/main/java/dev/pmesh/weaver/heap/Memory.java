@@ -1,0 +1,29 @@
+package dev.pmesh.weaver.heap;
+
+import java.lang.reflect.Field;
+import org.jspecify.annotations.Nullable;
+
+/** What the rest of this package needs of the copy of {@link Hooks}, which it cannot name. */
+interface Memory {
+  Memory LINKED = Linkage.link();
+
+  /** Until this is called, woven code stamps nothing. */
+  void start();
+
+  /** False if the object certainly has no stamp. */
+  boolean isHashed(Object holder);
+
+  /** Has reads of fields whose name has this hash code look for a stamp. */
+  void watch(int name);
+
+  long offset(Field field);
+
+  @Nullable Object reference(Object holder, long offset);
+
+  /** Defines a class with the loader and the protection domain of another. */
+  Class<?> define(Class<?> neighbour, byte[] file);
+
+  /** Makes an object with two fields and no constructor. */
+  Object instantiate(Class<?> type, long firstAt, Object first, long secondAt, Object second)
+      throws InstantiationException;
+}

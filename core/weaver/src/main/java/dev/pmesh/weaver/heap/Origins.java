@@ -1,0 +1,245 @@
+package dev.pmesh.weaver.heap;
+
+import static org.objectweb.asm.Opcodes.ANEWARRAY;
+import static org.objectweb.asm.Opcodes.ASM9;
+import static org.objectweb.asm.Opcodes.ATHROW;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.NEWARRAY;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Opcodes.PUTSTATIC;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.BasicInterpreter;
+import org.objectweb.asm.tree.analysis.BasicValue;
+import org.objectweb.asm.tree.analysis.Frame;
+import org.objectweb.asm.tree.analysis.Interpreter;
+
+/**
+ * Finds where the references in a method come from. One to a new object that no other code has been
+ * given needs no barrier: whoever gets it later reads it from a place that has a stamp.
+ */
+final class Origins extends BasicInterpreter {
+  private final Map<Object, Origin> made = new IdentityHashMap<>();
+  private final List<BasicValue> escaped = new ArrayList<>();
+  private final MethodNode method;
+  private final ClassLoader loader;
+
+  /** A reference from one instruction, or a constructor's {@code this} if there is none. */
+  private static final class Origin extends BasicValue {
+    final @Nullable AbstractInsnNode source;
+
+    Origin(@Nullable AbstractInsnNode source) {
+      super(Type.getType(Origin.class));
+      this.source = source;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return this == other;
+    }
+
+    @Override
+    public int hashCode() {
+      return System.identityHashCode(this);
+    }
+  }
+
+  private Origins(MethodNode method, ClassLoader loader) {
+    super(ASM9);
+    this.method = method;
+    this.loader = loader;
+  }
+
+  /** The state before each instruction, which is null where none can be reached. */
+  static @Nullable Frame<BasicValue>[] of(String owner, MethodNode method, ClassLoader loader)
+      throws AnalyzerException {
+    Origins origins = new Origins(method, loader);
+    return new Analyzer<>(origins) {
+      @Override
+      protected Frame<BasicValue> newFrame(int locals, int stack) {
+        return origins.new State(locals, stack);
+      }
+
+      @Override
+      protected Frame<BasicValue> newFrame(Frame<? extends BasicValue> other) {
+        return newFrame(other.getLocals(), other.getMaxStackSize()).init(other);
+      }
+    }.analyze(owner, method);
+  }
+
+  static boolean isNew(BasicValue value) {
+    return value instanceof Origin origin && origin.source != null && field(value) == null;
+  }
+
+  static boolean isUnderConstruction(BasicValue value) {
+    return value instanceof Origin origin && origin.source == null;
+  }
+
+  /** The field that the reference was loaded from, if it was. */
+  static @Nullable FieldInsnNode field(BasicValue value) {
+    return value instanceof Origin origin && origin.source instanceof FieldInsnNode field
+        ? field
+        : null;
+  }
+
+  private Origin from(AbstractInsnNode step) {
+    return made.computeIfAbsent(step, first -> new Origin(step));
+  }
+
+  private void escape(BasicValue value) {
+    if (value instanceof Origin && field(value) == null) {
+      escaped.add(value);
+    }
+  }
+
+  @Override
+  public BasicValue newParameterValue(boolean ofAnInstance, int slot, Type type) {
+    return slot == 0 && method.name.equals(Code.CONSTRUCTOR) ? new Origin(null) : newValue(type);
+  }
+
+  @Override
+  public BasicValue newOperation(AbstractInsnNode step) throws AnalyzerException {
+    BasicValue plain = super.newOperation(step);
+    return step.getOpcode() == NEW || (step.getOpcode() == GETSTATIC && plain.isReference())
+        ? from(step)
+        : plain;
+  }
+
+  @Override
+  public BasicValue unaryOperation(AbstractInsnNode step, BasicValue value)
+      throws AnalyzerException {
+    BasicValue plain = super.unaryOperation(step, value);
+    return switch (step.getOpcode()) {
+      case NEWARRAY, ANEWARRAY -> from(step);
+      case GETFIELD -> plain.isReference() ? from(step) : plain;
+      case CHECKCAST -> value;
+      case PUTSTATIC, ATHROW -> {
+        escape(value);
+        yield plain;
+      }
+      default -> plain;
+    };
+  }
+
+  @Override
+  public BasicValue binaryOperation(AbstractInsnNode step, BasicValue holder, BasicValue value)
+      throws AnalyzerException {
+    if (step.getOpcode() == PUTFIELD) {
+      escape(value);
+    }
+    return super.binaryOperation(step, holder, value);
+  }
+
+  @Override
+  public BasicValue ternaryOperation(
+      AbstractInsnNode step, BasicValue array, BasicValue index, BasicValue value)
+      throws AnalyzerException {
+    escape(value);
+    return super.ternaryOperation(step, array, index, value);
+  }
+
+  @Override
+  public BasicValue naryOperation(AbstractInsnNode step, List<? extends BasicValue> values)
+      throws AnalyzerException {
+    BasicValue result = super.naryOperation(step, values);
+    if (!(step instanceof MethodInsnNode call) || call.getOpcode() == INVOKESTATIC) {
+      values.forEach(this::escape);
+      return result;
+    }
+    values.subList(1, values.size()).forEach(this::escape);
+    if (call.owner.equals("java/lang/StringBuilder") && call.desc.endsWith("StringBuilder;")) {
+      return values.get(0);
+    }
+    if (mayShareItsReceiver(call, values.get(0))) {
+      escape(values.get(0));
+    }
+    return result;
+  }
+
+  private boolean mayShareItsReceiver(MethodInsnNode call, BasicValue receiver) {
+    if (isUnderConstruction(receiver)) {
+      return !call.name.equals(Code.CONSTRUCTOR);
+    }
+    if (call.name.equals(Code.CONSTRUCTOR)) {
+      // A collection copies what it is given. Any other object may wrap it.
+      return Outline.of(call.owner, loader) != null
+          || (!call.owner.matches("java/util/.*(List|Set|Map|Deque|Joiner)")
+              && Arrays.stream(Type.getArgumentTypes(call.desc)).anyMatch(Origins::mayBeAView));
+    }
+    Type result = Type.getReturnType(call.desc);
+    return mayBeAView(result)
+        && !(call.owner.startsWith("java/util/") && result.getInternalName().equals(Code.OBJECT));
+  }
+
+  private static boolean mayBeAView(Type type) {
+    return Code.isReference(type) && !type.getInternalName().equals("java/lang/String");
+  }
+
+  @Override
+  public BasicValue merge(BasicValue one, BasicValue other) {
+    if (one.equals(other)) {
+      return one;
+    }
+    if (!one.isReference() || !other.isReference()) {
+      return BasicValue.UNINITIALIZED_VALUE;
+    }
+    escape(one);
+    escape(other);
+    return BasicValue.REFERENCE_VALUE;
+  }
+
+  /** Once a reference has escaped, no copy of it counts as new. */
+  private final class State extends Frame<BasicValue> {
+    State(int locals, int stack) {
+      super(locals, stack);
+    }
+
+    @Override
+    public void execute(AbstractInsnNode step, Interpreter<BasicValue> interpreter)
+        throws AnalyzerException {
+      super.execute(step, interpreter);
+      forgetEscaped();
+    }
+
+    @Override
+    public boolean merge(Frame<? extends BasicValue> other, Interpreter<BasicValue> interpreter)
+        throws AnalyzerException {
+      boolean changed = super.merge(other, interpreter);
+      return forgetEscaped() || changed;
+    }
+
+    private boolean forgetEscaped() {
+      boolean any = false;
+      for (int i = 0; !escaped.isEmpty() && i < getLocals(); i++) {
+        if (escaped.contains(getLocal(i))) {
+          setLocal(i, BasicValue.REFERENCE_VALUE);
+          any = true;
+        }
+      }
+      for (int i = 0; !escaped.isEmpty() && i < getStackSize(); i++) {
+        if (escaped.contains(getStack(i))) {
+          setStack(i, BasicValue.REFERENCE_VALUE);
+          any = true;
+        }
+      }
+      escaped.clear();
+      return any;
+    }
+  }
+}

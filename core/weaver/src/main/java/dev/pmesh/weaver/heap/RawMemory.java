@@ -1,0 +1,33 @@
+package dev.pmesh.weaver.heap;
+
+import java.lang.reflect.Field;
+import java.security.ProtectionDomain;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The methods of the JDK's internal {@code Unsafe} that {@link Hooks} uses. No code can be compiled
+ * against that class, so {@link Linkage} puts its name in place of this one's.
+ */
+abstract class RawMemory {
+  static RawMemory getUnsafe() {
+    throw new LinkageError("only the copy of Hooks in java.lang may run");
+  }
+
+  abstract long getLong(Object holder, long offset);
+
+  abstract @Nullable Object getReference(Object holder, long offset);
+
+  abstract void putReference(Object holder, long offset, Object value);
+
+  abstract long objectFieldOffset(Field field);
+
+  abstract Object allocateInstance(Class<?> type) throws InstantiationException;
+
+  abstract Class<?> defineClass(
+      @Nullable String name,
+      byte[] file,
+      int start,
+      int length,
+      ClassLoader loader,
+      ProtectionDomain domain);
+}

@@ -1,0 +1,77 @@
+package dev.pmesh.weaver.heap;
+
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Sealed;
+import dev.pmesh.policy.Label;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
+
+/** Barriers for fields that are reached by reflection or a handle, as mappers reach them. */
+final class ReflectedFields {
+  private static final Site.Position REFLECTION =
+      new Site.Position("java/lang/reflect/Field", "set", 0);
+
+  private static final ClassValue<Map<String, FieldSite>> SITES =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, FieldSite> computeValue(Class<?> type) {
+          Outline outline = Outline.of(type);
+          Map<String, FieldSite> sites = new HashMap<>();
+          if (outline != null) {
+            outline
+                .fields()
+                .forEach(name -> sites.put(name, new FieldSite(REFLECTION, outline.name(), name)));
+          }
+          return Map.copyOf(sites);
+        }
+      };
+
+  private ReflectedFields() {}
+
+  static void read(Field field, @Nullable Object holder) {
+    Actor.pass(Stamps.ofField(holderOf(field, holder), field.getName().hashCode()));
+  }
+
+  static void write(Field field, @Nullable Object holder) {
+    FieldSite site =
+        field.getDeclaringClass().getClassLoader() == null || Label.PUBLIC.covers(Custody.held())
+            ? null
+            : SITES.get(field.getDeclaringClass()).get(field.getName());
+    if (site != null) {
+      Stamps.writeField(holderOf(field, holder), site);
+    }
+  }
+
+  private static Object holderOf(Field field, @Nullable Object holder) {
+    return holder == null || Modifier.isStatic(field.getModifiers())
+        ? FieldSite.holderOfStatics(Type.getInternalName(field.getDeclaringClass())).intern()
+        : holder;
+  }
+
+  /** A call of a {@code VarHandle}, a field updater or {@code Unsafe}. It may mean any field. */
+  record RawAccess(Call call, boolean writes) implements Effect {
+    @Override
+    public @Nullable Effect before(Object handle, @Nullable Object holder, @Nullable Object value) {
+      if (writes && holder != null && !(value instanceof Sealed)) {
+        if (holder.getClass().isArray()) {
+          Stamps.write(holder, call);
+        }
+        for (Class<?> type = holder.getClass(); type != null; type = type.getSuperclass()) {
+          SITES.get(type).values().forEach(site -> Stamps.writeField(holder, site));
+        }
+      }
+      return call.isUsed() ? this : null;
+    }
+
+    @Override
+    public void after(Object handle, @Nullable Object holder, @Nullable Object result) {
+      if (holder != null) {
+        Actor.take(Stamps.ofAll(holder));
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.pmesh.weaver.heap;
+
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Types with no barriers of their own whose calls have a special effect. Subtypes have it too. */
+enum Role {
+  THREAD_LOCAL("java.lang.(Inheritable)?ThreadLocal", "io.netty.util.concurrent.FastThreadLocal"),
+
+  /** It reaches a field of its first argument. */
+  RAW(
+      "java.lang.invoke.VarHandle",
+      "sun.misc.Unsafe",
+      "java.util.concurrent.atomic.\\w+FieldUpdater"),
+
+  /** It has advice that asks for the {@link DirectCall}. */
+  ADVISED(
+      "io.micrometer.(core.instrument|observation).(?!binder).*",
+      "com.codahale.metrics.*",
+      "io.prometheus.*",
+      "org.quartz.(JobDataMap|JobBuilder|TriggerBuilder)",
+      "org.apache.catalina.core.ApplicationContext(Facade)?"),
+
+  /** It keeps values under keys, and may load them itself. */
+  CACHE(
+      "(javax.cache|org.ehcache|org.cache2k).Cache",
+      "(jakarta|javax).servlet.ServletContext",
+      "com.google.common.base.Suppliers.\\w*MemoizingSupplier",
+      "org.springframework.util.function.SingletonSupplier",
+      "org.springframework.data.util.Lazy"),
+
+  /** It holds contents as the JDK's collections do, without being one. */
+  CONTAINER(
+      "com.google.common.collect.(Multimap|Table)",
+      "org.springframework.http.HttpHeaders",
+      "com.google.gson.JsonObject"),
+
+  /** It passes on what it is given and keeps none, though its methods sound as if they stored. */
+  SERVICE(
+      "org.springframework.(jdbc|data|kafka|jms|amqp|messaging|transaction).*Operations",
+      "org.springframework.data.repository.Repository",
+      "(jakarta|javax).persistence.EntityManager(Factory)?",
+      "org.hibernate.SharedSessionContract",
+      "(com.fasterxml|tools).jackson.databind.Object(Mapper|Reader|Writer)",
+      // These have advice of their own, or hold no data.
+      "java.util.concurrent.(Executor|Future|CompletionStage|BlockingQueue|ConcurrentLinked(Queue|Deque).*)",
+      "(com.fasterxml|tools).jackson.core.JsonGenerator",
+      "java.util.Random",
+      "java.lang.(ClassLoader|Enum)"),
+
+  /** It answers with its request's data, which no barrier sees. */
+  REQUEST(
+      "(jakarta|javax).servlet.(http.Http)?ServletRequest",
+      "java.sql.ResultSet",
+      "io.grpc.Context.Key");
+
+  private final Pattern names;
+
+  Role(String... names) {
+    this.names = Pattern.compile(String.join("|", names));
+  }
+
+  /** Whether a role lists this very type. */
+  static boolean names(String className) {
+    return Arrays.stream(values())
+        .anyMatch(role -> role != SERVICE && role.names.matcher(className).matches());
+  }
+
+  boolean covers(@Nullable Class<?> type) {
+    return type != null
+        && (names.matcher(type.getName()).matches()
+            || covers(type.getSuperclass())
+            || Arrays.stream(type.getInterfaces()).anyMatch(this::covers));
+  }
+}

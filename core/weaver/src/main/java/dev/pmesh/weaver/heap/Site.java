@@ -1,0 +1,96 @@
+package dev.pmesh.weaver.heap;
+
+import dev.pmesh.policy.Policy;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.tree.FieldInsnNode;
+
+/** A place in woven code that may write. Woven code knows it by its number. */
+class Site {
+  private static volatile Site[] all = new Site[4096];
+  private static int count;
+
+  private final Position position;
+  private final String place;
+  private final String placeClass;
+  private @Nullable String origin;
+  private @Nullable Verdict verdict;
+
+  /** Whether a policy's list of exemptions has the site. */
+  private record Verdict(Object list, boolean exempt) {}
+
+  /** A line of code. The class's name is an internal one, and the line is 0 if it is unknown. */
+  record Position(String className, String method, int line) {
+    @Override
+    public String toString() {
+      return className.replace('/', '.') + "." + method + (line == 0 ? "" : ":" + line);
+    }
+  }
+
+  /**
+   * Makes one.
+   *
+   * @param place what is written, in words
+   * @param placeClass the internal name of the class that it belongs to
+   */
+  Site(Position position, String place, String placeClass) {
+    this.position = position;
+    this.place = place;
+    this.placeClass = placeClass;
+  }
+
+  /**
+   * A write to an object as a whole.
+   *
+   * @param holder the field that the object was loaded from, if that is known
+   */
+  Site(Position position, @Nullable FieldInsnNode holder, String type) {
+    this(
+        position,
+        describe(type.substring(type.lastIndexOf('/') + 1), holder),
+        holder == null ? position.className : holder.owner);
+  }
+
+  private static String describe(String type, @Nullable FieldInsnNode holder) {
+    return holder == null
+        ? "a shared " + type
+        : "the " + type + " in the field " + holder.owner + "." + holder.name;
+  }
+
+  static Site numbered(int number) {
+    return all[number];
+  }
+
+  /** Gives the site its number. */
+  static synchronized int register(Site site) {
+    Site[] sites = count < all.length ? all : Arrays.copyOf(all, count * 2);
+    sites[count] = site;
+    all = sites;
+    return count++;
+  }
+
+  final Position position() {
+    return position;
+  }
+
+  /** For the trail of a zone that reads what was written here. */
+  final String origin() {
+    if (origin == null) {
+      origin = place.replace('/', '.') + ", written by " + position;
+    }
+    return origin;
+  }
+
+  final boolean isExemptUnder(Policy policy) {
+    Verdict last = verdict;
+    if (last == null || last.list != policy.rules().heapExempt()) {
+      last =
+          new Verdict(
+              policy.rules().heapExempt(),
+              policy.isHeapExempt(position.className.replace('/', '.'))
+                  || policy.isHeapExempt(placeClass.replace('/', '.')));
+      verdict = last;
+    }
+    return last.exempt;
+  }
+}

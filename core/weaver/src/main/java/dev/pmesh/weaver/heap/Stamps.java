@@ -1,0 +1,60 @@
+package dev.pmesh.weaver.heap;
+
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Label;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Looks up the stamps of places, and stamps them for this thread. */
+final class Stamps {
+  private Stamps() {}
+
+  static @Nullable Stamp ofField(Object holder, int name) {
+    Cell cell = Cells.find(holder);
+    return cell == null ? null : cell.ofField(name);
+  }
+
+  static @Nullable Stamp ofKey(Object map, @Nullable Object key) {
+    Cell cell = Cells.find(map);
+    return cell == null ? null : cell.ofKey(Objects.hashCode(key));
+  }
+
+  static @Nullable Stamp ofAll(Object holder) {
+    Cell cell = Cells.find(holder);
+    return cell == null ? null : cell.ofAll();
+  }
+
+  static void writeField(Object holder, FieldSite site) {
+    Zone zone = Custody.peekZone();
+    Label label = Actor.labelOfWrites(zone);
+    if (label != null) {
+      Memory.LINKED.watch(site.name);
+      Cells.of(holder).writeField(site, label, Actor.request(zone));
+    }
+  }
+
+  static void writeKey(Object map, @Nullable Object key, Site site) {
+    Zone zone = Custody.peekZone();
+    Label label = Actor.labelOfWrites(zone);
+    if (label != null) {
+      Cells.of(map).writeKey(Objects.hashCode(key), site, label, Actor.request(zone));
+    }
+  }
+
+  /** The value is sealed, and the key is not. */
+  static void writeKeys(Object map, Site site) {
+    Stamp own = Actor.stamp(site);
+    if (own != null) {
+      Cells.of(map).writeKeys(site, own.label(), own.request());
+    }
+  }
+
+  static void write(Object holder, Site site) {
+    Zone zone = Custody.peekZone();
+    Label label = Actor.labelOfWrites(zone);
+    if (label != null) {
+      Cells.of(holder).write(site, label, Actor.request(zone));
+    }
+  }
+}

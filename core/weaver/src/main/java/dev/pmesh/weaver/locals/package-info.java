@@ -1,2 +1,0 @@
-/** Labels the values of thread locals. */
-package dev.pmesh.weaver.locals;
