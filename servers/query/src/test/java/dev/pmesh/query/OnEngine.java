@@ -43,6 +43,7 @@ abstract class OnEngine extends Fixtures {
         matchmaker: {kind: sink, purposes: [matchmaking], stateless: true}
         marketer:   {kind: sink, purposes: [ads]}
         visitor:    {kind: sink, purposes: [product]}
+        model:      {kind: sink, purposes: [matchmaking]}
         members:    {kind: table, carrier: true}
         "t_*":      {kind: table, carrier: true}
         "ads_*":    {kind: table, purposes: [ads]}
@@ -50,6 +51,7 @@ abstract class OnEngine extends Fixtures {
         job: []
         matchmaker: [profile]
         marketer: []
+        model: []
         members: [profile]
         members.faith: [religion]
         members.city: [location]
