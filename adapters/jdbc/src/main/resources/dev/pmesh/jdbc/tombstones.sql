@@ -115,7 +115,7 @@ RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   buried text;
   relabel text;
-  is_tree boolean;
+  may_lack_parent boolean;
 BEGIN
   IF current_setting('transaction_isolation') NOT IN ('repeatable read', 'serializable') THEN
     SELECT label INTO buried FROM pmesh.tombstones
@@ -136,14 +136,16 @@ BEGIN
   own := pmesh.extended(own, buried);
   SELECT format('UPDATE %s SET pmesh_label = $1 WHERE ctid = $2', rel),
     EXISTS (SELECT FROM pg_trigger WHERE tgrelid = rel AND tgconstrrelid = rel)
-  INTO relabel, is_tree FROM pmesh.tables WHERE id = table_id;
-  IF NOT is_tree THEN
+      OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = rel AND NOT convalidated)
+  INTO relabel, may_lack_parent FROM pmesh.tables WHERE id = table_id;
+  IF NOT may_lack_parent THEN
     EXECUTE relabel USING own, place;
   ELSE
     BEGIN
       EXECUTE relabel USING own, place;
     EXCEPTION WHEN foreign_key_violation THEN
-      -- Its parent may come later in the statement. Reads of a row join its key's tombstone too.
+      -- Its parent may come later in the statement, or the foreign key is NOT VALID.
+      -- Reads of a row join its key's tombstone too.
       PERFORM pmesh.bury(table_id, in_slot, whole_key, NULL, own);
     END;
   END IF;

@@ -21,4 +21,16 @@ class NotValidTest extends OnDatabase {
     assertThat(site.write(quakers).rows()).containsExactly("1");
     assertThat(site.labelOf("notes", 2)).contains("religion");
   }
+
+  @Test
+  void rowWithNoParentCanMoveToADeletedKey() throws SQLException {
+    site.create("CREATE TABLE t_lines (id bigint, n int, PRIMARY KEY (id, n))");
+    site.write("INSERT INTO t_lines VALUES (1, 1), (1, 2)");
+    site.write("DELETE FROM t_lines WHERE id = 1 AND n = 2", "religion");
+    site.admin("ALTER TABLE t_lines ADD FOREIGN KEY (id) REFERENCES notes NOT VALID");
+
+    assertThat(site.write("UPDATE t_lines SET n = 2 WHERE id = 1 AND n = 1").rows())
+        .containsExactly("1");
+    assertBlocked(() -> site.ask("ads", "SELECT n FROM t_lines WHERE id = 1 AND n = 2"));
+  }
 }
