@@ -15,3 +15,6 @@ So the query is answered exactly if that table's range holds nothing forbidden, 
 Below it, an aggregate or a limit closes the whole subquery, even where a closer look would show that nothing can turn around.
 
 **Tests.** `OmittedRowsTest`. The two-world test has the rule `INVERTED`: unless it sums up, an answer from the permitted rows is part of the answer from all.
+
+**Cost to that test.** On seeds 1 to 8, the share of ads' statements that are answered fell from 37.7% to 36.2%, with [writes that raise their zone](write-does-not-raise.md), and answers with omissions from 105 to 67.
+Three fixed queries for each table brought the latter to 127, but did not lift the share. On a long range it is now just under the 35% that a run asks for.

@@ -9,6 +9,8 @@
 **Fix.** An `INSERT` or `UPDATE` raises its zone by the sources of the columns that it sets, and by the table's, which speaks for each column. It does so after the call, whatever the outcome.
 Raising before it would give the whole row the label of one column, and so close a member's city to ads whenever the faith is set. For the same reason, a batch raises its zone only where its text changes.
 
+**What failed.** At first every named column counted. Hibernate names them all, so the Spring example closed a new member with no faith to ads. A null now counts as no value.
+
 **Cost.** In a transaction, the commit then gives that label to all written rows, also the statement's own. Sparing those was considered and dropped: a zone cannot tell whether it has the label
 from this write alone or also from a later read, on which the commit may depend. A client of the query engine can no longer write a column that it may not read, since the count carries the label.
 

@@ -35,6 +35,22 @@ class GivenValuesTest extends OnDatabase {
   }
 
   @Test
+  void nullIsNoValue() throws SQLException {
+    for (String sql :
+        List.of(
+            "INSERT INTO members (id, faith) VALUES (3, NULL), (4, ?) ON CONFLICT (id) DO UPDATE SET faith = excluded.faith",
+            "UPDATE members SET name = 'Di', faith = ?::text WHERE id = 3",
+            "UPDATE members SET faith = cast(? AS text) WHERE id = 3")) {
+      assertThat(site.ask("app", sql, (Object) null).label()).as(sql).doesNotContain("religion");
+      assertThat(site.ask("app", sql, "jain").label()).as(sql).contains("religion");
+    }
+    for (String value : List.of("coalesce(?, 'jain')", "?::text IS NULL OR 'jain' = ''")) {
+      String sql = "UPDATE members SET faith = " + value + " WHERE id = 3";
+      assertThat(site.ask("app", sql, (Object) null).label()).as(sql).contains("religion");
+    }
+  }
+
+  @Test
   void writeThatFailsRaisesTheZoneToo() throws SQLException {
     try (Scope zone = site.enter("app")) {
       assertFails("22012", () -> Site.run(site.connection("app"), FAITH.formatted("1 / 0")));

@@ -1,5 +1,6 @@
 package dev.pmesh.sql;
 
+import com.google.common.collect.ImmutableListMultimap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param alias the quoted name by which the statement knows the table
  * @param columns those that are given values
+ * @param values for each of them, the numbers of the parameters that are its values, and {@link
+ *     #NO_PARAMETER} for any other value but NULL
  * @param changesKey whether a SET clause assigns a primary-key column
  * @param newKey the literal or parameter, with its casts, that SET gives each such column, or null
  *     if it computes one. Those that keep their value are left out, as are those to which an upsert
@@ -26,6 +29,7 @@ public record Write(
     Relation table,
     String alias,
     List<String> columns,
+    ImmutableListMultimap<String, Integer> values,
     boolean changesKey,
     @Nullable Map<String, Sql> newKey,
     OnConflict onConflict,
@@ -35,6 +39,8 @@ public record Write(
     boolean flat,
     boolean choosesKeys,
     @Nullable KeyRange candidates) {
+
+  public static final int NO_PARAMETER = 0;
 
   public enum OnConflict {
     FAIL,

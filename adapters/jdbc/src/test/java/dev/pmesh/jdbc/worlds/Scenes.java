@@ -29,6 +29,13 @@ final class Scenes {
   private static final Pattern WRITTEN =
       Pattern.compile("(?:INSERT INTO|UPDATE|DELETE FROM) (t\\d+)");
 
+  /** Forms that must go on leaving rows out, which few of the random queries have. */
+  private static final List<String> MONOTONE =
+      List.of(
+          "SELECT a.w FROM @ a WHERE a.n IN (SELECT b.n + 1 FROM @ b)",
+          "SELECT a.w FROM @ a WHERE EXISTS (SELECT FROM @ b WHERE b.n < a.n)",
+          "SELECT n FROM @ INTERSECT SELECT n + 1 FROM @");
+
   enum Rival {
     OPEN,
     SECRET_READER,
@@ -170,6 +177,10 @@ final class Scenes {
       List<Argument> arguments = List.of(new Argument(Argument.usual(type), type, key));
       Call lookup = new Call(sql, List.of(arguments), Set.of(), 0);
       steps.add(Step.open(new Actor(Client.ADS, Mode.AUTO_COMMIT, ""), lookup));
+    }
+    Actor omitting = new Actor(Client.ADS, Mode.AUTO_COMMIT, permittedRows());
+    for (String form : MONOTONE) {
+      steps.add(Step.open(omitting, Call.of(form.replace("@", table.name))));
     }
     steps.add(
         Step.open(new Actor(Client.APP, Mode.AUTO_COMMIT, ""), Call.of("TABLE " + table.name)));

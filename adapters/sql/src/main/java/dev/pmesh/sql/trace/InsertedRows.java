@@ -1,6 +1,7 @@
 package dev.pmesh.sql.trace;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.pmesh.sql.Column;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Relation;
@@ -41,7 +42,8 @@ record InsertedRows(
     boolean single,
     boolean chosen,
     @Nullable Select select) {
-  static InsertedRows bind(Queries queries, Scope scope, Target target, int end) {
+  static InsertedRows bind(
+      Queries queries, Scope scope, Target target, int end, ColumnValues values) {
     Template template = queries.outline.template();
     Tokens tokens = template.tokens();
     int at = target.end();
@@ -92,6 +94,8 @@ record InsertedRows(
     if (tokens.is(at, "values") && parsed.query().getKind() == SqlKind.VALUES) {
       for (Span row : tokens.split(new Span(at + 1, end))) {
         template.append(row.to() - 2, InsertedRows::printValues);
+        Streams.forEachPair(
+            columns.stream(), tokens.split(tokens.inside(row.from())).stream(), values::add);
       }
       KeyRange keys = keys(queries, target, columns, (SqlCall) parsed.query());
       Span row = new Span(at + 2, end - 1);
@@ -119,6 +123,7 @@ record InsertedRows(
       return new InsertedRows(
           columns, null, !rows.isEmpty(), computed.of(rows), single, chosen, null);
     }
+    columns.forEach(values::addUnknown);
     if (isPlainSelect(parsed.query()) && parsed.selectListEnd() > 0) {
       // Not through a subquery, where literals would become text before they meet their columns.
       template.append(parsed.selectListEnd() - 1, InsertedRows::printValues);

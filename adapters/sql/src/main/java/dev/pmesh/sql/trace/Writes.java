@@ -33,6 +33,7 @@ final class Writes {
   private final Template template;
   private final Tokens tokens;
   private final Scope outer;
+  private final ColumnValues values;
   private final Set<String> written = new LinkedHashSet<>();
   private final Map<String, Sql> newKey = new HashMap<>();
   private boolean changesKey;
@@ -47,6 +48,7 @@ final class Writes {
     this.template = queries.outline.template();
     this.tokens = template.tokens();
     this.outer = outer;
+    this.values = new ColumnValues(tokens);
   }
 
   /**
@@ -97,6 +99,7 @@ final class Writes {
             target.table(),
             use.alias,
             List.copyOf(written),
+            values.all(),
             changesKey,
             computesKey ? null : Map.copyOf(newKey),
             OnConflict.FAIL,
@@ -111,7 +114,7 @@ final class Writes {
   private Supplier<Write> insert(int from, int end) {
     Target target = Target.read(queries, from, true);
     int conflict = tokens.find(new Span(target.end(), end), "on", "conflict");
-    InsertedRows rows = InsertedRows.bind(queries, outer, target, conflict);
+    InsertedRows rows = InsertedRows.bind(queries, outer, target, conflict, values);
     written.addAll(rows.columns());
     TableUse inserted = new TableUse(-1, target.table(), target.alias(), false);
     rows.limitKeys(queries, target, inserted);
@@ -146,6 +149,7 @@ final class Writes {
             target.table(),
             Sql.quote(target.alias()),
             List.copyOf(written),
+            values.all(),
             changesKey,
             computesKey ? null : Map.copyOf(newKey),
             onConflict,
@@ -259,6 +263,7 @@ final class Writes {
       Span value = new Span(tokens.expect(equals, "="), assignment.to());
       queries.expressions.bind(expression(value), scope, Clause.SET);
       written.addAll(columns);
+      columns.forEach(column -> values.add(column, value));
       if (!Collections.disjoint(columns, target.table().primaryKey())) {
         changesKey = true;
         computesKey |= equals != at + 1 || !noteNewKey(target, columns.get(0), value);

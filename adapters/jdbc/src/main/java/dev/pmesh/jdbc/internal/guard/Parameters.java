@@ -45,6 +45,7 @@ final class Parameters {
       Binder binder,
       @Nullable Object plain,
       @Nullable Object given,
+      boolean isNull,
       @Nullable String type,
       @Nullable String namedType,
       @Nullable ArrayType arrayType,
@@ -84,6 +85,7 @@ final class Parameters {
             binder,
             plain,
             arguments[1],
+            setter.getName().equals("setNull") || arguments[1] == null,
             type,
             ParameterTypes.named(setter.getName(), arguments),
             ArrayType.of(setter.getName(), arguments),
@@ -104,6 +106,11 @@ final class Parameters {
   private static @Nullable Label zoneLabel() {
     Optional<Zone> zone = Zone.find();
     return zone.isPresent() ? zone.get().label() : null;
+  }
+
+  boolean isNull(int number) {
+    Value value = find(number);
+    return value != null && value.isNull;
   }
 
   boolean isSet(int number) {

@@ -236,7 +236,11 @@ final class Session {
           requirePrimary();
           database().requireCurrent(plans.schema());
           transaction.conflicts().expect(runner, plans, plan, entries.get(0));
-          return Optional.of(new BatchWrite(new Writes(this, runner, plans, write)).run(entries));
+          Writes writes = new Writes(this, runner, plans, write);
+          for (Parameters entry : entries) {
+            writes.noteGiven(entry);
+          }
+          return Optional.of(new BatchWrite(writes).run(entries));
         });
   }
 

@@ -1,12 +1,10 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.base.Suppliers;
-import dev.pmesh.enforcer.PerVersion;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
-import dev.pmesh.policy.Verdict;
 import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.KeyRange;
@@ -56,32 +54,7 @@ final class WritePlan implements Plan {
   private final Supplier<Sql> batchedAndTracked;
   private final Supplier<Combination> combination;
   private volatile boolean risingInputs;
-  private final PerVersion<Label, SQLException> written =
-      new PerVersion<>() {
-        @Override
-        protected Label lookUp(Policy policy) throws SQLException {
-          Label sources = Label.PUBLIC;
-          for (String column : write.columns()) {
-            Label source = table().source(policy, List.of(column));
-            // A column that a tightening has closed must stay open to the write that empties it.
-            sources =
-                whole.store().under(policy).check(source) == Verdict.ALLOW
-                    ? sources.join(source)
-                    : sources;
-          }
-          return sources;
-        }
-      };
-
-  private final PerVersion<Label, SQLException> given =
-      new PerVersion<>() {
-        @Override
-        protected Label lookUp(Policy policy) throws SQLException {
-          return write.columns().isEmpty()
-              ? Label.PUBLIC
-              : writtenSources(policy).join(table().source(policy).orElse(Label.PUBLIC));
-        }
-      };
+  private final WrittenSources sources;
 
   /**
    * Plans a write.
@@ -96,6 +69,7 @@ final class WritePlan implements Plan {
     this.stamp = stamp;
     this.whole = whole;
     this.target = target;
+    this.sources = new WrittenSources(whole, write);
     boolean inserts = analysis.kind() == Kind.INSERT;
     boolean mayConflict = inserts && write.onConflict() != OnConflict.FAIL;
     if (target < 0 && (!inserts || mayConflict || write.returning())) {
@@ -171,12 +145,11 @@ final class WritePlan implements Plan {
    * @throws SQLException if the policy has yet to classify one
    */
   Label writtenSources(Policy policy) throws SQLException {
-    return written.under(policy);
+    return sources.ofColumns(policy);
   }
 
-  /** The same with the table's own source, which speaks for each of its columns. */
-  Label givenSources(Policy policy) throws SQLException {
-    return given.under(policy);
+  Label givenSources(Policy policy, Parameters parameters) throws SQLException {
+    return sources.ofValues(policy, parameters);
   }
 
   /** Whether each row's new content depends on no other row. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   Outcome run(Parameters parameters) throws SQLException {
+    noteGiven(parameters);
     Transaction transaction = session.transaction();
     RowLabels before = plan.isRowLocal() ? null : probe(parameters);
     Label label = before == null ? prepareRowLocal() : prepareCopy(before);
@@ -47,6 +48,10 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
         });
   }
 
+  void noteGiven(Parameters parameters) throws SQLException {
+    session.given().note(plan.table(), plan.givenSources(gate().policy(), parameters));
+  }
+
   /** Checks the label that rows are about to get, and has the high-water label cover it. */
   private Label prepare(Label influence) throws SQLException {
     Gate gate = gate();
@@ -54,7 +59,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     Policy policy = gate.policy();
 
     Label label = sent.join(influence).join(plan.footprint().sources(policy).columns());
-    session.given().note(plan.table(), plan.givenSources(policy));
+
     Label held = plan.whole().held(policy, label.join(plan.writtenSources(policy)));
     if (plan.whole().store().under(policy).check(held) != Verdict.ALLOW) {
       session.requireFresh(plans);
