@@ -21,3 +21,14 @@ warden whose clock comes back by over an hour sweeps its peers anew.
 **Cost.** Records stay longer by the warden's time down. Those that are there at the upgrade, or that a new warden copies, stay for a whole retention from then. One synced write a minute, of 16 bytes for each hour of retention at most.
 
 **Test.** `RetentionTest`, and `RepairTest.whatWasPassedOverWhileTheClockWasAheadIsFetchedAfterAll`.
+
+## Other things that trusted a wall clock
+
+| Where | What became of it |
+| --- | --- |
+| Kafka's retention, which a jump of a week would have emptied every topic by | `RetentionClock` follows the wall clock at twice real time at most, also across restarts (`RetentionClockTest`). An age for each segment would have needed a hook at each roll. |
+| Kafka's expiry of idle groups' offsets and producers' ids | Unchanged. |
+| A holder's lease | [A third clock](../lease-clock.md). |
+| A commit's deadline and a primary's lease in PostgreSQL | Unchanged, and now both in the manual. SQL has no monotonic clock. |
+| Terms, epochs and versions that jump to the time of day | They only need to rise, and take the higher of the clock and what is known. |
+| Restore tokens | They are pruned by count. |

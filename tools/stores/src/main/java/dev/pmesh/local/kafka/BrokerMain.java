@@ -21,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import kafka.server.KafkaConfig;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.metadata.storage.Formatter;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,6 +71,7 @@ public final class BrokerMain {
     disks.markIfNew();
     format(cluster, index, logs);
     GroupCommit commit = GroupCommit.start(logs);
+    RetentionClock.start(logs, Time.SYSTEM);
     MarkerHook.install();
     Withdrawal.install();
     StatusPort status = new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs));

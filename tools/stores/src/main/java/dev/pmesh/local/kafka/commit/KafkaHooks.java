@@ -6,10 +6,13 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 
 import dev.pmesh.local.kafka.KafkaClasses;
+import dev.pmesh.local.kafka.RetentionClock;
 import java.io.IOException;
 import kafka.server.BlockingSend;
 import net.bytebuddy.asm.Advice;
+import net.bytebuddy.asm.MemberSubstitution;
 import net.bytebuddy.description.modifier.Visibility;
+import net.bytebuddy.description.type.TypeDescription;
 import net.bytebuddy.implementation.FieldAccessor;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -70,6 +73,15 @@ final class KafkaHooks {
         LogSegments.class,
         kafka
             .edit(LOGS + "UnifiedLog")
+            .visit(
+                MemberSubstitution.relaxed()
+                    .method(named("milliseconds"))
+                    .replaceWith(
+                        TypeDescription.ForLoadedType.of(RetentionClock.class)
+                            .getDeclaredMethods()
+                            .filter(named("read"))
+                            .getOnly())
+                    .on(named("deleteRetentionMsBreachedSegments")))
             .visit(Advice.to(RaiseHighWatermark.class).on(named("maybeIncrementHighWatermark"))));
     kafka.define(
         BlockingSend.class,

@@ -31,6 +31,10 @@ record Replica(UnifiedLog log) {
 
   /** Its scheduler is not running, so Kafka itself flushes and deletes nothing. */
   static Replica open(Path folder) throws IOException {
+    return open(folder, Time.SYSTEM);
+  }
+
+  static Replica open(Path folder, Time time) throws IOException {
     return new Replica(
         UnifiedLog.create(
             folder.toFile(),
@@ -39,7 +43,7 @@ record Replica(UnifiedLog log) {
             0,
             new KafkaScheduler(1),
             new BrokerTopicStats(),
-            Time.SYSTEM,
+            time,
             60_000,
             new ProducerStateManagerConfig(60_000, false),
             60_000,
@@ -68,6 +72,12 @@ record Replica(UnifiedLog log) {
       disk.remember(cleaned.log().file().toPath());
       log.replaceSegments(List.of(cleaned), List.of(old));
     }
+  }
+
+  /** Whether a round of retention leaves any record. */
+  boolean outlastsRetention() throws IOException {
+    log.deleteOldSegments();
+    return !values().isEmpty();
   }
 
   List<String> values() {

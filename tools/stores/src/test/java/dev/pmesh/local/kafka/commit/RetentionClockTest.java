@@ -1,0 +1,57 @@
+package dev.pmesh.local.kafka.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.local.kafka.RetentionClock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.apache.kafka.common.utils.Time;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Kafka's own retention of seven days, under a wall clock that jumps. */
+class RetentionClockTest implements Time {
+  private long wallMillis;
+  private long nanos;
+
+  @Test
+  void aWallClockThatIsFarAheadDeletesNothingAtAStartOrLater(@TempDir Path dir) throws IOException {
+    Path logs = Files.createDirectory(dir.resolve("logs"));
+    try (GroupCommit commit = GroupCommit.start(logs)) {
+      RetentionClock.start(logs, this);
+      Replica replica = Replica.open(logs.resolve("topic-0"), this);
+      replica.append("value");
+      assertThat(replica.acknowledge()).isOne();
+
+      wallMillis = Duration.ofDays(400).toMillis();
+      nanos += Duration.ofDays(1).toNanos();
+      assertThat(replica.outlastsRetention()).isTrue();
+      RetentionClock.start(logs, this);
+      assertThat(replica.outlastsRetention()).isTrue();
+
+      wallMillis = Duration.ofDays(1).toMillis();
+      sleep(Duration.ofDays(5).toMillis());
+      assertThat(replica.outlastsRetention()).isTrue();
+      sleep(Duration.ofDays(2).toMillis());
+      assertThat(replica.outlastsRetention()).isFalse();
+    }
+  }
+
+  @Override
+  public long milliseconds() {
+    return wallMillis;
+  }
+
+  @Override
+  public long nanoseconds() {
+    return nanos;
+  }
+
+  @Override
+  public void sleep(long millis) {
+    wallMillis += millis;
+    nanos += Duration.ofMillis(millis).toNanos();
+  }
+}
