@@ -32,7 +32,7 @@ public record Topology(int format, Shape shape, List<Place> nodes) {
   }
 
   /** What stores are given to find the witness of their disks. */
-  List<String> rootAddresses() {
+  public List<String> rootAddresses() {
     return roots().stream().map(Place::address).toList();
   }
 

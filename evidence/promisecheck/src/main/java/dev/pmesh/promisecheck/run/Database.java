@@ -49,7 +49,7 @@ final class Database extends Victim {
     Child child =
         machine.options.upgrades() && index < 2
             ? startAsOneOfTwo(machine, index)
-            : Child.start(shard.launch(node));
+            : Child.start(shard.launch(node, machine.layout.topology.rootAddresses()));
     return new Database(machine, shard, node, child);
   }
 
@@ -121,7 +121,7 @@ final class Database extends Victim {
         }
         Chores.sleepUntil(began + ALL_DOWN);
         recorder.note(Kind.FAULT, name, began, step.action().name());
-        relaunch(shard.launch(node));
+        relaunch(shard.launch(node, machine.layout.topology.rootAddresses()));
       }
       default -> super.suffer(step);
     }

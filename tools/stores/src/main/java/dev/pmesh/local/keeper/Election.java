@@ -78,6 +78,10 @@ final class Election {
     if (best.copied() || votes.stream().filter(vote -> held(vote).position() > 0).count() < 2) {
       return new Lineage(term, term, term, seats);
     }
+    // The third may lack what those two confirmed, however it has fared itself.
+    if (disks(votes, Verdict.WENT_BACK) >= 2) {
+      return new Lineage(last.origin(), term, term, seats);
+    }
     if (votes.stream().anyMatch(vote -> vote.standing().whole())) {
       return last;
     }

@@ -6,6 +6,7 @@ import dev.pmesh.local.keeper.Request.Reply;
 import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.local.witness.DiskWitness;
 import dev.pmesh.local.witness.RootsOption;
+import dev.pmesh.local.witness.Verdict;
 import dev.pmesh.protocol.tls.Credentials;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -225,7 +226,7 @@ public final class Keeper {
       return reply(false);
     }
     try {
-      if (leadership != null || !allegiance.standing().ready()) {
+      if (leadership != null || !allegiance.standing().ready() || awaitsFirstAnswer()) {
         return reply(false);
       }
       Holding holding = replica.vote();
@@ -242,6 +243,13 @@ public final class Keeper {
     } finally {
       lock.unlock();
     }
+  }
+
+  /** A disk that may be old votes only once the roots have judged it, or have failed to. */
+  private boolean awaitsFirstAnswer() throws IOException {
+    return !allegiance.standing().whole()
+        && witness.verdict() == Verdict.PENDING
+        && !witness.isUnanswered();
   }
 
   private boolean takeLead(long term, Mandate mandate) {

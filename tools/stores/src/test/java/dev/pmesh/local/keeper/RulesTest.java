@@ -69,6 +69,17 @@ class RulesTest {
   }
 
   @Test
+  void twoDisksThatWentBackOutweighAThirdThatRanThroughout() {
+    Holding old = held(5, 100).judged(Verdict.WENT_BACK);
+    List<Reply> votes =
+        List.of(
+            vote(0, true, NOBODY),
+            new Reply(true, standing(1, false, NOBODY), old, 0, "here"),
+            new Reply(true, standing(2, false, NOBODY), old, 0, "here"));
+    assertThat(Election.decide(votes, 9).lineage().witnessed()).isEqualTo(9);
+  }
+
+  @Test
   void backupWithALongerLogLosesToACopyWithDataOfItsOwn() {
     Holding backup = new Holding(0, 900, OLD, true, false, null);
     assertThat(winner(backup, held(5, 100), held(5, 200))).isEqualTo(2);
