@@ -1,4 +1,4 @@
-# Two lost disks lost records with no error (partly open)
+# Two lost disks lost records with no error
 
 **Found by.** It was a known limit at 175101c.
 
@@ -19,8 +19,12 @@ If all folders are copies, the operator has moved or restored the cluster, and i
 **Test.** `BrokerRecoveryTest.afterTwoLostDisksNoBrokerServesUntilOneIsFoundAgain`, whose first half was the expected failure, and the second half of `aLargerClusterComesBackWholeWithAnEmptyDisk`.
 `twoBackupsDoNotServeWithoutTheirDisksButAWholeCopiedClusterDoes` failed without the fix.
 
+## Disks that are rolled back in place
+
+Every byte and inode of all three disks is then as after a power cut, so no rule on the nodes can tell. [The roots can](../witness.md). A node that they find behind takes the same mark as a copy.
+`WitnessedBrokersTest` replaces the expected failure, which asked for the lost records back. A cold start of brokers now waits for the roots.
+
 ## Given up
 
 - **The records are gone if both disks are.** Only a third copy could keep them. With three nodes, that stops all writes whenever one is down, which breaks the promise that one may fail.
-- **A disk that is rolled back in place,** as to a snapshot. Roll both back to a moment at which the third was already away. Every byte and inode of all three disks is then as after a power cut
-  at that moment, from which brokers must start by themselves. So no rule on the nodes can tell the two apart. `BrokerRecoveryTest.twoDisksThatAreRolledBackInPlaceServeWithoutTheirLastRecords` shows the loss, and is expected to fail. A consumer that has committed past the loss and still runs does stop.
+

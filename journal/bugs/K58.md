@@ -1,4 +1,4 @@
-# K58 (open for snapshots of volumes)
+# K58
 
 **Found by** the developers, and listed as known.
 
@@ -12,12 +12,15 @@ heard, the roots start suspended. One original among them is enough, so roots ca
 **Not taken.** The time of the last change of the inode cannot be copied at all. But `chown -R` changes it, as some orchestrators do at each mount, and every power
 cut would then need an operator.
 
-**Why the rest cannot be mended.** Let the power fail, and take snapshots of all volumes. In one world the roots start from them at once. In another they start, commit a
+**Why the roots alone cannot see a snapshot.** Let the power fail, and take snapshots of all volumes. In one world the roots start from them at once. In another they start, commit a
 tightening, lose power with all their clients, and are rolled back. The roots then read the same bytes and hear the same peers in both, and the clock cannot tell a long
-outage from a second life. They must serve in the first, as a power cut needs no operator. So they serve in the second. Only a witness outside the rollback can
-tell, and enforcers and wardens that outlive it are used as such. A copy that happens to get the same inode, or is written over the same files, is no different.
+outage from a second life. They must serve in the first, as a power cut needs no operator. So they serve in the second.
+
+**Fix, for snapshots.** Wardens keep their highest version on disk, and brokers and keepers a count that the roots confirmed. Roots that have less are suspended, however late that witness comes.
+[The design](../witness.md) says what it cannot see.
 
 **Cost.** Copying all folders of a stopped cluster now takes `--resume`, and vouching for its databases. So does a power cut on a file system that does not keep its
 inode numbers. A store gets its mark at the first start of this release.
 
-**Test.** `RestoreTest.foldersThatAreAllCopiedBackServeNoOldPolicy`. Its case was expected to fail before. `OpenBugsTest` shows the rest, with copies that keep the inode.
+**Test.** `RestoreTest.foldersThatAreAllCopiedBackServeNoOldPolicy`. Its case was expected to fail before. `WardensWitnessTest` and `WitnessedRootsTest` have copies that keep the inode.
+They replace an expected failure that rolled back every disk there was, which nothing can notice.

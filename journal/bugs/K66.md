@@ -1,4 +1,4 @@
-# K66: rows are refused until an operator vouches (open)
+# K66: rows are refused until an operator vouches
 
 Found by the developers (models), who listed it as known.
 
@@ -6,7 +6,9 @@ Found by the developers (models), who listed it as known.
 
 **Test.** `RecoveryTest.crashWithNoWitnessRefusesDoubtfulRowsUntilAnOperatorVouches`.
 
-## Given up
+**Fix, for three copies.** Their keepers ask [the witness](../witness.md), and come back by themselves if two disks are current. `WitnessedCopiesTest` has the power cut and the rollback.
+
+## A server with no keeper stays refused
 
 A volume that was put back to after its last token is the same bytes as one that crashed: `snapshotThatHasTheNewestTokenIsFoundOut` builds the one, and the test above the other. A guard must answer both alike, and has three choices.
 Serving rows under their own labels leaks in the first, which is [K27](K27.md) by default. Serving them under the high-water label gives wrong blocks and wrong labels on copies in the second, for good. Refusing is the one that can be undone.

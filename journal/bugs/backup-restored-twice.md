@@ -15,7 +15,7 @@ could resume with looser rules for it, and ads read its rows. I had seen that ga
 
 **What is left.** With every warden's disk lost as well, nothing outside the backup knows the count. The database is then refused, unless the ids have the same names again.
 The finder's own script deletes those disks' files, so it still shows the bug. The README had dropped the row; another tester noticed that when it ran all the scripts.
-`RecoveryTest.aSecondRestoreThatNoWardenRemembersLeavesOtherRowsOpen` is expected to fail.
+That refusal is the intended end, and `aSecondRestoreThatNoWardenRemembersEndsInARefusal` holds it.
 
 **Cost.** Data with a category that is newer than the backup can go only to carriers after every restore, where a second one with the same file used to keep it. A second restore uses up 256 more ids. Two optional fields are new.
 
