@@ -19,3 +19,6 @@ The main job's writers already hold their tables' sources, and its checker count
 **Left.** A value that left the zone before the write, outside its transaction, has no label. Only a source for the route can cover that.
 
 **Test.** `GivenValuesTest`.
+
+**Open in the two-world test.** Seeds 720040 and 720072 end in `UNEVEN_BLOCK`, and pass without this rule. In each, ads sets a secret column in a transaction, and a later read of permitted rows is blocked only in the world where a secret had deleted one of the table's keys.
+No value differs. The likely cause is that the rollback now labels its keys, which leaves a tombstone for an absent one. The test otherwise keeps secret transactions out of the seeds that have this rule.
