@@ -82,6 +82,8 @@ class JdbcContractTest extends HopContract {
     try (Connection plain = server.plain(database, Role.OPERATOR, "ops").getConnection();
         Connection connection = guarded(SENDER).getConnection();
         Scope zone = sender.enter("entry")) {
+      // A load stores the label as it is given.
+      Declarations.add(plain, Declarations.Kind.LOAD, Map.of("mail", religion()));
       Site.run(plain, "INSERT INTO mail VALUES (0, ?, ?)", payload, label);
       if (fault == Fault.COPIED) {
         Site.run(connection, "UPDATE mail SET body = ? WHERE id = 0", payload);

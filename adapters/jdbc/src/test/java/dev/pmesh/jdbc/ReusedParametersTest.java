@@ -32,6 +32,7 @@ class ReusedParametersTest extends OnDatabase {
         "CREATE TABLE t_values (id int, a jsonb, b bigint[], c time, d timestamp, e text, f int[][])");
     String all = "SELECT id, a, b, c, d, e, f FROM t_values ORDER BY id";
     try (Connection operator = site.operator()) {
+      Site.declarePublic(operator);
       insert(operator, ", pmesh_label) VALUES (?, ?, ?, ?, ?, ?, ?, '-')");
     }
     List<String> expected = site.admin(all);

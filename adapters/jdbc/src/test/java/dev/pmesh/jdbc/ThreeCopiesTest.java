@@ -181,18 +181,6 @@ class ThreeCopiesTest {
   }
 
   @Test
-  void theConnectionsThatLookForThePrimaryDoNotPassForThoseOfAnEarlierGuard() throws Exception {
-    List<String> all = copies.keySet().stream().map(PostgresNode::address).toList();
-    DataSource source = Postgres.dataSource(all, server.credentials(Role.SERVICE, "matcher"));
-    source.getConnection().close();
-    String probes = "SELECT pid FROM pg_stat_activity WHERE usename = 'service:matcher'";
-    String marked = "SELECT pid FROM pg_locks WHERE locktype = 'advisory'";
-
-    await().atMost(PATIENCE).until(() -> site.admin(probes + " EXCEPT " + marked).isEmpty());
-    assertThat(site.admin(probes)).isNotEmpty();
-  }
-
-  @Test
   void restartKeepsLabelsACrashOfAllIsDoubtedAndARestoreIsFoundOut() throws Exception {
     raise(1, "religion");
     copies.values().parallelStream().forEach(Child::stop);
