@@ -1,6 +1,6 @@
 # kafka-disposed-reactor-task-stalls
 
-Open, rank 2.
+Fixed.
 
 **Found by** an independent tester (a model).
 
@@ -10,11 +10,7 @@ If such a watchdog fired for every other input, 13 of 400 inputs were done in 18
 **Cause,** from reading the code. `OtherExecutors.HandIn` begins an errand for the proxy around the lambda. Only a run ends that errand, as the agent does not see a library cancel the task.
 A task that is never over excuses later ones from its place only until one of them ends, so each watchdog that fires brings the stall back.
 
-**Not fixed.** Two changes were considered, and neither was built:
+**Fix.** The errand asks the handle that the library gave for the task, and is over once that is disposed of and the task is not running.
+Ending it in `dispose` itself would have raced with a task that runs on. If the whole scheduler is disposed of, the task counts as dropped, and its input is not committed.
 
-- Begin no errand for the proxy on Reactor's schedulers, and rely on that of the pool's task. But `Schedulers.fromExecutor` need not have a pool of the JDK's under it, and the lambda's scope would have no errand.
-- End the errand in `dispose`. That races with the start of the task, and a task runs on after it is disposed of.
-
-A mistake in either could commit an input before its task has sent, which is worse than a stall.
-
-**Test.** `ReactorOpenBugsTest.aDisposedTaskIsNotAwaited` is expected to fail. It checks the errands that an input would wait for, with no broker.
+**Test.** `ErrandsTest.whatTheHandlerCancelsOrIsRefusedIsNotAwaited`.

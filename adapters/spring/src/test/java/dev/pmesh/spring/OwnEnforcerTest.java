@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.testkit.TestMesh;
 import org.junit.jupiter.api.Test;
@@ -37,8 +36,7 @@ class OwnEnforcerTest {
       assertThat(labelAfterParsing(enforcer, "edit-faith", "text/one"))
           .isEqualTo(enforcer.label("religion"));
       Label next = labelAfterParsing(enforcer, "job", "text/two");
-      ExpectedFailure.of(
-          "spring-taken-for-application", () -> assertThat(next).isEqualTo(Label.PUBLIC));
+      assertThat(next).isEqualTo(Label.PUBLIC);
     }
   }
 }

@@ -5,19 +5,63 @@ import java.lang.invoke.ConstantCallSite;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Links an instrumented class to its advice, which its own class loader may not see. The weaver
- * defines a copy in {@code java.lang}, which every loader sees, so this class names no other of
- * ours.
+ * Links an instrumented class to its advice, which its own class loader may not see, and tells that
+ * who calls. The weaver defines a copy in {@code java.lang}, which every loader sees, so this class
+ * names no other of ours.
  */
 public final class Bridge {
   /** Made beforehand, since making one calls {@code Cleaner.register}, which has advice too. */
   private static final List<CallSite> ADVICE = new CopyOnWriteArrayList<>();
 
+  /** For each thread, the call that it last announced. */
+  private static final ThreadLocal<@Nullable Bridge> CALLS = new ThreadLocal<>();
+
+  private @Nullable Object receiver;
+  private @Nullable Class<?> caller;
+  private int kind;
+
   private Bridge() {}
+
+  /** Announces a call. Gives what {@link #called} takes once that has returned. */
+  public static @Nullable Object calling(@Nullable Object receiver, Class<?> caller, int kind) {
+    // An object that calls itself still works for whoever called it.
+    if (receiver instanceof ArrayDeque || caller.isInstance(receiver)) {
+      return null;
+    }
+    Bridge call = CALLS.get();
+    if (call == null) {
+      call = new Bridge();
+      CALLS.set(call);
+    }
+    call.receiver = receiver;
+    call.caller = caller;
+    call.kind = kind;
+    return call;
+  }
+
+  public static void called(@Nullable Object call) {
+    if (call != null) {
+      ((Bridge) call).receiver = null;
+      ((Bridge) call).caller = null;
+    }
+  }
+
+  /** The class that has announced such a call to the receiver, if one has. */
+  public static @Nullable Class<?> caller(Object receiver, int kind) {
+    Bridge call = CALLS.get();
+    return call != null && call.receiver == receiver && call.kind == kind ? call.caller : null;
+  }
+
+  /** For a call that throws, and so does not reach {@link #called}. */
+  public static void forget() {
+    called(CALLS.get());
+  }
 
   /** Gives the number by which {@link #link} finds the advice. */
   public static synchronized int register(MethodHandle advice) {

@@ -248,7 +248,7 @@ public final class Custody {
 
   /** Gives it to a thread that is about to start. */
   public void bequeath(Thread thread, Tenure tenure) {
-    Errand begun = Errand.beginThread(served(), thread, zone != null && tenure == Tenure.REQUEST);
+    Errand begun = Errand.beginThread(served(), thread);
     Strand.of(new Custody(zone, unzoned, begun, sponsors, past), tenure).bequeathTo(thread);
   }
 

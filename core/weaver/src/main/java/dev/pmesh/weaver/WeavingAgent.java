@@ -6,11 +6,11 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
+import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.caches.CacheLibrary;
 import dev.pmesh.weaver.futures.Stages;
 import dev.pmesh.weaver.heap.HeapBarriers;
 import dev.pmesh.weaver.runtime.Installer;
-import dev.pmesh.weaver.threads.Threads;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +22,9 @@ public final class WeavingAgent extends JavaAgent {
   public void start(@Nullable Class<?> application) {
     Installer.require();
     if (application == null) {
-      Threads.recogniseApplication();
+      Author.recogniseCaller();
     } else {
-      Threads.recogniseApplication(application);
+      Author.recognise(application);
     }
     Exits.forgetClosed();
   }

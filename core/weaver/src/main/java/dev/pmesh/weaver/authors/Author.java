@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
 /** Whose code a class is, which decides whether its work may be taken for one request's. */
@@ -62,6 +63,8 @@ public enum Author {
           "io.grpc.Context$",
           "io.opentelemetry.context.",
           "io.micrometer.context.",
+          "reactor.core.scheduler.ExecutorScheduler$ExecutorPlainRunnable",
+          "reactor.core.scheduler.ExecutorScheduler$ExecutorTrackedRunnable",
           "com.github.benmanes.caffeine.cache.BoundedLocalCache$$Lambda",
           "com.github.benmanes.caffeine.cache.UnboundedLocalCache$$Lambda",
           "com.google.common.cache.RemovalListeners",
@@ -73,6 +76,7 @@ public enum Author {
           "org.springframework.core.task.",
           "org.springframework.http.client.OutputStreamPublisher",
           "org.springframework.web.context.request.async.WebAsyncManager",
+          "dev.failsafe.",
           "io.github.resilience4j.bulkhead.",
           "io.github.resilience4j.retry.",
           "org.springframework.scheduling.concurrent.SimpleAsyncTaskScheduler",
@@ -82,21 +86,56 @@ public enum Author {
   /** The jars and the top packages of the code that has started an enforcer. */
   private static final Set<String> HOMES = ConcurrentHashMap.newKeySet();
 
+  /** The packages of that code. A framework that shares its top package is still a library. */
+  private static final CopyOnWriteArrayList<String> PACKAGES = new CopyOnWriteArrayList<>();
+
+  /** These start an enforcer for the application, as for a bean that is defined in XML. */
+  private static final List<String> CONTAINERS =
+      List.of("org.springframework.beans.", "org.springframework.util.");
+
   public static Author of(Class<?> type) {
     return Profile.of(type).author();
   }
 
   static int homeCount() {
-    return HOMES.size();
+    return HOMES.size() + PACKAGES.size();
+  }
+
+  /** Takes the code that is starting an enforcer on this thread for the application's. */
+  public static void recogniseCaller() {
+    List<Class<?>> callers =
+        Callers.walk(
+            frames ->
+                frames
+                    .filter(frame -> !Callers.isGoBetween(frame))
+                    .filter(frame -> !frame.getClassName().startsWith("dev.pmesh."))
+                    .<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
+                    .toList());
+    callers.stream()
+        .filter(type -> isWoven(type) || !isIn(callers.get(0), CONTAINERS))
+        .findFirst()
+        .ifPresent(Author::recognise);
+  }
+
+  /** A lambda or a proxy counts as the class that it is named after. */
+  static boolean isWoven(Class<?> type) {
+    return Treatment.of(Splitter.on("$$").splitToList(type.getName()).get(0)) == Treatment.WOVEN;
   }
 
   /** Takes the class's jar and top package for the application's. */
   public static void recognise(Class<?> type) {
+    PACKAGES.addIfAbsent(type.getPackageName() + ".");
     HOMES.add(topPackage(type));
     // A jar that holds the enforcer too holds all the libraries.
     if (!location(type).isEmpty() && !location(type).equals(location(Author.class))) {
       HOMES.add(location(type));
     }
+  }
+
+  /** Whether it is of a library that the agent knows nothing of, and so may keep anybody's data. */
+  public static boolean isUnlisted(Class<?> type) {
+    Profile profile = Profile.of(type);
+    return profile.woven && profile.author() == LIBRARY;
   }
 
   public static boolean isIn(Class<?> type, List<String> prefixes) {
@@ -129,7 +168,10 @@ public enum Author {
       return PLUMBING;
     }
     boolean inNoJar = location.matches("(?!.*\\.jar!?/$).*/");
-    boolean atHome = HOMES.contains(topPackage(type)) || HOMES.contains(location);
+    boolean atHome =
+        (isWoven(type) && HOMES.contains(topPackage(type)))
+            || isIn(type, PACKAGES)
+            || HOMES.contains(location);
     return inNoJar || atHome || type.getName().startsWith("dev.pmesh.") ? APPLICATION : LIBRARY;
   }
 

@@ -1,5 +1,6 @@
 package dev.pmesh.weaver.authors;
 
+import dev.pmesh.weaver.runtime.Call;
 import dev.pmesh.weaver.runtime.Installer;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
@@ -9,8 +10,12 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Who called an advised method. It takes microseconds to find out, so ask only on rare paths. */
+/**
+ * Who called an advised method. A {@link Call} says so itself. For any other it takes a look at the
+ * stack, which costs microseconds, so ask only on rare paths.
+ */
 public final class Callers {
   /** A method reference has only a hidden frame to tell whose it is. */
   private static final StackWalker STACK =
@@ -47,7 +52,8 @@ public final class Callers {
 
   /** Looks at the stack from the advised method down. */
   public static <T> T walk(Function<Stream<StackFrame>, T> look) {
-    return STACK.walk(frames -> look.apply(frames.dropWhile(Callers::isAdvice)));
+    return STACK.walk(
+        frames -> look.apply(frames.dropWhile(frame -> isAdvice(frame.getDeclaringClass()))));
   }
 
   /** Whether the application has a frame on this thread, and so may have variables there. */
@@ -78,8 +84,36 @@ public final class Callers {
   /** Whether the value is fetched or stored for the mesh's own use, or a guarded client's. */
   public static boolean isForPlumbing() {
     return walk(frames -> frames.dropWhile(Callers::isGoBetween).findFirst())
-        .filter(frame -> !isAdvice(frame) && author(frame) == Author.PLUMBING)
+        .filter(frame -> !isAdvice(frame.getDeclaringClass()) && author(frame) == Author.PLUMBING)
         .isPresent();
+  }
+
+  /** As {@link #isForPlumbing()}, for the outcome of a future. */
+  public static boolean isForPlumbing(Object future) {
+    Class<?> caller = announced(Call.TAKE, future);
+    return caller == null
+        ? isForPlumbing()
+        : !isAdvice(caller) && Author.of(caller) == Author.PLUMBING;
+  }
+
+  /** As {@link #isApplicationCalling(Object)}, for a future. */
+  public static boolean isApplicationCalling(Call call, Object future) {
+    Class<?> caller = announced(call, future);
+    return caller == null ? isApplicationCalling(future) : Author.of(caller) == Author.APPLICATION;
+  }
+
+  /** Whether the code that asks how a future ended has its own use for the answer. */
+  public static boolean isAnOutsiderAsking(Object future) {
+    Class<?> caller = Call.ASK.to(future);
+    return caller == null
+        ? direct().filter(Callers::isOutsider).isPresent()
+        : !Author.isIn(caller, GO_BETWEENS) && Author.of(caller) != Author.PLUMBING;
+  }
+
+  /** Null if only the stack can tell whom the call is for. */
+  private static @Nullable Class<?> announced(Call call, Object receiver) {
+    Class<?> caller = call.to(receiver);
+    return caller == null || Author.isIn(caller, GO_BETWEENS) ? null : caller;
   }
 
   /** Whether the application called the classes with such names, and no other library did. */
@@ -151,8 +185,7 @@ public final class Callers {
     return Author.of(frame.getDeclaringClass());
   }
 
-  private static boolean isAdvice(StackFrame frame) {
-    Class<?> type = frame.getDeclaringClass();
+  private static boolean isAdvice(Class<?> type) {
     return type.getPackageName().equals("java.lang.invoke")
         || (Author.isIn(type, ADVICE)
             && !Author.isIn(type, EXITS)

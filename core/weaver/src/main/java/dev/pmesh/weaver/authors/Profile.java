@@ -37,6 +37,9 @@ public final class Profile {
   /** The enforcer's own, such as a sealed value, or a client's task. */
   private final boolean holdsNoBareData;
 
+  /** Whether it has the heap's barriers. */
+  final boolean woven;
+
   /** A library turns out to be the application if its code later starts an enforcer. */
   private volatile Author author;
 
@@ -47,6 +50,7 @@ public final class Profile {
 
   private Profile(Class<?> type) {
     this.type = type;
+    this.woven = Author.isWoven(type);
     this.held = taskFields(type);
     this.homesSeen = Author.homeCount();
     this.author = Author.workOut(type);
@@ -113,12 +117,24 @@ public final class Profile {
     return task;
   }
 
+  /** Another agent's advice may run after ours, and wrap a task that has its ticket already. */
+  public static Object asHandedIn(Object queued) {
+    Field[] held = of(queued.getClass()).held;
+    Object inner =
+        held.length > 0 && isOfAnotherAgent(queued.getClass()) ? read(held[0], queued) : null;
+    return inner == null ? queued : inner;
+  }
+
+  private static boolean isOfAnotherAgent(Class<?> type) {
+    return type.getClassLoader() == null && !type.getModule().isNamed();
+  }
+
   private static Field[] taskFields(Class<?> type) {
     List<Field> fields = new ArrayList<>();
     boolean isStage = CompletableFuture.AsynchronousCompletionTask.class.isAssignableFrom(type);
     for (Class<?> above = type; above != null && !isStage; above = above.getSuperclass()) {
       boolean decorates = above.getName().equals(SPRINGS_DECORATED_TASK);
-      if (decorates || above.getPackageName().equals(ADAPTERS)) {
+      if (decorates || isOfAnotherAgent(above) || above.getPackageName().equals(ADAPTERS)) {
         for (Field field : above.getDeclaredFields()) {
           boolean isTask =
               decorates

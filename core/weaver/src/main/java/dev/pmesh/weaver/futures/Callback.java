@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("unchecked")
 public abstract class Callback {
   final Object action;
-  public final long madeNanos = System.nanoTime();
   private final Custody custody;
   private final Tenure tenure;
 
@@ -61,7 +60,7 @@ public abstract class Callback {
             ? null
             : custody.forTask(this).resume(tenure);
     if (scope == null) {
-      inPlace = Errand.beginCallback(this, madeNanos);
+      inPlace = Errand.beginCallback(this);
       Errand.start(inPlace);
     }
     custody.raise(outcome.settle(), Futures.ORIGIN);
@@ -79,7 +78,7 @@ public abstract class Callback {
 
   /** For one that is called however its future ends, so that an adapter may wait for the call. */
   final Callback awaited() {
-    untilCalled = Errand.beginCallback(this, madeNanos);
+    untilCalled = Errand.beginCallback(this);
     return this;
   }
 

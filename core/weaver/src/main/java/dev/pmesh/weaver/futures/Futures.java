@@ -19,6 +19,7 @@ import dev.pmesh.weaver.marks.MarkedFuture;
 import dev.pmesh.weaver.pools.CarriedTask;
 import dev.pmesh.weaver.pools.Pools;
 import dev.pmesh.weaver.pools.Ticket;
+import dev.pmesh.weaver.runtime.Call;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.util.List;
@@ -297,6 +298,7 @@ public final class Futures implements Weaving {
       if (thrown instanceof ExecutionException failure) {
         FutureRun.failureTaken(failure);
       }
+      Call.ended(thrown);
     }
   }
 
@@ -305,10 +307,12 @@ public final class Futures implements Weaving {
     static void exit(
         @Advice.This Object future,
         @Advice.FieldValue("result") @Nullable Object result,
-        @Advice.Return @Nullable Object value) {
+        @Advice.Return @Nullable Object value,
+        @Advice.Thrown @Nullable Throwable thrown) {
       if (result != null) {
         Mark.takeResult(future, value);
       }
+      Call.ended(thrown);
     }
   }
 
@@ -402,7 +406,7 @@ public final class Futures implements Weaving {
 
     static void learn(Object future) {
       Label label = Mark.lacking(future);
-      if (label != null && Callers.direct().filter(Callers::isOutsider).isPresent()) {
+      if (label != null && Callers.isAnOutsiderAsking(future)) {
         Custody.gain(label, ORIGIN);
       }
     }

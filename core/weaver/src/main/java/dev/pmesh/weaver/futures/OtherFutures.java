@@ -17,6 +17,7 @@ import dev.pmesh.weaver.authors.Profile;
 import dev.pmesh.weaver.caches.CacheAccess;
 import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.reactive.ReactiveStreams;
+import dev.pmesh.weaver.runtime.Call;
 import dev.pmesh.weaver.runtime.Kind;
 import dev.pmesh.weaver.runtime.Members;
 import dev.pmesh.weaver.runtime.OpensScope;
@@ -76,6 +77,7 @@ public final class OtherFutures implements Weaving {
       if (value != null || failure != null) {
         Mark.takeResult(future, value);
       }
+      Call.ended(failure);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.pmesh.weaver.authors.Callers;
 import dev.pmesh.weaver.authors.Profile;
 import dev.pmesh.weaver.futures.Futures;
 import dev.pmesh.weaver.pools.Ticket;
+import dev.pmesh.weaver.runtime.Call;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;
@@ -102,7 +103,7 @@ public final class Mark {
     }
     if (!Custody.peek().hasZone()
         && !mark.label.covers(asker.label())
-        && Callers.isApplicationCalling(future)) {
+        && Callers.isApplicationCalling(Call.GIVE, future)) {
       mark.join(asker.label());
     }
   }
@@ -134,10 +135,10 @@ public final class Mark {
   public static void takeResult(Object future, @Nullable Object value) {
     Label label = lacking(future);
     if (label != null
-        && !Callers.isForPlumbing()
+        && !Callers.isForPlumbing(future)
         && !Custody.gain(label, Futures.ORIGIN)
         && Profile.isBare(value)
-        && Callers.isApplicationCalling(future)) {
+        && Callers.isApplicationCalling(Call.TAKE, future)) {
       Custody.gainOrKeep(label, Futures.ORIGIN);
     }
   }

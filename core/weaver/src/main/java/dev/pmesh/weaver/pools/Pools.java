@@ -46,6 +46,7 @@ public final class Pools implements Weaving {
   @Override
   public void declare(Weaver weaver) {
     weaver.open(Profile.ADAPTERS);
+    weaver.advise(POOL, named("addWorker"), FirstWorker.class);
     weaver.advise(POOL, named("execute"), Execute.class);
     weaver.advise(POOL, named("reject"), Reject.class);
     weaver.advise(POOL, named("remove"), Remove.class);
@@ -79,9 +80,9 @@ public final class Pools implements Weaving {
   }
 
   /**
-   * A future, or a task that the application may look for, is queued as it is with its ticket
-   * beside it. Any other is wrapped unless the pool would notice. So is one that is already
-   * waiting, as two tickets beside one object would cost both runs their zone.
+   * A future, or a task of the application's, is queued as it is with its ticket beside it. Any
+   * other is wrapped unless the pool would notice. So is one that is already waiting, as two
+   * tickets beside one object would cost both runs their zone.
    */
   static final class Execute {
     private static final Set<Class<?>> BLIND_QUEUES =
@@ -128,7 +129,9 @@ public final class Pools implements Weaving {
         Ticket.attach(pool, task);
         return task;
       }
-      return isKnownByItsClass(task) && attachIfFirst(pool, task)
+      return Author.of(task.getClass()) == Author.APPLICATION
+              && Mark.find(pool) != null
+              && attachIfFirst(pool, task)
           ? task
           : CarriedTask.wrap(pool, task);
     }
@@ -141,6 +144,19 @@ public final class Pools implements Weaving {
           Ticket.attach(pool, task);
         }
         return first;
+      }
+    }
+  }
+
+  /**
+   * Marks a pool whose workers all start under the agent. An earlier one may be waiting in its old
+   * code, which would redeem no ticket, so its tasks are wrapped.
+   */
+  static final class FirstWorker {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.This Object pool, @Advice.FieldValue("largestPoolSize") int workers) {
+      if (workers == 0) {
+        Mark unused = Mark.of(pool);
       }
     }
   }
@@ -206,6 +222,9 @@ public final class Pools implements Weaving {
       if (removed) {
         // A pool that closes as a task comes in takes it out again.
         Ticket.withErrand(task, pool.isShutdown() ? Errand::drop : Errand::callOff);
+        if (!(task instanceof Future) && !pool.isShutdown()) {
+          Ticket unused = Ticket.detach(task);
+        }
       }
     }
   }

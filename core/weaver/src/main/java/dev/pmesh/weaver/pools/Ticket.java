@@ -60,7 +60,7 @@ public record Ticket(Custody custody, boolean periodic, int waiting, @Nullable T
 
   /** Takes the ticket that is kept with a task, if it has one. */
   static @Nullable Ticket detach(@Nullable Object task) {
-    Mark mark = task == null ? null : Mark.find(task);
+    Mark mark = task == null ? null : markOf(task);
     return mark == null ? null : mark.dequeue();
   }
 
@@ -80,11 +80,16 @@ public record Ticket(Custody custody, boolean periodic, int waiting, @Nullable T
     }
   }
 
+  private static @Nullable Mark markOf(Object queued) {
+    Mark own = Mark.find(queued);
+    return own == null ? Mark.find(Profile.asHandedIn(queued)) : own;
+  }
+
   private static @Nullable Ticket of(Object queued) {
     if (queued instanceof CarriedTask carried) {
       return carried.ticket();
     }
-    Mark mark = Mark.find(queued);
+    Mark mark = markOf(queued);
     return mark == null ? null : mark.ticket();
   }
 

@@ -27,10 +27,10 @@ import dev.pmesh.weaver.futures.Futures;
 import dev.pmesh.weaver.marks.Mark;
 import dev.pmesh.weaver.pools.CarriedTask;
 import dev.pmesh.weaver.pools.Ticket;
+import dev.pmesh.weaver.runtime.Call;
 import dev.pmesh.weaver.runtime.Kind;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
-import java.lang.StackWalker.StackFrame;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -43,7 +43,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import net.bytebuddy.asm.Advice;
 import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
 import net.bytebuddy.description.method.MethodDescription;
@@ -51,8 +50,8 @@ import net.bytebuddy.matcher.ElementMatcher;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a queue the label of all that application code has put in it, for whoever takes from it. A
- * sealed item adds nothing, as it has its label with it.
+ * Gives a queue the label of all that the application or an unlisted library has put in it, for
+ * whoever takes from it. A sealed item adds nothing, as it has its label with it.
  */
 @AutoService(Weaving.class)
 public final class Queues implements Weaving {
@@ -86,12 +85,8 @@ public final class Queues implements Weaving {
           "com.github.benmanes.", "com.google.common.", "io.netty.", "io.reactivex.", "reactor.");
 
   private static final String ORIGIN = "a queue";
-  private static final String PUBLISHER = "java.util.concurrent.SubmissionPublisher";
-  private static final String DISRUPTOR = "com.lmax.disruptor.";
-
-  /** The descriptor of a method that can be given a queue. */
-  private static final Pattern HELPER =
-      Pattern.compile("Ljava/util/(concurrent/\\w*)?(Collection|Queue|Deque);.*\\)");
+  static final String PUBLISHER = "java.util.concurrent.SubmissionPublisher";
+  static final String DISRUPTOR = "com.lmax.disruptor.";
 
   /** Until then, taking from a queue costs no look-up. */
   private static volatile boolean anyLabelled;
@@ -165,11 +160,10 @@ public final class Queues implements Weaving {
     declare((methods, advice) -> weaver.advise(kind, methods, advice), nameMatches(LOOKS));
   }
 
-  /** Who fills a queue is asked anew for each item, until it has been the application. */
+  /** Who fills a queue is asked anew for each item, until it has a label. */
   private static void give(Object queue) {
     Label label = Custody.ofResults();
-    if (!Label.PUBLIC.covers(label)
-        && (Mark.find(queue) != null || Callers.walk(Queues::isByApplication))) {
+    if (!Label.PUBLIC.covers(label) && (Mark.find(queue) != null || isForData(queue, Call.GIVE))) {
       anyLabelled = true;
       Mark.of(queue).join(label);
     }
@@ -183,12 +177,12 @@ public final class Queues implements Weaving {
 
   private static void take(Object queue, @Nullable Object item) {
     take(queue);
-    takeTask(item);
+    takeTask(queue, item);
   }
 
   /** A pool's queue has no label. Each task in it has that of the code that handed it in. */
-  private static void takeTask(@Nullable Object item) {
-    takeTask(item, Queues::isOutsideAPool);
+  private static void takeTask(Object queue, @Nullable Object item) {
+    takeTask(queue, item, Queues::isOutsideAPool);
   }
 
   /** Whether the application is behind a look, through any code but an executor's own. */
@@ -200,43 +194,30 @@ public final class Queues implements Weaving {
                 .anyMatch(Callers::isOfTheApplicationItself));
   }
 
-  private static void takeTask(@Nullable Object item, BooleanSupplier isShown) {
+  private static void takeTask(Object queue, @Nullable Object item, BooleanSupplier isShown) {
     // A future shows only its outcome, and a wrapped task runs in its own zone.
     if (item instanceof Runnable task && !(item instanceof Future || item instanceof CarriedTask)) {
       Label label = Ticket.labelOf(task);
-      if (!Label.PUBLIC.covers(label)
-          && (Callers.walk(Queues::isByApplication) || isShown.getAsBoolean())) {
+      if (!Label.PUBLIC.covers(label) && (isForData(queue, Call.TAKE) || isShown.getAsBoolean())) {
         Custody.gainOrKeep(label, ORIGIN);
       }
     }
   }
 
-  /** Whether application code has called the queue, itself or through helpers. */
-  public static boolean isByApplication(Stream<StackFrame> stack) {
-    return stack
-        .dropWhile(frame -> Callers.author(frame) != Author.APPLICATION && isForItsCaller(frame))
-        .limit(1)
-        .anyMatch(frame -> Callers.author(frame) == Author.APPLICATION);
+  /** A framework's own queues hold its buffers, connections and tasks, and no request's data. */
+  private static boolean isForData(Object queue, Call call) {
+    Class<?> user = QueueUsers.of(queue, call);
+    return Author.of(user) == Author.APPLICATION || Author.isUnlisted(user);
   }
 
-  /** Whether the frame only passes an item to or from a queue. */
-  private static boolean isForItsCaller(StackFrame frame) {
-    Class<?> type = frame.getDeclaringClass();
-    return Collection.class.isAssignableFrom(type)
-        || Callers.isReflection(frame)
-        || (Author.of(type) == Author.LIBRARY && HELPER.matcher(frame.getDescriptor()).find())
-        || Author.isIn(
-            type,
-            List.of(
-                PUBLISHER,
-                "java.util.concurrent.Exchanger",
-                DISRUPTOR,
-                "java.util.Collections",
-                "com.google.common.collect.",
-                "com.google.common.util.concurrent.Uninterruptibles"));
+  abstract static class Announced {
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(@Advice.Thrown @Nullable Throwable thrown) {
+      Call.ended(thrown);
+    }
   }
 
-  static final class Put {
+  static final class Put extends Announced {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This Object queue, @Advice.Argument(0) @Nullable Object item) {
       if (Profile.isBare(item)) {
@@ -248,18 +229,22 @@ public final class Queues implements Weaving {
   }
 
   static final class Take {
-    @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.This Object queue, @Advice.Return @Nullable Object item) {
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(
+        @Advice.This Object queue,
+        @Advice.Return @Nullable Object item,
+        @Advice.Thrown @Nullable Throwable thrown) {
+      Call.ended(thrown);
       if (anyLabelled && Profile.isBare(item)) {
         take(queue);
       }
       // A library that takes a task is about to run it.
-      takeTask(item, () -> false);
+      takeTask(queue, item, () -> false);
     }
   }
 
   /** Reading the items can raise the thread, so they are read before the queue is labelled. */
-  static final class PutAll {
+  static final class PutAll extends Announced {
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(0))
     static @Nullable Collection<?> enter(
@@ -299,7 +284,7 @@ public final class Queues implements Weaving {
       take(queue);
       if (result instanceof Object[] items) {
         for (Object item : items) {
-          takeTask(item);
+          takeTask(queue, item);
         }
       }
     }

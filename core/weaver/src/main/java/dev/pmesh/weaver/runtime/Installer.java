@@ -1,6 +1,10 @@
 package dev.pmesh.weaver.runtime;
 
+import com.google.common.base.Splitter;
 import dev.pmesh.agent.Agent;
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.weaver.authors.Callers;
+import dev.pmesh.weaver.marks.Mark;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
@@ -69,6 +73,7 @@ public final class Installer {
     parts.forEach(part -> part.declare(weaver));
     weaver.opened().forEach(name -> Linker.open(instrumentation, name));
     Transformer transformer = new Transformer(weaver, new Linker(instrumentation));
+    rehearse();
     // The JVM shows a transformer no class that loads while it runs. So the JDK's classes, which
     // it may need itself, are loaded first.
     weaver.rules().forEach(rule -> loadIfOfJdk(rule.className()));
@@ -82,6 +87,20 @@ public final class Installer {
     for (Weaving part : parts) {
       part.install(instrumentation);
     }
+    CallSites.weave(instrumentation);
+  }
+
+  /**
+   * Loads what most advice runs. Another agent's transformer calls advised methods, and a class
+   * that their advice needs must not be the one that is then loading.
+   */
+  private static void rehearse() {
+    Object holder = Splitter.on(' ');
+    Class<?> unused = Call.GIVE.to(holder);
+    Call.ended(new Throwable());
+    Mark.of(holder).join(Custody.peek().label());
+    Mark.take(holder, "nothing");
+    boolean unusedAnswer = Callers.isApplicationCalling(holder);
   }
 
   /** Looks again, for classes that other threads were loading when the transformer was added. */

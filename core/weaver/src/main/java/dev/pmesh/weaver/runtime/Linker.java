@@ -30,7 +30,7 @@ import net.bytebuddy.utility.JavaConstant;
  * java.lang}. Appending a jar to the boot class path instead would switch off class data sharing.
  */
 final class Linker {
-  private static final String COPY = "java.lang.PurposeMeshBridge";
+  static final String COPY = "java.lang.PurposeMeshBridge";
 
   private final Method register;
   private final Method link;

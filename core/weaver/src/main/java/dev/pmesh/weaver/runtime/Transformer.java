@@ -75,7 +75,7 @@ final class Transformer implements ClassFileTransformer {
         .anyMatch(kind -> kind.includes(type.getName(), family) && kind.hasAdvisedMethod(type));
   }
 
-  private static boolean isOfJdk(@Nullable ClassLoader loader) {
+  static boolean isOfJdk(@Nullable ClassLoader loader) {
     return loader == null || loader == ClassLoader.getPlatformClassLoader();
   }
 

@@ -12,8 +12,10 @@ import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
-import dev.pmesh.weaver.futures.Callback;
+import dev.pmesh.weaver.authors.Profile;
+import dev.pmesh.weaver.queues.QueueUsers;
 import dev.pmesh.weaver.queues.Queues;
+import dev.pmesh.weaver.runtime.Call;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.lang.StackWalker.StackFrame;
@@ -67,10 +69,15 @@ public final class Threads implements Weaving {
   private static final Pattern POOLS =
       Pattern.compile("Executor|Pool|EventLoop|Scheduler|Timer|Watchdog");
 
+  /** The thread that an executor has just made for one task of the application's. */
+  private static final ThreadLocal<@Nullable Thread> FOR_A_TASK = new ThreadLocal<>();
+
   @Override
   public void declare(Weaver weaver) {
     weaver.advise("java.lang.Thread", named("start"), Start.class);
     weaver.advise("java.lang.VirtualThread", named("start").and(takesArguments(1)), Start.class);
+    weaver.advise(
+        "java.util.concurrent.ThreadPerTaskExecutor", named("newThread"), MakeForATask.class);
     weaver.advise("java.lang.Runtime", named("addShutdownHook"), AddHook.class);
     weaver.advise("java.lang.ref.Cleaner", named("register"), AddCleaner.class);
     for (String queue : Queues.BLOCKING) {
@@ -84,20 +91,13 @@ public final class Threads implements Weaving {
     }
   }
 
-  /** Takes the code that is starting an enforcer on this thread for the application's. */
-  public static void recogniseApplication() {
-    Callers.walk(
-            frames ->
-                frames
-                    .filter(frame -> !Callers.isGoBetween(frame))
-                    .filter(frame -> !frame.getClassName().startsWith("dev.pmesh."))
-                    .findFirst())
-        .ifPresent(frame -> Author.recognise(frame.getDeclaringClass()));
-  }
-
-  /** Takes the code around this class for the application's. */
-  public static void recogniseApplication(Class<?> application) {
-    Author.recognise(application);
+  static final class MakeForATask {
+    @Advice.OnMethodExit(inline = false)
+    static void exit(@Advice.Argument(0) Runnable task, @Advice.Return Thread thread) {
+      if (Custody.peekZone() != null && Profile.authorOfTask(task) == Author.APPLICATION) {
+        FOR_A_TASK.set(thread);
+      }
+    }
   }
 
   static final class Start {
@@ -107,7 +107,9 @@ public final class Threads implements Weaving {
       if (custody == Custody.NONE || thread.getState() != Thread.State.NEW) {
         return;
       }
-      Tenure tenure = Callers.walk(frames -> tenure(thread, frames));
+      boolean forATask = FOR_A_TASK.get() == thread;
+      FOR_A_TASK.remove();
+      Tenure tenure = forATask ? Tenure.TASK : Callers.walk(frames -> tenure(thread, frames));
       if (tenure != null) {
         custody.bequeath(thread, tenure);
       } else if (custody.servesARequest() && Callers.walk(Start::isForACall)) {
@@ -200,14 +202,11 @@ public final class Threads implements Weaving {
     }
   }
 
-  /** gRPC polls these queues for its own tasks in every call, which is not worth a look. */
   static final class PollWork {
     @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.Return @Nullable Object item) {
-      if (item != null
-          && Custody.isInherited()
-          && !(item instanceof Runnable && Callback.isPlumbing(item))) {
-        TakeWork.enter();
+    static void exit(@Advice.This Object queue, @Advice.Return @Nullable Object item) {
+      if (item != null) {
+        TakeWork.enter(queue);
       }
     }
   }
@@ -215,8 +214,9 @@ public final class Threads implements Weaving {
   /** Application code that takes from a queue is a worker, and what it takes may be anybody's. */
   static final class TakeWork {
     @Advice.OnMethodEnter(inline = false)
-    static void enter() {
-      if (Custody.isInherited() && Callers.walk(Queues::isByApplication)) {
+    static void enter(@Advice.This Object queue) {
+      if (Custody.isInherited()
+          && Author.of(QueueUsers.of(queue, Call.TAKE)) == Author.APPLICATION) {
         Custody.disinherit();
       }
     }

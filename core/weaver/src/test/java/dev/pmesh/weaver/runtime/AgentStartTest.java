@@ -24,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,7 +79,7 @@ class AgentStartTest {
           mesh.assertRaises(
               () -> {
                 pool.execute(() -> faith.complete(mesh.readReligion()));
-                cache.put("ann", faith.get());
+                cache.put("ann", faith.get(30, TimeUnit.SECONDS));
               });
           mesh.assertRaises(() -> pool.submit(() -> cache.getIfPresent("ann")).get());
           mesh.assertDoesNotRaise(() -> pool.submit(() -> cache.getIfPresent("weather")).get());
@@ -90,9 +91,9 @@ class AgentStartTest {
     }
   }
 
-  private record Exit(int code, String output) {}
+  record Exit(int code, String output) {}
 
-  private static Exit java(String... args) throws Exception {
+  static Exit java(String... args) throws Exception {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("-XX:TieredStopAtLevel=1");
@@ -102,7 +103,7 @@ class AgentStartTest {
     return new Exit(process.waitFor(), output);
   }
 
-  private static void assertSucceeds(Exit exit) {
+  static void assertSucceeds(Exit exit) {
     assertThat(exit.code).as(exit.output).isZero();
   }
 

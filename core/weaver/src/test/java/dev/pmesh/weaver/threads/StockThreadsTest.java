@@ -265,6 +265,11 @@ public class StockThreadsTest extends MeshFixture {
           assertThat(waiting.peek()).isInstanceOf(Job.class);
           assertThat(waiting.remove(new Job("weather"))).isTrue();
 
+          Runnable lambda = this::readReligion;
+          busy.execute(lambda);
+          assertThat(waiting.peek()).isSameAs(lambda);
+          assertThat(waiting.remove(lambda)).isTrue();
+
           MoreExecutors.listeningDecorator(busy).submit(() -> "never").cancel(false);
           busy.purge();
           assertThat(waiting).isEmpty();

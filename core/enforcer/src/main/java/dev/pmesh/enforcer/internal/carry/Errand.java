@@ -73,7 +73,7 @@ public final class Errand {
   }
 
   /** For a callback that this thread adds to a future or runs, and which has to end it. */
-  public static @Nullable Errand beginCallback(Object callback, long madeNanos) {
+  public static @Nullable Errand beginCallback(Object callback) {
     return beginFor(Custody.owner(), callback);
   }
 
@@ -95,8 +95,7 @@ public final class Errand {
   }
 
   /** For a thread that is about to start in the zone. It is over when the thread has ended. */
-  public static @Nullable Errand beginThread(
-      @Nullable Zone zone, Thread thread, boolean needsItsRequest) {
+  public static @Nullable Errand beginThread(@Nullable Zone zone, Thread thread) {
     if (zone == null || !(zone.owner() instanceof Sender sender)) {
       return null;
     }

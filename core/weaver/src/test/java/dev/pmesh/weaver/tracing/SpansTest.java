@@ -1,0 +1,69 @@
+package dev.pmesh.weaver.tracing;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Custody;
+import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.MeshFixture;
+import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.sdk.common.CompletableResultCode;
+import io.opentelemetry.sdk.trace.SdkTracerProvider;
+import io.opentelemetry.sdk.trace.SpanProcessor;
+import io.opentelemetry.sdk.trace.data.SpanData;
+import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
+import io.opentelemetry.sdk.trace.export.SimpleSpanProcessor;
+import io.opentelemetry.sdk.trace.export.SpanExporter;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class SpansTest extends MeshFixture {
+  private final AtomicReference<Label> exported = new AtomicReference<>();
+
+  private final SpanExporter exporter =
+      new SpanExporter() {
+        @Override
+        public CompletableResultCode export(Collection<SpanData> spans) {
+          exported.set(Custody.held());
+          return flush();
+        }
+
+        @Override
+        public CompletableResultCode flush() {
+          return CompletableResultCode.ofSuccess();
+        }
+
+        @Override
+        public CompletableResultCode shutdown() {
+          return flush();
+        }
+      };
+
+  private void assertExportsWithTheLabel(SpanProcessor processor) throws Exception {
+    try (SdkTracerProvider tracing =
+        SdkTracerProvider.builder().addSpanProcessor(processor).build()) {
+      for (boolean reads : List.of(false, true)) {
+        Span span = tracing.get("server").spanBuilder("edit").startSpan();
+        request(() -> span.setAttribute("value", reads ? readReligion() : "weather"));
+        span.end();
+        tracing.forceFlush().join(30, SECONDS);
+        assertDoesNotRaise(() -> {});
+        request(() -> assertThat(exported.get().covers(religion)).isEqualTo(reads));
+      }
+    }
+  }
+
+  @Test
+  void theThreadThatExportsABatchHasTheLabelsOfItsSpans() throws Exception {
+    assertExportsWithTheLabel(BatchSpanProcessor.builder(exporter).build());
+  }
+
+  @Test
+  void aServersThreadHasThemOnlyWhileItExports() throws Exception {
+    assertExportsWithTheLabel(SimpleSpanProcessor.create(exporter));
+  }
+}

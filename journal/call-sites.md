@@ -1,0 +1,31 @@
+# Who calls a queue or a future
+
+**The problem.** A queue takes a label only if the application fills it, since a client's own queues serve every request. The agent walked
+the stack to tell, for each item that a labelled thread queued. gRPC queues three or four commands a call. With the agent, a 200-byte echo ran at 0.29
+of its plain throughput, and the walks were 281 µs of the main job's request. Nothing had shown it, since the hops were timed without the agent.
+
+| Option | Why it was or was not chosen |
+| --- | --- |
+| Exempt gRPC's commands by their class | Prototyped: 0.94 of plain. The JDK's HTTP client queues plain buffers, so it needs another case, and so would the next library. |
+| Remember the answer for each queue | Not built. Clients make queues for each exchange, and the application may fill a queue after a library has. |
+| Only listed libraries raise a flag, and all else counts as the application | Not built. A library's call through a method reference would label its queue for good. |
+| Change a class once it has caused many walks | Not built. It touches the fewest classes, but redefines them under load, with a pause each time. |
+| **Each call site names its class** | Chosen. The answers are those of the walk, which stays for calls that have no site. |
+
+A site stores the receiver, its own class and the kind of call in a thread local, and clears that after the call. Advice believes it only for the same receiver and kind, and clears it if the call throws.
+Without those rules, a library's failed `get` would be taken for the application's next one, and drop a label.
+
+Classes that were loaded before the agent are picked by their constant pools, which the JVM gives without redefining them.
+The first build also changed the accessors that JDK 17 generates for reflection. They cannot name their own class, and failed with `NoClassDefFoundError`.
+
+**What still walks:** starting a thread by hand in a zone; a labelled call through reflection, a method reference or a library's helper, or from a method that was
+running when the agent started; a future that is made within 200 ms of a class's load; emitting to a reactive sink; a failed future in a Kafka handler.
+`StackWalksTest` sees every walk in its JVM, and wants none in 40 warm requests over pools, gRPC, HTTP, JDBC and Kafka.
+
+## Beside another agent
+
+OpenTelemetry's transformer uses thread locals and queues, so our advice runs while a class loads. If the advice needs that class, the JVM throws `ClassCircularityError`.
+Thread locals no longer have advice, which ended the reported crash. A stream in `Author` then caused the same error, so the installer now runs the common parts of advice once before it weaves.
+
+Queueing a lambda with no wrapper dropped its zone in two ways, which `OtherAgentsTest` and the tester's cases showed. The other agent wraps the task after ours has marked it, so we look through such wrappers.
+And a worker that started before the agent waits in old code, which redeems no ticket, so such a pool still gets wrappers.
