@@ -37,3 +37,6 @@ Owners had to waive memory in any large fleet, so the first fix left the leak in
 
 **Test.** In `EarlierCopiesTest`: `dataThatAServiceHoldsGainsTheCategoryUntilItsProcessRestarts` and `aNewEnforcerInTheSameProcessIsNoRestart`, both seen to fail while zones ignored the process's label,
 and `aProcessThatGetsTheDataDuringTheChangeIsLabelledByApplyingAgain`. They replace the tests above, which asked for a withheld acknowledgement and for an order of restarts.
+
+`copyMadeBeforeTheFenceEndsHoldsBackEveryAcknowledgementUntilItIsSettled` then failed once. Its send raced with the new version: if that came first, the copy had the category, and the acknowledgement was right.
+That run's flows were not kept, so this is inferred. The test now makes one copy of each kind, and only the unlabelled one holds the version back.

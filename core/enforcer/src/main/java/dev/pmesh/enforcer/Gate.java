@@ -17,7 +17,6 @@ import dev.pmesh.protocol.audit.AuditSink;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -198,16 +197,6 @@ public final class Gate {
   /** Counts a flow that needs no check of its own, as it is part of one that was allowed. */
   public void count(Origin origin, Target target, Label label, Outcome outcome) {
     flows.count(origin, target, label, outcome);
-  }
-
-  /**
-   * Counts public data that goes to a sink unchecked, since its source may gain a category.
-   *
-   * @param sink gives the policy's entry for the place, if it has one
-   */
-  public void countPublic(PerVersion<Optional<String>, RuntimeException> sink) {
-    sink.under(lease.held().policy())
-        .ifPresent(entry -> flows.count(self.name(), target(entry), Label.PUBLIC, Outcome.ALLOWED));
   }
 
   /** Counts public data that goes to a sink unchecked, since its source may gain a category. */

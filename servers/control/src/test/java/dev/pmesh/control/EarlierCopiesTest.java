@@ -174,13 +174,20 @@ class EarlierCopiesTest {
   void copyMadeBeforeTheFenceEndsHoldsBackEveryAcknowledgementUntilItIsSettled() {
     try (Enforcer gateway = plane.enforcer("quizmaster")) {
       long version;
-      try (Scope request = gateway.enter("quiz")) {
+      try (Scope task = Custody.current().resume(Custody.Tenure.CALLBACK);
+          Scope request = gateway.enter("quiz")) {
         version = plane.admin.commit(with("quiz")).getVersion();
-        gateway.gate().send(gateway.gate().target("t_late"));
+        Gate gate = gateway.gate();
+        Label religion = gateway.label("religion");
+        // What a send counts until the version arrives. From then on it has the category.
+        gate.check(Label.PUBLIC, gate.target("t_late"), gateway.service(), "");
+        await().atMost(Plane.LONG).until(() -> gate.floor().equals(religion));
+        assertThat(gate.send(gate.target("t_informed"))).isEqualTo(religion);
       }
       sources.put("quiz", "religion");
       assertThatThrownBy(() -> plane.admin.fence(version, step -> {}))
-          .hasMessageContainingAll("is in force", "t_late");
+          .hasMessageContainingAll("is in force", "t_late")
+          .hasMessageNotContaining("t_informed");
       assertThat(plane.admin.status().getUnsettled()).isTrue();
       assertThatThrownBy(() -> plane.admin.apply(with())).hasMessageContaining("t_late");
       var back = CommitRequest.newBuilder().setChange(Change.newBuilder().setRollbackTo(1));
