@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 @AutoService(Weaving.class)
 public final class LogWeaving implements Weaving {
   private static final String LOG4J_CONTEXT = "org.apache.logging.log4j.ThreadContext";
+  private static final String BASIC_CONTEXT = "org.slf4j.helpers.BasicMDCAdapter";
   private static final String LOGBACK_CONTEXT = "ch.qos.logback.classic.util.LogbackMDCAdapter";
 
   @Override
@@ -59,7 +60,7 @@ public final class LogWeaving implements Weaving {
     }
     weaver.advise("java.lang.Thread", named("setName"), Rename.class);
     weaver.advise("java.lang.Thread", named("start"), Start.class);
-    for (String context : List.of("org.slf4j.MDC", LOGBACK_CONTEXT, LOG4J_CONTEXT)) {
+    for (String context : List.of("org.slf4j.MDC", BASIC_CONTEXT, LOGBACK_CONTEXT, LOG4J_CONTEXT)) {
       weaver.advise(context, namedOneOf("put", "putIfNull", "pushByKey"), Put.class);
       weaver.advise(context, named("put"), Replace.class);
       weaver.advise(context, namedOneOf("setContextMap", "putAll"), PutAll.class);
@@ -69,13 +70,13 @@ public final class LogWeaving implements Weaving {
           namedOneOf("getCopyOfContextMap", "getContext", "getImmutableContext", "getPropertyMap"),
           GetAll.class);
     }
-    weaver.advise(LOGBACK_CONTEXT, namedOneOf("getKeys", "getCopyOfDequeByKey"), GetStack.class);
-    for (String adapter :
-        List.of("org.slf4j.helpers.BasicMDCAdapter", "org.apache.logging.slf4j.Log4jMDCAdapter")) {
-      weaver.adviseIfPresent(adapter, named("pushByKey"), Put.class);
-      weaver.adviseIfPresent(adapter, named("popByKey"), Get.class);
-      weaver.adviseIfPresent(adapter, named("getCopyOfDequeByKey"), GetStack.class);
+    for (String context : List.of(BASIC_CONTEXT, LOGBACK_CONTEXT)) {
+      weaver.advise(context, namedOneOf("getKeys", "getCopyOfDequeByKey"), GetStack.class);
     }
+    String adapter = "org.apache.logging.slf4j.Log4jMDCAdapter";
+    weaver.adviseIfPresent(adapter, named("pushByKey"), Put.class);
+    weaver.adviseIfPresent(adapter, named("popByKey"), Get.class);
+    weaver.adviseIfPresent(adapter, named("getCopyOfDequeByKey"), GetStack.class);
     String stack = "org.apache.logging.log4j.spi.DefaultThreadContextStack";
     weaver.advise(stack, namedOneOf("push", "add").and(takesArguments(String.class)), Push.class);
     weaver.advise(stack, named("addAll"), PushAll.class);

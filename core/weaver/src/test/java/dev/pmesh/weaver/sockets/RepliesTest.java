@@ -126,13 +126,17 @@ class RepliesTest {
           }
         };
     try {
-      new Bootstrap()
-          .group(loop)
-          .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
-          .handler(handler)
-          .connect(address)
-          .sync();
+      var channel =
+          new Bootstrap()
+              .group(loop)
+              .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
+              .handler(handler)
+              .connect(address)
+              .sync()
+              .channel();
       arrived.await();
+      // The server takes one caller at a time, and a loop that ends at once may leave this open.
+      channel.close().sync();
     } finally {
       loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
     }
