@@ -14,7 +14,7 @@ Found by the developers (models), who listed it as known.
 
 **Cost.** One query and one read of the roots for each new connection to a server without keepers. If that read fails, the guard's open transactions have to run again. Closing a guard that wrote takes a commit in the database and one in the roots, and waits up to 2 s for them.
 
-**Test.** `RecoveryTest.machineThatWentBackWithItsMemoryIsFoundOutByANewConnection` puts the old contents back with SQL, and uses no real snapshot of a machine. `aRollbackToBeforeAShortJobIsFoundOutThoughAnOperatorVouches` has the short job. The first failed without the check.
+**Test.** `RollbackRecoveryTest.machineThatWentBackWithItsMemoryIsFoundOutByANewConnection` puts the old contents back with SQL, and uses no real snapshot of a machine. `aRollbackToBeforeAShortJobIsFoundOutThoughAnOperatorVouches` has the short job. The first failed without the check.
 
 **A third cause.** A bare `pmesh sql vouch` claimed that nothing was rolled back, and every power cut had an operator type it. It now claims nothing, and three copies [need none](../witness.md) after a power cut.
 `WitnessedCopiesTest` has both. It replaces an expected failure in which the operator's word was false.

@@ -17,5 +17,5 @@ Going on without the standby would lose confirmed rows.
 
 **Cost.** A write fails after about 25 s, or 75 s where other guards make the tokens, even if its own timeout is longer. Each one that was cut off keeps a backend and its locks until the standby is back.
 
-**Test.** `RecoveryTest.aWriteWithNoTimeoutEndsThoughTheOnlyStandbyIsDown`. As an expected failure it asked for a refusal before the first wait, which nothing short of that query can give. It now asks for an end of the write, a refusal of the next,
+**Test.** `AbsentStandbyTest.aWriteWithNoTimeoutEndsThoughTheOnlyStandbyIsDown`. As an expected failure it asked for a refusal before the first wait, which nothing short of that query can give. It now asks for an end of the write, a refusal of the next,
 no sight of either, and writes once the standby is back. `ThreeCopiesTest.labelsStayExactThroughFailoversAndTheOldPrimaryIsNeverRead` writes with a copy down.

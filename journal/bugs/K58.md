@@ -22,5 +22,5 @@ outage from a second life. They must serve in the first, as a power cut needs no
 **Cost.** Copying all folders of a stopped cluster now takes `--resume`, and vouching for its databases. So does a power cut on a file system that does not keep its
 inode numbers. A store gets its mark at the first start of this release.
 
-**Test.** `RestoreTest.foldersThatAreAllCopiedBackServeNoOldPolicy`. Its case was expected to fail before. `WardensWitnessTest` and `WitnessedRootsTest` have copies that keep the inode.
+**Test.** `EmptyStartTest.foldersThatAreAllCopiedBackServeNoOldPolicy`. Its case was expected to fail before. `WardensWitnessTest` and `WitnessedRootsTest` have copies that keep the inode.
 They replace an expected failure that rolled back every disk there was, which nothing can notice.

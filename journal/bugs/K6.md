@@ -24,4 +24,4 @@ Among three copies, a restarted primary is read only after a guard's first token
 
 **Left.** PostgreSQL shows the row if an operator cancels or ends the waiting session, or restarts a primary with no keeper while its standby is away. The first token of such a run waits for nobody, so that a lone server can be read.
 
-**Tests.** `UnconfirmedCommitTest`, and `RecoveryTest.queryDoesNotSeeAWriteThatAFailoverMayUndo`. The test of retries now gets its visible, unconfirmed row from an operator's cancellation.
+**Tests.** `UnconfirmedCommitTest`, and `AbsentStandbyTest.queryDoesNotSeeAWriteThatAFailoverMayUndo`. The test of retries now gets its visible, unconfirmed row from an operator's cancellation.

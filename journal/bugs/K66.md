@@ -4,7 +4,7 @@ Found by the developers (models), who listed it as known.
 
 **How it shows.** After a crash with no witness, or a restore of the control plane, reads that rely on a row's own label are refused until `pmesh sql vouch`.
 
-**Test.** `RecoveryTest.crashWithNoWitnessRefusesDoubtfulRowsUntilAnOperatorVouches`.
+**Test.** `CrashRecoveryTest.crashWithNoWitnessRefusesDoubtfulRowsUntilAnOperatorVouches`.
 
 **Fix, for three copies.** Their keepers ask [the witness](../witness.md), and come back by themselves if two disks are current. `WitnessedCopiesTest` has the power cut and the rollback.
 

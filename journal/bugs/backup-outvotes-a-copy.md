@@ -14,4 +14,4 @@ the keeper sets the folder's term to 0 before it starts the server, so the findi
 
 **Cost.** A folder that was both moved and started by hand loses to an older copy in place. `postgres --single` leaves no such note.
 
-**Test.** `FailoverTest.backupThatWasTriedOutDoesNotOutvoteTheOnlyCopy`, on three real servers. Without the fix it found 10 rows for 3.
+**Test.** `StrangeCopiesTest.backupThatWasTriedOutDoesNotOutvoteTheOnlyCopy`, on three real servers. Without the fix it found 10 rows for 3.

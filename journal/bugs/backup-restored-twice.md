@@ -19,4 +19,4 @@ That refusal is the intended end, and `aSecondRestoreThatNoWardenRemembersEndsIn
 
 **Cost.** Data with a category that is newer than the backup can go only to carriers after every restore, where a second one with the same file used to keep it. A second restore uses up 256 more ids. Two optional fields are new.
 
-**Test.** `RestoreTest.aBackupThatIsRestoredTwiceGivesNoIdToASecondName` on real roots, and `RecoveryTest.aBackupThatIsRestoredTwiceClosesOnlyTheRowsOfLostCategories`, which was an expected failure, on a database.
+**Test.** `RestoreTest.aBackupThatIsRestoredTwiceGivesNoIdToASecondName` on real roots, and `RootsRecoveryTest.aBackupThatIsRestoredTwiceClosesOnlyTheRowsOfLostCategories`, which was an expected failure, on a database.

@@ -19,4 +19,4 @@ that has a lower epoch or a lower version, so a newer backup also exposes old fo
 
 **Cost.** New fields in reports and snapshots, which older states leave at zero. Before the first policy, a cold start needs five of five.
 
-**Tests.** `RestoreTest.neitherAnEmptyStartNorAnOldDiskRevivesTheOldPolicy`, `ColdStartTest`, the simulation's `Restore`, and `restores.pml`.
+**Tests.** `RevivalTest.neitherAnEmptyStartNorAnOldDiskRevivesTheOldPolicy`, `ColdStartTest`, the simulation's `Restore`, and `restores.pml`.

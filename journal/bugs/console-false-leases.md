@@ -8,4 +8,4 @@
 
 **Fix.** A warden that cannot grant shows none, and nothing in its row is green. It costs nothing.
 
-**Test.** `TrueAnswersTest.aWardenThatCannotGrantShowsNoLeasesAndNothingGreen`, which fails on the old page.
+**Test.** `TrueAnswersInFaultsTest.aWardenThatCannotGrantShowsNoLeasesAndNothingGreen`, which fails on the old page.

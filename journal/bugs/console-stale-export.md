@@ -10,4 +10,4 @@
 
 **Cost.** One more call to the roots a request. Without a majority these routes give 503 at once, where a cached policy served them for up to a minute.
 
-**Test.** `TrueAnswersTest.aRootWithNoMajorityDoesNotPassItsPolicyOffAsCurrent`, which got 200 without the fix. It stops two roots; the partition itself is only in the finder's script.
+**Test.** `TrueAnswersInFaultsTest.aRootWithNoMajorityDoesNotPassItsPolicyOffAsCurrent`, which got 200 without the fix. It stops two roots; the partition itself is only in the finder's script.

@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** Scans of such a table are refused until the vouch.
 
-**Test.** `RecoveryTest.aCrashAfterACorrectionBlocksNoScan`.
+**Test.** `CrashRecoveryTest.aCrashAfterACorrectionBlocksNoScan`.

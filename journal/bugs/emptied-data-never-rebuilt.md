@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** None.
 
-**Test.** `FailoverTest.standbyWhoseDataIsTakenAwayStopsConfirmingAndIsRebuilt`. Without the fix the copy never came back. The finder's script now passes.
+**Test.** `LostDisksTest.standbyWhoseDataIsTakenAwayStopsConfirmingAndIsRebuilt`. Without the fix the copy never came back. The finder's script now passes.

@@ -10,4 +10,4 @@
 
 **Cost.** One write to the registry.
 
-**Test.** `RecoveryTest.aStandbyThatMissedAnAdmittedLossDoesNotUndoIt`. Its first case failed without the fix.
+**Test.** `StandbyRecoveryTest.aStandbyThatMissedAnAdmittedLossDoesNotUndoIt`. Its first case failed without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** A stop that somebody meant to last is ended. A server that does not answer the keeper's own queries for 5 s is still restarted, as when all its processes are stopped: see [wholly-frozen-standbys-need-vouch](wholly-frozen-standbys-need-vouch.md).
 
-**Test.** `FailoverTest.standbysThatAreBothFrozenInAFailoverStayWitnesses`. `standbyWithOneFrozenProcessDoesNotHoldUpAFailover` required the frozen process to end, and now requires that it is no longer stopped. An independent tester (a model) judged that weaker, as a restart passed it too, so it also requires the keeper's word that it sent the signal.
+**Test.** `FrozenStandbysTest.standbysThatAreBothFrozenInAFailoverStayWitnesses`. `standbyWithOneFrozenProcessDoesNotHoldUpAFailover` required the frozen process to end, and now requires that it is no longer stopped. An independent tester (a model) judged that weaker, as a restart passed it too, so it also requires the keeper's word that it sent the signal.

@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **What was wrong.** That rule lost commits, and was replaced: see [stale-copy-wins](stale-copy-wins.md).
 
-**Test.** `RulesTest.backupWithALongerLogLosesToACopyWithDataOfItsOwn`, and `FailoverTest.folderThatWasMovedKeepsItsCommitsAndAStrangeOneDisplacesNone`. The second failed when every folder got the terms beside it.
+**Test.** `RulesTest.backupWithALongerLogLosesToACopyWithDataOfItsOwn`, and `StrangeCopiesTest.folderThatWasMovedKeepsItsCommitsAndAStrangeOneDisplacesNone`. The second failed when every folder got the terms beside it.

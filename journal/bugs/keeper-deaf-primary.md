@@ -13,4 +13,4 @@ That alone would have let both standbys count as stuck during the cut, and copy 
 
 **No failover was tried.** A primary from which no log flows would have to resign, and stay out of the next election, which its longer log would win. That changes the rules that keep commits safe, and there was no time to test it.
 
-**Test.** `FailoverTest.primaryFromWhichNoStandbyCanFetchIsReplaced` is expected to fail. The slow recovery needs a firewall, so `standbyGivesUpOnAConnectionThatDeliversNothing` checks only the setting, and fails without it. With the tester's firewall, writes succeeded again after 1.9 s, and in a second run no copy was rebuilt.
+**Test.** `FrozenStandbysTest.primaryFromWhichNoStandbyCanFetchIsReplaced` is expected to fail. The slow recovery needs a firewall, so `standbyGivesUpOnAConnectionThatDeliversNothing` checks only the setting, and fails without it. With the tester's firewall, writes succeeded again after 1.9 s, and in a second run no copy was rebuilt.

@@ -10,4 +10,4 @@ Suspected by an independent tester (a model), and then shown by the test.
 
 **Cost.** None.
 
-**Test.** `FailoverTest.anEmptyFolderMakesNoDatabaseWhileTheOthersMissTheirData`, which failed before the fix.
+**Test.** `LostDisksTest.anEmptyFolderMakesNoDatabaseWhileTheOthersMissTheirData`, which failed before the fix.

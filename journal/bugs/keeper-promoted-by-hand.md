@@ -12,4 +12,4 @@ Suspected by an independent tester (a model), and then shown by the test.
 
 **Cost.** One more query in each step of a standby's keeper, and one more write of the ledger at a promotion.
 
-**Test.** `FailoverTest.standbyThatWasPromotedByHandDoesNotOutrankTheCommitsThatItMissed`, and `ThreeCopiesTest.aStandbyThatWasPromotedByHandTakesNothingOver`. Both failed without the fix. The keeper's ending of the server has none.
+**Test.** `StrangeCopiesTest.standbyThatWasPromotedByHandDoesNotOutrankTheCommitsThatItMissed`, and `ThreeCopiesTest.aStandbyThatWasPromotedByHandTakesNothingOver`. Both failed without the fix. The keeper's ending of the server has none.

@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** The operator must touch it while the keeper runs.
 
-**Test.** `FailoverTest.oldDiskDoesNotOutvoteTheOnlyOtherCopyOfACommit`, which now starts both disks with such a file. It failed when a file of any age counted.
+**Test.** `LostDisksTest.oldDiskDoesNotOutvoteTheOnlyOtherCopyOfACommit`, which now starts both disks with such a file. It failed when a file of any age counted.

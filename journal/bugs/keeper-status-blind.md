@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** Up to 8 s more on such a shard.
 
-**Test.** `ThreeCopiesTest.aFrozenStandbyIsReported` and `aStandbyWithoutItsKeeperIsReported`.
+**Test.** `UnfitStandbysTest.aFrozenStandbyIsReported` and `aStandbyWithoutItsKeeperIsReported`.

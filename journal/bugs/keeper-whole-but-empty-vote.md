@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** One `stat` for each step.
 
-**Test.** `FailoverTest.standbyWhoseDataIsTakenAwayStopsConfirmingAndIsRebuilt`. It failed without the check of the folder.
+**Test.** `LostDisksTest.standbyWhoseDataIsTakenAwayStopsConfirmingAndIsRebuilt`. It failed without the check of the folder.

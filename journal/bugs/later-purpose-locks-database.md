@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost.** As with categories, the rest of such a label's fingerprint goes unchecked. For an id that was given out twice, see [backup-restored-twice](backup-restored-twice.md).
 
-**Test.** `RecoveryTest.aPurposeThatIsNewerThanTheBackupLeavesTheDatabaseOpen`.
+**Test.** `RootsRecoveryTest.aPurposeThatIsNewerThanTheBackupLeavesTheDatabaseOpen`.

@@ -14,4 +14,4 @@
 
 **Cost.** The first policy of a cluster is acknowledged a term after its roots start, 5 s by default. Services get leases meanwhile.
 
-**Test.** `RestoreTest.theFirstPolicyOfANewControlPlaneWaitsOutTheLeasesOfTheOldOne`.
+**Test.** `EmptyStartTest.theFirstPolicyOfANewControlPlaneWaitsOutTheLeasesOfTheOldOne`.

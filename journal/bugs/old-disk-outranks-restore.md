@@ -16,5 +16,5 @@ while it was applied, so roots disagreed on the directory's revision. It now car
 
 **Cost.** Epochs are large numbers. Each restore can leave one old store on each root.
 
-**Tests.** `RestoreTest.neitherAnEmptyStartNorAnOldDiskRevivesTheOldPolicy`, `ColdStartTest`, `RootDiskTest`, and `restores.pml` with and
+**Tests.** `RevivalTest.neitherAnEmptyStartNorAnOldDiskRevivesTheOldPolicy`, `ColdStartTest`, `RootDiskTest`, and `restores.pml` with and
 without `SLOW_CLOCK`.

@@ -10,4 +10,4 @@
 
 **Cost.** The first root is no member until the second is restarted. If somebody applies a policy to the empty roots meanwhile, it joins as before.
 
-**Test.** `RestoreTest.rootsThatCameUpEmptyGoBackToTheirFoldersOneByOne`.
+**Test.** `EmptyStartTest.rootsThatCameUpEmptyGoBackToTheirFoldersOneByOne`.

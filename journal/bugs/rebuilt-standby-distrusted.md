@@ -10,7 +10,7 @@ Found by an independent tester (a model).
 
 **Cost.** One more look for each guard.
 
-**Test.** `RecoveryTest.aStandbyThatWasRebuiltSinceTheLastWriteKeepsExactLabels` shows what is open. The shorter pause has no test.
+**Test.** `CrashRecoveryTest.aStandbyThatWasRebuiltSinceTheLastWriteKeepsExactLabels` shows what is open. The shorter pause has no test.
 
 ## Given up
 

@@ -13,4 +13,4 @@ A second tester saw a root that was later restarted with its old flags not rejoi
 
 **Cost.** One optional field. The simulation has no addresses, so it does not cover this.
 
-**Test.** `RootFaultsTest.aReplacementAtANewAddressIsHeardWhileNoMajorityRuns`.
+**Test.** `ReplacedRootsTest.aReplacementAtANewAddressIsHeardWhileNoMajorityRuns`.

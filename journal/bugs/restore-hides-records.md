@@ -11,4 +11,4 @@
 
 **Cost.** Such a search may return records of other lost categories. `--at` also fails for the time between that version and the backup, which the roots do not know.
 
-**Test.** `ReportTest.aCategoryThatARestoreLostMayBeTheOneAskedFor`, and `RestoreTest.foldersThatAreAllCopiedBackServeNoOldPolicy`.
+**Test.** `ReportTest.aCategoryThatARestoreLostMayBeTheOneAskedFor`, and `EmptyStartTest.foldersThatAreAllCopiedBackServeNoOldPolicy`.

@@ -12,4 +12,4 @@ Found by an independent tester (a model).
 
 **Cost.** One synced file in each term. If such a folder wins and another copy is empty, rows are read under high-water labels.
 
-**Test.** `FailoverTest.folderThatWasMovedKeepsItsCommitsAndAStrangeOneDisplacesNone`. `RulesTest` had pinned the wrong outcome. The new test lost a row when a moved folder counted as the oldest. The finder's script now passes.
+**Test.** `StrangeCopiesTest.folderThatWasMovedKeepsItsCommitsAndAStrangeOneDisplacesNone`. `RulesTest` had pinned the wrong outcome. The new test lost a row when a moved folder counted as the oldest. The finder's script now passes.

@@ -13,4 +13,4 @@ A plain deadline was not used: it would end a sound server that has much to repl
 
 **Limit.** A replay that hangs on its disk is reported, but its keeper cannot tell it from a slow one, and waits. If the primary fails too, two copies are down.
 
-**Tests.** `ThreeCopiesTest.aStandbyThatFlushesButCannotTakeOverIsReported` and `FailoverTest.standbyWithOneFrozenProcessDoesNotHoldUpAFailover`.
+**Tests.** `UnfitStandbysTest.aStandbyThatFlushesButCannotTakeOverIsReported` and `FrozenStandbysTest.standbyWithOneFrozenProcessDoesNotHoldUpAFailover`.

@@ -13,5 +13,5 @@ Three copies get other advice. Both commands fail on a primary with another list
 
 **Not changed.** `synchronous_commit` can still be lowered, as any session can do that for itself. `doctor` fails if the server's is.
 
-**Tests.** `FailoverTest.alterSystemDoesNotChangeWhomACommitWaitsFor`, `StandbyCheckTest.aKeptPrimaryMustWaitForItsStandbys` and `ThreeCopiesTest.nobodyIsToldToDropStalledStandbys`.
+**Tests.** `FailoverTest.alterSystemDoesNotChangeWhomACommitWaitsFor`, `StandbyCheckTest.aKeptPrimaryMustWaitForItsStandbys` and `UnfitStandbysTest.nobodyIsToldToDropStalledStandbys`.
 `DatabaseCommandsTest` had made writes hang by that same `ALTER SYSTEM`. It now stops the primary's senders.

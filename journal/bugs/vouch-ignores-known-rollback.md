@@ -11,4 +11,4 @@ The usual judgement was not taken whole: an old mark cannot follow two failovers
 
 **Cost.** A restore that guards had dealt with after the roots' backup counts once more, which undoes corrections made since.
 
-**Test.** `RecoveryTest.aVouchDoesNotOpenADatabaseThatIsOlderThanTheRestoredControlPlane` failed without the fix. `aTokenThatHasExpiredSinceTheControlPlanesBackupIsNoLoss` is the allowed case.
+**Test.** `RootsRecoveryTest.aVouchDoesNotOpenADatabaseThatIsOlderThanTheRestoredControlPlane` failed without the fix. `aTokenThatHasExpiredSinceTheControlPlanesBackupIsNoLoss` is the allowed case.

@@ -12,4 +12,4 @@
 
 **Cost.** One more commit of the roots for each such vouch. Earlier guards pass over the line, so they may use the database from the start of a vouch, also of one that is cut short.
 
-**Test.** Both cases of `RecoveryTest.aVouchThatStalledAcrossASecondRestoreMustRunAgain` failed without the fix.
+**Test.** Both cases of `StalledRecoveryTest.aVouchThatStalledAcrossASecondRestoreMustRunAgain` failed without the fix.

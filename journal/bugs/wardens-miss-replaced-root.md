@@ -7,4 +7,4 @@
 **Fix.** Four times a second, it moves any line that has been silent for a second and whose root the roster has elsewhere. A line that
 answers stays, since the roster may be the older of the two.
 
-**Cost.** None. **Test.** `RootFaultsTest.aReplacedRootThatWakesUpStops` now waits for all wardens at the new root.
+**Cost.** None. **Test.** `ReplacedRootsTest.aReplacedRootThatWakesUpStops` now waits for all wardens at the new root.

@@ -12,5 +12,5 @@ for a host name that has moved, unless the process has never served: that one is
 
 **Cost.** A root that has served and then starts over is dialled anew about once a second, from when the roster drops it until it serves.
 
-**Test.** `RootFaultsTest.wardensLeaveAReplacedRootThatStillAnswersThem`. No test moves a host name, and the simulation does not run this code.
+**Test.** `ReplacedRootsTest.wardensLeaveAReplacedRootThatStillAnswersThem`. No test moves a host name, and the simulation does not run this code.
 The test was not run without the fix. The finder's script passes.

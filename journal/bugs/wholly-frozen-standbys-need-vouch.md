@@ -8,4 +8,4 @@
 
 **No fix was tried.** The keeper would have to wake the server while its own thread waits in the query, or go on with a new session in the middle of a vote. A hang that no signal caused would remain.
 
-**Test.** `FailoverTest.soDoStandbysWhoseProcessesAreAllFrozen` is expected to fail.
+**Test.** `FrozenStandbysTest.soDoStandbysWhoseProcessesAreAllFrozen` is expected to fail.

@@ -9,58 +9,23 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Schema;
 import dev.pmesh.local.Child;
-import dev.pmesh.local.Ports;
 import dev.pmesh.local.ProcessTrees;
-import dev.pmesh.local.keeper.Copy;
-import dev.pmesh.local.keeper.Shard;
 import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Role;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import javax.sql.DataSource;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Guards on a shard that fails over by itself. */
-class ThreeCopiesTest {
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
-  private static final String READ = "SELECT body FROM notes WHERE id = 1";
-
-  private final Server server = new Server();
-  private final Shard shard =
-      new Shard(
-          Stream.of("a", "b", "c")
-              .map(name -> new Copy(name, "127.0.0.1", Ports.free(), Ports.free()))
-              .toList());
-  private final Map<PostgresNode, Child> copies = server.startCopies(shard);
-  private Site site;
-
-  @BeforeEach
-  void start() throws SQLException {
-    awaitAll();
-    site = new Site(server, "pmesh", PATIENCE);
-    site.write("INSERT INTO notes (id) VALUES (1), (2), (3)");
-  }
-
-  @AfterEach
-  void stop() throws SQLException, IOException {
-    copies.values().forEach(Child::kill);
-    try (Server closing = server;
-        Site open = site) {}
-  }
-
+/** Labels through failovers and restarts. */
+class ThreeCopiesTest extends OnThreeCopies {
   @Test
   void labelsStayExactThroughFailoversAndTheOldPrimaryIsNeverRead() throws Exception {
     PostgresNode old = primary();
@@ -117,67 +82,6 @@ class ThreeCopiesTest {
       copies.get(old).start();
       awaitAll();
     }
-  }
-
-  @Test
-  void aFrozenStandbyIsReported() throws Exception {
-    PostgresNode standby = standby();
-    await().atMost(PATIENCE).until(() -> standbyProblem().isEmpty());
-    copies.get(standby).handle().children().forEach(ProcessTrees::pause);
-    assertThat(standbyProblem().orElseThrow()).contains("the next failure may stop this shard");
-    copies.get(standby).resume();
-    await().atMost(PATIENCE).until(() -> standbyProblem().isEmpty());
-  }
-
-  @Test
-  void aStandbyWithoutItsKeeperIsReported() throws Exception {
-    PostgresNode standby = standby();
-    await().atMost(PATIENCE).until(() -> standbyProblem().isEmpty());
-    copies.get(standby).handle().destroyForcibly();
-    try {
-      await()
-          .atMost(PATIENCE)
-          .until(() -> standbyProblem().orElse("").contains("the keeper of " + standby.name()));
-    } finally {
-      copies.get(standby).start();
-      awaitAll();
-    }
-  }
-
-  @Test
-  void nobodyIsToldToDropStalledStandbys() throws Exception {
-    await().atMost(PATIENCE).until(() -> standbyProblem().isEmpty());
-    List<ProcessHandle> senders =
-        site.admin("SELECT pid FROM pg_stat_replication").stream()
-            .map(pid -> ProcessHandle.of(Long.parseLong(pid)).orElseThrow())
-            .toList();
-    senders.forEach(ProcessTrees::pause);
-    try {
-      assertThat(standbyProblem().orElseThrow()).doesNotContain("synchronous_standby_names");
-    } finally {
-      senders.forEach(ProcessTrees::resume);
-    }
-  }
-
-  @Test
-  void aStandbyThatFlushesButCannotTakeOverIsReported() throws Exception {
-    PostgresNode standby = standby();
-    ProcessHandle replay;
-    try (Connection admin = standby.control()) {
-      String find = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'";
-      replay = ProcessHandle.of(Long.parseLong(Site.run(admin, find).get(0))).orElseThrow();
-    }
-    for (ProcessHandle part : List.of(replay, replay.parent().orElseThrow())) {
-      await().atMost(PATIENCE).until(() -> standbyProblem().isEmpty());
-      assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + part.pid()).start().waitFor())
-          .isZero();
-      String named = part.equals(replay) ? "the standby %s does not replay" : "the keeper of %s";
-      await()
-          .atMost(PATIENCE)
-          .until(() -> standbyProblem().orElse("").contains(named.formatted(standby.name())));
-      ProcessTrees.resume(part);
-    }
-    await().atMost(PATIENCE).until(() -> standbyProblem().isEmpty());
   }
 
   @Test
@@ -300,35 +204,9 @@ class ThreeCopiesTest {
         .untilAsserted(() -> site.write("UPDATE notes SET body = 'x' WHERE id = " + key, category));
   }
 
-  private Optional<String> standbyProblem() throws SQLException {
-    try (Connection operator = site.operator()) {
-      return StandbyCheck.problem(operator);
-    }
-  }
-
-  private PostgresNode primary() throws SQLException {
-    String name = site.admin("SHOW cluster_name").get(0);
-    return copies.keySet().stream()
-        .filter(node -> node.name().equals(name))
-        .findAny()
-        .orElseThrow();
-  }
-
-  private PostgresNode standby() throws SQLException {
-    PostgresNode leader = primary();
-    return copies.keySet().stream().filter(node -> !node.equals(leader)).findAny().orElseThrow();
-  }
-
   private void startAll() throws SQLException {
     copies.values().forEach(Child::start);
     awaitAll();
     site.reconnect();
-  }
-
-  private void awaitAll() {
-    copies.forEach(
-        (node, keeper) ->
-            keeper.await(
-                "serving", PATIENCE, () -> shard.isServing(node.name(), node.credentials())));
   }
 }

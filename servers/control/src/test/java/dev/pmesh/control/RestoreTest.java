@@ -4,7 +4,6 @@ import static dev.pmesh.control.Policies.LOOSE;
 import static dev.pmesh.control.Policies.TIGHT;
 import static dev.pmesh.control.Policies.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
@@ -16,138 +15,23 @@ import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
 import dev.pmesh.protocol.Cell;
-import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.admin.CellRetirement;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.CellEntry;
-import dev.pmesh.protocol.wire.CommitRequest;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.LeasesGrpc;
-import dev.pmesh.protocol.wire.RootReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 
-/** What is left from before a restore of the roots, or happened since their backup. */
-class RestoreTest {
-  private static final Duration TERM = Duration.ofSeconds(2);
-
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  Path dir;
-
-  @Test
-  void neitherAnEmptyStartNorAnOldDiskRevivesTheOldPolicy() throws Exception {
-    try (Plane plane = new Plane(dir, 3, TERM)) {
-      plane.admin.apply(LOOSE);
-      powerCut(plane);
-      List<String> restore = backUp(plane);
-      powerCut(plane);
-      powerCut(plane);
-      plane.roots.forEach(root -> plane.node(root).kill());
-      Files.move(plane.folder("c2"), dir.resolve("old"));
-      Plane.wipe(plane.folder("c0"));
-      Plane.wipe(plane.folder("c1"));
-      plane.roots.forEach(plane::start);
-      plane.awaitWhole();
-
-      plane.roots.forEach(root -> plane.node(root).kill());
-      startFrom(plane, restore);
-      assertThat(plane.admin.status().getSuspended()).isTrue();
-      long tight = resume(plane);
-
-      plane.roots.forEach(root -> plane.node(root).kill());
-      plane.start("c0");
-      plane.start("c1");
-      plane.start("c2", dir.resolve("old"), List.of());
-      assertThat(plane.admin.policy().version()).isEqualTo(tight);
-      Enforcer gateway = plane.enforcer("gateway");
-      assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
-      assertThat(verdict(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
-    }
-  }
-
-  @Test
-  void theFirstPolicyOfANewControlPlaneWaitsOutTheLeasesOfTheOldOne() throws Exception {
-    try (Plane plane = new Plane(dir, 3, Duration.ofSeconds(15))) {
-      plane.admin.apply(LOOSE);
-      Enforcer old = plane.enforcer("gateway");
-      assertThat(verdict(old, "ads")).isEqualTo(Outcome.ALLOWED);
-      for (String root : plane.roots) {
-        plane.node(root).kill();
-        Plane.wipe(plane.folder(root));
-      }
-      plane.roots.forEach(plane::start);
-      plane.awaitWhole();
-      plane.admin.apply(TIGHT);
-      assertThat(Policies.send(old, "ads")).isEqualTo(Outcome.REFUSED);
-      assertThat(verdict(plane.enforcer("gateway"), "ranker")).isEqualTo(Outcome.ALLOWED);
-    }
-  }
-
-  @Test
-  void rootsThatCameUpEmptyGoBackToTheirFoldersOneByOne() throws Exception {
-    try (Plane plane = new Plane(dir, 3, TERM)) {
-      plane.admin.apply(TIGHT);
-      plane.roots.forEach(root -> plane.node(root).kill());
-      plane.roots.forEach(root -> plane.start(root, dir.resolve("empty-" + root), List.of()));
-      plane.awaitWhole();
-
-      for (String root : plane.roots) {
-        plane.node(root).kill();
-        plane.start(root);
-        await()
-            .atMost(Plane.LONG)
-            .until(
-                () ->
-                    plane.node(root).logTail().contains("came up empty")
-                        || plane.phase(root) == RootReport.Phase.MEMBER);
-      }
-      plane.awaitWhole();
-      assertThat(plane.admin.status().getSuspended()).isFalse();
-      assertThat(plane.admin.policy().version()).isEqualTo(1);
-    }
-  }
-
-  @Test
-  void foldersThatAreAllCopiedBackServeNoOldPolicy() throws Exception {
-    try (Plane plane = new Plane(dir, 3, TERM)) {
-      plane.admin.apply(LOOSE);
-      plane.roots.forEach(root -> plane.node(root).kill());
-      for (String root : plane.roots) {
-        Plane.copyFiles(plane.folder(root), dir.resolve("old-" + root));
-      }
-      // One root moves to another disk, and one folder gets another name.
-      Plane.copyFiles(plane.folder("c1"), dir.resolve("copied"));
-      plane.start("c0");
-      plane.start("c1", dir.resolve("copied"), List.of());
-      plane.start("c2", Files.move(plane.folder("c2"), dir.resolve("moved")), List.of());
-      plane.admin.apply(TIGHT);
-      Instant lost = Instant.now();
-
-      plane.roots.forEach(root -> plane.node(root).kill());
-      plane.roots.forEach(root -> plane.start(root, dir.resolve("old-" + root), List.of()));
-      plane.awaitWhole();
-      assertThat(plane.admin.status().getSuspended()).isTrue();
-      assertThatThrownBy(() -> plane.admin.policyAt(lost)).hasMessageContaining("lost");
-      long resumed = resume(plane);
-      assertThatThrownBy(() -> plane.admin.policyAt(lost)).hasMessageContaining("lost");
-      assertThat(plane.admin.policyAt(Instant.now()).version()).isEqualTo(resumed);
-      Enforcer gateway = plane.enforcer("gateway");
-      assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
-      assertThat(verdict(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
-    }
-  }
-
+/** Cells and ids across a restore. */
+class RestoreTest extends Restores {
   @Test
   void cellsThatWereAddedOrRetiredSinceTheBackupAreFoundAgain() throws Exception {
     try (Plane plane = new Plane(dir, 3, TERM)) {
@@ -280,32 +164,5 @@ class RestoreTest {
       }
       return Directory.getDefaultInstance();
     }
-  }
-
-  private static void powerCut(Plane plane) {
-    plane.roots.forEach(root -> plane.node(root).kill());
-    plane.roots.forEach(plane::start);
-    plane.awaitWhole();
-  }
-
-  private List<String> backUp(Plane plane) throws IOException {
-    Path backup = Files.write(dir.resolve("backup"), plane.admin.backup().toByteArray());
-    return List.of("--restore", backup.toString());
-  }
-
-  private static void startFrom(Plane plane, List<String> restore) {
-    plane.start("c0", plane.folder("c0"), restore);
-    plane.start("c1");
-    plane.start("c2");
-    plane.awaitWhole();
-  }
-
-  private static long resume(Plane plane) {
-    return resume(plane, TIGHT);
-  }
-
-  private static long resume(Plane plane, String policy) {
-    var resume = CommitRequest.newBuilder().setChange(AdminClient.change(policy)).setResume(true);
-    return plane.admin.apply(resume.build(), step -> {}).getVersion();
   }
 }

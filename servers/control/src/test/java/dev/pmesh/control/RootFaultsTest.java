@@ -14,21 +14,13 @@ import dev.pmesh.protocol.wire.RootReport.Phase;
 import dev.pmesh.protocol.wire.Seat;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Roots that come back with less than they had. */
-class RootFaultsTest {
-  private static final Duration TERM = Duration.ofSeconds(2);
-
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  Path dir;
-
+/** Old and empty disks among three roots. */
+class RootFaultsTest extends RootFaults {
   @ParameterizedTest
   @ValueSource(strings = {"empty", "old"})
   void twoRootsThatMissedATighteningDoNotReviveTheOldPolicy(String disk) throws Exception {
@@ -85,89 +77,6 @@ class RootFaultsTest {
     }
   }
 
-  @Test
-  void fiveRootsStartFromColdWithOneGoneAndOneOld() throws Exception {
-    try (Plane plane = new Plane(dir, 5, TERM)) {
-      plane.admin.apply(LOOSE);
-      plane.node("c3").pause();
-      plane.node("c4").pause();
-      plane.node("c1").pause();
-      Plane.copy(plane.folder("c1").resolve("root"), dir.resolve("old"));
-      plane.node("c1").resume();
-      plane.admin.apply(TIGHT);
-      plane.roots.forEach(root -> plane.node(root).kill());
-      Plane.wipe(plane.folder("c1").resolve("root"));
-      Plane.copy(dir.resolve("old"), plane.folder("c1").resolve("root"));
-
-      plane.roots.subList(1, 5).forEach(plane::start);
-      assertThat(plane.admin.policy().version()).isEqualTo(2);
-
-      plane.start("c0");
-      assertTightAndServing(plane, plane.enforcer("gateway"));
-    }
-  }
-
-  @Test
-  void aReplacedRootThatWakesUpStops() throws Exception {
-    try (Plane plane = new Plane(dir, 3, TERM)) {
-      plane.admin.apply(LOOSE);
-      var old = plane.node("c1");
-      old.pause();
-      plane.relocate("c1");
-      plane.start("c1", dir.resolve("new-machine"), List.of());
-      plane.awaitWhole();
-      await("all wardens to lease from the new root")
-          .atMost(Plane.BEFORE_A_SILENT_LINE_ENDS)
-          .until(() -> plane.status("c1").getAsRoot().getHoldersOrDefault(1, 0) == 3);
-      plane.node("c2").pause();
-      plane.admin.apply(TIGHT);
-
-      old.resume();
-      await().atMost(Plane.LONG).until(() -> !old.alive());
-      assertThat(old.logTail()).contains("another process has taken the seat of root c1");
-      plane.node("c2").resume();
-      assertTightAndServing(plane, plane.enforcer("gateway"));
-    }
-  }
-
-  @Test
-  void aReplacementAtANewAddressIsHeardWhileNoMajorityRuns() throws Exception {
-    try (Plane plane = new Plane(dir, 3, TERM)) {
-      plane.admin.apply(LOOSE);
-      plane.admin.apply(TIGHT);
-      plane.node("c2").kill();
-      plane.node("c1").kill();
-      plane.start("c1");
-      plane.relocate("c2");
-      plane.start("c2", dir.resolve("new-machine"), List.of());
-      plane.awaitWhole();
-      assertTightAndServing(plane, plane.enforcer("gateway"));
-    }
-  }
-
-  @Test
-  void wardensLeaveAReplacedRootThatStillAnswersThem() throws Exception {
-    try (Plane plane = new Plane(dir, 3, TERM)) {
-      plane.admin.apply(TIGHT);
-      plane.node("c1").kill();
-      plane.startCutOff("c1");
-      await().atMost(Plane.LONG).until(() -> leasingFrom(plane, "c1") >= 2);
-
-      plane.relocate("c1");
-      plane.start("c1", dir.resolve("new-machine"), List.of());
-      plane.awaitWhole();
-      await().atMost(Plane.LONG).until(() -> leasingFrom(plane, "c1") >= 3);
-      plane.node("c2").kill();
-      Enforcer gateway = plane.enforcer("gateway");
-      assertThat(verdict(gateway, "ranker")).isEqualTo(Outcome.ALLOWED);
-      assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
-    }
-  }
-
-  private static long leasingFrom(Plane plane, String root) {
-    return plane.status(root).getAsRoot().getHoldersOrDefault(1, 0);
-  }
-
   /** A folder that has gone fails the log when it starts its next segment, as a full disk would. */
   @Test
   void aRootWhoseLogHasFailedJoinsAgain() throws Exception {
@@ -192,12 +101,5 @@ class RootFaultsTest {
       plane.admin.apply(TIGHT);
       assertThat(plane.admin.registry().get("key14")).isPresent();
     }
-  }
-
-  private static void assertTightAndServing(Plane plane, Enforcer gateway) {
-    plane.awaitWhole();
-    assertThat(plane.admin.policy().version()).isEqualTo(2);
-    await().atMost(Plane.LONG).until(() -> send(gateway, "ranker") == Outcome.ALLOWED);
-    assertThat(verdict(gateway, "ads")).isEqualTo(Outcome.BLOCKED);
   }
 }
