@@ -10,6 +10,7 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.protocol.tls.Credentials;
@@ -87,6 +88,9 @@ class WitnessedCopiesTest extends WholeSite {
         Statement statement = guarded.createStatement();
         Scope zone = enforcer.enter(route)) {
       assertThat(!statement.execute(sql) || statement.getResultSet().next()).isTrue();
+    } finally {
+      // This JVM is the operator's too, who holds nothing of the service's.
+      Exits.forgetClosed();
     }
   }
 }
