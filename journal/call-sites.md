@@ -15,6 +15,9 @@ of its plain throughput, and the walks were 281 µs of the main job's request. N
 A site stores the receiver, its own class and the kind of call in a thread local, and clears that after the call. Advice believes it only for the same receiver and kind, and clears it if the call throws.
 Without those rules, a library's failed `get` would be taken for the application's next one, and drop a label.
 
+With `-javaagent`, `HopThroughput grpc 200` gave 0.38, 0.34 and 0.33 of plain at 87e1fe6a, and 0.93, 0.88 and 0.92 at b026f7b6. CPU for a call fell from 81 to 106 µs to 30 to 37.
+The runs alternated on a shared machine, and the later commit also has the heap's barriers. Queueing a lambda now costs a weak entry, which was not timed.
+
 Classes that were loaded before the agent are picked by their constant pools, which the JVM gives without redefining them.
 The first build also changed the accessors that JDK 17 generates for reflection. They cannot name their own class, and failed with `NoClassDefFoundError`.
 

@@ -12,18 +12,14 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.examples.grpc.ProfileLookup;
 import dev.pmesh.examples.http.ProfilePage;
 import dev.pmesh.examples.jdbc.Profiles;
+import dev.pmesh.examples.jdbc.ProfilesTest;
 import dev.pmesh.grpc.MeshGrpc;
 import dev.pmesh.http.MeshFilter;
 import dev.pmesh.http.MeshHttpClient;
-import dev.pmesh.jdbc.Enrolment;
-import dev.pmesh.jdbc.Roles;
 import dev.pmesh.kafka.GuardedConsumer;
 import dev.pmesh.kafka.GuardedKafka;
 import dev.pmesh.kafka.admin.Brokers;
-import dev.pmesh.local.Child;
-import dev.pmesh.local.Ports;
 import dev.pmesh.local.kafka.LocalKafka;
-import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.testkit.TestMesh;
 import dev.pmesh.testkit.WebServer;
@@ -43,7 +39,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -193,22 +188,18 @@ class StackWalksTest {
 
   @Test
   void jdbc() throws Exception {
-    PostgresNode node =
-        PostgresNode.of("db", dir, "127.0.0.1", Ports.free(), mesh.credentials(Role.STORE, "db"));
-    node.create();
-    try (Child server = node.start();
-        Connection operator = node.admin()) {
-      operator.createStatement().execute("CREATE TABLE bios (id bigint PRIMARY KEY, bio text)");
-      Enrolment.enrol(operator, "members");
-      Roles.follow(operator, mesh.policy());
-      try (Profiles table = new Profiles(ranker, List.of(node.address()))) {
-        assertNoWalks(
-            () -> {
-              table.saveBio(1, "a quaker");
-              assertThat(table.bio(1)).contains("a quaker");
-            });
-      }
-    }
+    ProfilesTest.withTheTable(
+        mesh,
+        dir,
+        servers -> {
+          try (Profiles table = new Profiles(ranker, servers)) {
+            assertNoWalks(
+                () -> {
+                  table.saveBio(1, "a quaker");
+                  assertThat(table.bio(1)).contains("a quaker");
+                });
+          }
+        });
   }
 
   @Test

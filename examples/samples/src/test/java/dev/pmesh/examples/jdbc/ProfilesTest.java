@@ -16,10 +16,11 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class ProfilesTest {
+public class ProfilesTest {
   private static final String POLICY =
       """
       purposes: [matchmaking, ads]
@@ -37,16 +38,21 @@ class ProfilesTest {
   @Test
   void bioWrittenWithReligionReachesMatchmakingAndNotAds(@TempDir Path dir) throws SQLException {
     try (TestMesh mesh = TestMesh.start(POLICY)) {
-      PostgresNode node =
-          PostgresNode.of("db", dir, "127.0.0.1", Ports.free(), mesh.credentials(Role.STORE, "db"));
-      node.create();
-      try (Child server = node.start();
-          Connection operator = node.admin()) {
-        operator.createStatement().execute("CREATE TABLE bios (id bigint PRIMARY KEY, bio text)");
-        Enrolment.enrol(operator, "members");
-        Roles.follow(operator, mesh.policy());
-        run(mesh, List.of(node.address()));
-      }
+      withTheTable(mesh, dir, servers -> run(mesh, servers));
+    }
+  }
+
+  public static void withTheTable(TestMesh mesh, Path dir, ThrowingConsumer<List<String>> use)
+      throws SQLException {
+    PostgresNode node =
+        PostgresNode.of("db", dir, "127.0.0.1", Ports.free(), mesh.credentials(Role.STORE, "db"));
+    node.create();
+    try (Child server = node.start();
+        Connection operator = node.admin()) {
+      operator.createStatement().execute("CREATE TABLE bios (id bigint PRIMARY KEY, bio text)");
+      Enrolment.enrol(operator, "members");
+      Roles.follow(operator, mesh.policy());
+      use.accept(List.of(node.address()));
     }
   }
 
