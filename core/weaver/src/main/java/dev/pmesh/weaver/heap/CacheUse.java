@@ -145,12 +145,11 @@ record CacheUse(
     }
 
     void read() {
+      all.removeIf(other -> Level.of(requireNonNull(other.zone)).isOver());
       // These first, as each stamps before it leaves.
       for (Load other : all) {
         Zone loader = requireNonNull(other.zone);
-        if (Level.of(loader).isOver()) {
-          all.remove(other);
-        } else if (loader != zone
+        if (loader != zone
             && Custody.readsOf(loader) != other.zonesReads
             && (key == null || other.key == null || key.equals(other.key))) {
           Actor.take(new Stamp(other.use.call, loader.label(), Actor.request(loader), null));

@@ -264,6 +264,19 @@ class SharedPlacesTest extends MeshFixture {
   }
 
   @Test
+  void aBatchThatRequestsShareHasTheLabelOfEachKey() throws Exception {
+    Map<String, CompletableFuture<Integer>> batch = new LinkedHashMap<>();
+    Runnable dispatch = () -> batch.forEach((key, result) -> result.complete(key.length()));
+    CompletableFuture<Integer> weather = new CompletableFuture<>();
+    request(() -> batch.put("tea", new CompletableFuture<>()));
+    assertDoesNotRaise(dispatch::run);
+    request(() -> batch.put(readReligion(), new CompletableFuture<>()));
+    assertDoesNotRaise(() -> batch.put("rain", weather));
+    assertRaises(dispatch::run);
+    assertRaises(weather::join);
+  }
+
+  @Test
   void aSealedValueRaisesOnlyWhoOpensIt() throws Exception {
     Map<String, Sealed<String>> map = new HashMap<>();
     List<Sealed<String>> list = new ArrayList<>();
