@@ -473,6 +473,8 @@
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <!-- Tests start child JVMs on their own class path. -->
             <useManifestOnlyJar>false</useManifestOnlyJar>
+            <!-- The agent's state lasts as long as its JVM. -->
+            <reuseForks>false</reuseForks>
             <forkedProcessTimeoutInSeconds>1800</forkedProcessTimeoutInSeconds>
             <systemPropertyVariables>
               <logback.configurationFile>${maven.multiModuleProjectDirectory}/.mvn/logback-test.xml</logback.configurationFile>

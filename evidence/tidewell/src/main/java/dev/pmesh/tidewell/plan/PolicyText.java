@@ -27,7 +27,7 @@ public final class PolicyText {
   /** The owner of every category. */
   public static final String OWNER = "privacy";
 
-  /** The recorder, the meters and the load generator. Admission is a meter of the load. */
+  /** The recorder, the meters, the load generator, and the entry services' load shedding. */
   private static final List<String> HEAP_EXEMPT =
       List.of(
           "dev.pmesh.tidewell.service.Recorder",
