@@ -18,7 +18,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.serialization.Deserializer;
-import org.jspecify.annotations.Nullable;
+import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.boot.context.properties.bind.Bindable;
 import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.context.ApplicationContext;
@@ -32,6 +32,7 @@ import org.springframework.kafka.config.KafkaListenerEndpoint;
 import org.springframework.kafka.config.MethodKafkaListenerEndpoint;
 import org.springframework.kafka.config.MultiMethodKafkaListenerEndpoint;
 import org.springframework.kafka.core.ConsumerFactory;
+import org.springframework.kafka.core.DefaultKafkaConsumerFactory;
 import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.listener.BatchInterceptor;
 import org.springframework.kafka.listener.CommonErrorHandler;
@@ -161,8 +162,8 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
             .getBean(GuardedKafka.class)
             .consumer(
                 group(endpoint),
-                deserializer(stock.getKeyDeserializer(), settings, true),
-                deserializer(stock.getValueDeserializer(), settings, false))
+                deserializer(stock, settings, true),
+                deserializer(stock, settings, false))
             .topics(requireNonNull(endpoint.getTopics()).toArray(String[]::new))
             .settings(ClientSettings.forAdapter(settings, beans.getEnvironment(), "consumer"));
     beans
@@ -173,14 +174,22 @@ final class GuardedListeners implements KafkaListenerContainerFactory<GuardedCon
   }
 
   private static Deserializer<Object> deserializer(
-      @Nullable Deserializer<?> given, Map<String, Object> settings, boolean key) {
+      ConsumerFactory<?, ?> stock, Map<String, Object> settings, boolean key) {
+    Deserializer<?> given = key ? stock.getKeyDeserializer() : stock.getValueDeserializer();
     Deserializer<?> deserializer =
         ClientSettings.orConfigured(
             given, settings, key ? "key.deserializer" : "value.deserializer");
-    if (given == null) {
+    if (given == null || configuresDeserializers(stock)) {
       deserializer.configure(settings, key);
     }
     return new FailingDeserializer(deserializer, key);
+  }
+
+  /** The setting has no getter. */
+  private static boolean configuresDeserializers(ConsumerFactory<?, ?> stock) {
+    return stock instanceof DefaultKafkaConsumerFactory<?, ?>
+        && Boolean.TRUE.equals(
+            new DirectFieldAccessor(stock).getPropertyValue("configureDeserializers"));
   }
 
   private void requireSupported(KafkaListenerEndpoint endpoint) {

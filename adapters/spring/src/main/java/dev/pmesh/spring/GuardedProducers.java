@@ -1,13 +1,15 @@
 package dev.pmesh.spring;
 
 import dev.pmesh.kafka.GuardedKafka;
+import java.lang.reflect.Method;
 import java.util.Map;
-import java.util.Optional;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.serialization.Serializer;
 import org.jspecify.annotations.Nullable;
 import org.springframework.core.env.Environment;
 import org.springframework.kafka.core.DefaultKafkaProducerFactory;
+import org.springframework.kafka.core.ProducerFactory;
+import org.springframework.util.ReflectionUtils;
 
 /** Spring's producer factory, with a guarded producer wherever it would make a stock one. */
 final class GuardedProducers<K, V> extends DefaultKafkaProducerFactory<K, V> {
@@ -24,11 +26,38 @@ final class GuardedProducers<K, V> extends DefaultKafkaProducerFactory<K, V> {
     this.kafka = kafka;
     this.environment = environment;
     kafka.checkProducerSettings(forAdapter(stock.getConfigurationProperties()));
-    Optional.ofNullable(stock.getTransactionIdPrefix()).ifPresent(this::setTransactionIdPrefix);
-    setProducerPerThread(stock.isProducerPerThread());
-    setPhysicalCloseTimeout((int) stock.getPhysicalCloseTimeout().toSeconds());
+    refuseOverrides(stock.getClass());
+    // Several of its settings have no getter.
+    ReflectionUtils.doWithFields(
+        DefaultKafkaProducerFactory.class,
+        field -> {
+          ReflectionUtils.makeAccessible(field);
+          field.set(this, field.get(stock));
+        },
+        ReflectionUtils.COPYABLE_FIELDS.and(
+            field -> !Producer.class.isAssignableFrom(field.getType())));
     stock.getListeners().forEach(this::addListener);
     stock.getPostProcessors().forEach(this::addPostProcessor);
+  }
+
+  private static void refuseOverrides(Class<?> type) {
+    Class<?> stock = DefaultKafkaProducerFactory.class;
+    for (Method own : ReflectionUtils.getAllDeclaredMethods(type)) {
+      if (!own.getDeclaringClass().isAssignableFrom(stock)
+          && ReflectionUtils.findMethod(stock, own.getName(), own.getParameterTypes()) != null) {
+        throw new IllegalStateException(
+            "%s overrides %s, which a guarded producer factory would not call: use a DefaultKafkaProducerFactory, with a ProducerPostProcessor"
+                .formatted(type.getName(), own.getName()));
+      }
+    }
+  }
+
+  /** A template with settings of its own asks for this. */
+  @Override
+  public ProducerFactory<K, V> copyWithConfigurationOverride(
+      @Nullable Map<String, Object> overrides) {
+    var stock = (DefaultKafkaProducerFactory<K, V>) super.copyWithConfigurationOverride(overrides);
+    return new GuardedProducers<>(kafka, environment, stock);
   }
 
   @Override

@@ -50,6 +50,7 @@ public final class KafkaGuards {
         }
         GuardedListeners.refuseRetryTopics(bean);
         return bean instanceof DefaultKafkaProducerFactory<?, ?> stock
+                && !(bean instanceof GuardedProducers<?, ?>)
             ? new GuardedProducers<>(kafka.getObject(), environment, stock)
             : bean;
       }

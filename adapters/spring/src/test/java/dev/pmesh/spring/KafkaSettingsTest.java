@@ -1,21 +1,40 @@
 package dev.pmesh.spring;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.kafka.GuardedProducer;
 import dev.pmesh.testkit.TestMesh;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import javax.management.ObjectName;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
+import org.springframework.boot.kafka.autoconfigure.DefaultKafkaProducerFactoryCustomizer;
 import org.springframework.boot.kafka.autoconfigure.KafkaAutoConfiguration;
 import org.springframework.boot.test.context.runner.ApplicationContextRunner;
+import org.springframework.kafka.core.ConsumerFactory;
+import org.springframework.kafka.core.DefaultKafkaConsumerFactory;
+import org.springframework.kafka.core.DefaultKafkaProducerFactory;
+import org.springframework.kafka.core.DefaultTransactionIdSuffixStrategy;
+import org.springframework.kafka.core.KafkaTemplate;
+import org.springframework.kafka.core.NoProducerAvailableException;
+import org.springframework.kafka.core.ProducerFactory;
 
 /** A property under {@code spring.kafka} that cannot have its effect stops the start. */
 class KafkaSettingsTest {
@@ -66,5 +85,90 @@ class KafkaSettingsTest {
               assertThat(ManagementFactory.getPlatformMBeanServer().queryNames(clients, null))
                   .hasSize(2);
             });
+  }
+
+  @Test
+  void aProducerFactoryKeepsItsAgeLimitAndItsSuffixes() {
+    withProducers(stock -> stock.setMaxAge(Duration.ofMillis(1)))
+        .run(
+            app -> {
+              ProducerFactory<?, ?> factory = app.getBean(ProducerFactory.class);
+              Object first = factory.createProducer();
+              await().untilAsserted(() -> assertThat(factory.createProducer()).isNotSameAs(first));
+            });
+    var onlyOne = new DefaultTransactionIdSuffixStrategy(1);
+    assertThat(onlyOne.acquireSuffix("tx-")).isEqualTo("0");
+    withProducers(stock -> stock.setTransactionIdSuffixStrategy(onlyOne))
+        .withPropertyValues("spring.kafka.producer.properties.max.block.ms=1")
+        .run(
+            app ->
+                assertThatThrownBy(() -> app.getBean(ProducerFactory.class).createProducer("tx-"))
+                    .isInstanceOf(NoProducerAvailableException.class));
+  }
+
+  @Test
+  void aTemplateWithSettingsOfItsOwnHasGuardedProducers() {
+    application.run(
+        app -> {
+          ProducerFactory<?, ?> factory = app.getBean(ProducerFactory.class);
+          assertThat(madeByACopyOf(factory)).singleElement().isInstanceOf(GuardedProducer.class);
+        });
+  }
+
+  private <K, V> List<Object> madeByACopyOf(ProducerFactory<K, V> factory) {
+    List<Object> made = new ArrayList<>();
+    factory.addPostProcessor(
+        producer -> {
+          made.add(producer);
+          return producer;
+        });
+    var template =
+        new KafkaTemplate<>(
+            factory, Map.of("bootstrap.servers", brokers, "enable.idempotence", false));
+    template.getProducerFactory().createProducer().close();
+    template.destroy();
+    return made;
+  }
+
+  static final class OwnProducers extends DefaultKafkaProducerFactory<Object, Object> {
+    OwnProducers() {
+      super(Map.of());
+    }
+
+    @Override
+    protected Map<String, Object> getProducerConfigs() {
+      return Map.of("linger.ms", 1);
+    }
+  }
+
+  @Test
+  void aProducerFactorysOwnMethodIsNamed() {
+    application
+        .withBean(OwnProducers.class, OwnProducers::new)
+        .run(
+            app ->
+                assertThat(app)
+                    .getFailure()
+                    .hasStackTraceContaining("OwnProducers overrides getProducerConfigs"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aConsumerFactorysDeserializerIsConfiguredIfTheFactorySaysSo(boolean configures) {
+    var text = new StringDeserializer();
+    Map<String, Object> settings = Map.of("deserializer.encoding", "UTF-16");
+    application
+        .withBean(
+            ConsumerFactory.class,
+            () -> new DefaultKafkaConsumerFactory<>(settings, text, text, configures))
+        .run(app -> assertThat(app).hasNotFailed());
+    assertThat(text.deserialize("views", "a".getBytes(configures ? UTF_16 : UTF_8))).isEqualTo("a");
+  }
+
+  private ApplicationContextRunner withProducers(DefaultKafkaProducerFactoryCustomizer change) {
+    // An idempotent producer would wait for its id as it closes.
+    return application
+        .withPropertyValues("spring.kafka.producer.properties.enable.idempotence=false")
+        .withBean(DefaultKafkaProducerFactoryCustomizer.class, () -> change);
   }
 }
