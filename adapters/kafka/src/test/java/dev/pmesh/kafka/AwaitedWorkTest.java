@@ -8,12 +8,12 @@ import com.google.common.util.concurrent.ExecutionSequencer;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Runnables;
 import com.google.common.util.concurrent.SettableFuture;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.Zones;
 import dev.pmesh.kafka.internal.call.Attempt;
-import dev.pmesh.kafka.internal.call.Job;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultEventExecutorGroup;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +23,9 @@ import java.util.Timer;
 import java.util.TimerTask;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Phaser;
@@ -235,7 +237,6 @@ class AwaitedWorkTest extends TasksScenario {
                   unused = catchThrowable(() -> full.submit(task));
                   unused = catchThrowable(() -> CompletableFuture.runAsync(task, full));
                   unused = catchThrowable(() -> Zones.executor(full).execute(task));
-                  Futures.immediateVoidFuture().addListener(task, full);
                 }),
             Map.entry(
                 "caller runs",
@@ -251,6 +252,38 @@ class AwaitedWorkTest extends TasksScenario {
       timers.shutdownNow();
       timer.cancel();
       full.shutdown();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"open", "full", "closed"})
+  void aTaskWhoseRejectionAFutureSwallowsFailsItsCall(String state) {
+    var forkJoin = new ForkJoinPool(1);
+    forkJoin.shutdown();
+    var full = lookingPool(1);
+    full.execute(() -> {});
+    Executor on =
+        Map.<String, Executor>of("open", Runnable::run, "full", full, "closed", forkJoin)
+            .get(state);
+    var stage = CompletableFuture.completedFuture("a");
+    var future = Futures.immediateFuture("a");
+    List<Runnable> ways =
+        List.of(
+            () -> stage.thenAcceptAsync(seen::add, on),
+            () -> stage.thenCombineAsync(stage, String::concat, on),
+            () -> future.addListener(() -> {}, on),
+            () -> future.addListener(new Job(() -> {}), on),
+            () -> Futures.transform(future, seen::add, on),
+            () -> Futures.whenAllComplete(future).run(() -> {}, on));
+    for (Runnable way : ways) {
+      try (Scope scope = zone("worker");
+          Attempt call = callIn(scope)) {
+        way.run();
+        assertThat(call.isConfirmed())
+            .as("way " + ways.indexOf(way))
+            .isEqualTo(state.equals("open"));
+        assertThat(call.failure() == null).isEqualTo(state.equals("open"));
+      }
     }
   }
 
@@ -299,7 +332,7 @@ class AwaitedWorkTest extends TasksScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"task", "periodic", "item"})
+  @ValueSource(strings = {"task", "periodic", "thread", "item"})
   void aYearBringsAnErrorAndNoCommit(String kind) {
     var timers = Executors.newSingleThreadScheduledExecutor();
     closing(timers::shutdownNow);
@@ -314,6 +347,14 @@ class AwaitedWorkTest extends TasksScenario {
       } else if (kind.equals("periodic")) {
         Future<?> ticks = timers.scheduleAtFixedRate(() -> {}, 1, 1, HOURS);
         end = () -> ticks.cancel(false);
+      } else if (kind.equals("thread")) {
+        Thread thread = new Thread(free::join, "mail-quaker");
+        thread.start();
+        end =
+            () -> {
+              free.complete(null);
+              Uninterruptibles.joinUninterruptibly(thread);
+            };
       } else {
         queue.add(Sealed.of("a"));
         end = () -> seen.add(queue.remove().open());
@@ -326,6 +367,7 @@ class AwaitedWorkTest extends TasksScenario {
     assertThat(errors)
         .singleElement()
         .asString()
+        .doesNotContain("quaker")
         .contains(
             "events-0@7 is not committed",
             "Zones.detach",

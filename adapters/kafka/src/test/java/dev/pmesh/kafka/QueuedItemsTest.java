@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.enforcer.Zones;
+import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.kafka.admin.Calls;
+import dev.pmesh.kafka.internal.call.Attempt;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Jvm;
 import dev.pmesh.protocol.tls.Credentials;
@@ -18,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingDeque;
@@ -149,6 +153,108 @@ class QueuedItemsTest extends TasksScenario {
     sendNext(producer("worker"));
     awaitCommitted(1);
     assertThat(values(broker.readRaw(out))).containsExactly("a");
+  }
+
+  @Test
+  void anItemThatAFullQueueTurnsDownHoldsUpNothing() {
+    var small = new ArrayBlockingQueue<Sealed<String>>(1);
+    assertThat(callThat(() -> small.offer(Sealed.of("a"))).isConfirmed()).isFalse();
+    assertThat(callThat(() -> small.offer(Sealed.of("b"))).isConfirmed()).isTrue();
+    Runnable adds = () -> assertThat(catchThrowable(() -> small.add(Sealed.of("c")))).isNotNull();
+    assertThat(callThat(adds).isConfirmed()).isTrue();
+    for (var both : List.of(List.of(small, queue), List.of(queue, small))) {
+      Attempt call =
+          callThat(
+              () -> {
+                Sealed<String> item = Sealed.of("d");
+                both.forEach(one -> one.offer(item));
+              });
+      assertThat(call.isConfirmed()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anInputWaitsForWhatTheOpenersTaskSends(boolean openedByAnotherCall) {
+    var slow = closing(kafka("worker").producer(WRITE, WRITE, Map.of("linger.ms", 60_000)));
+    Attempt call = callThat(() -> queue.add(Sealed.of("a")));
+    try (Scope job = zone("worker")) {
+      if (openedByAnotherCall) {
+        callIn(job);
+      }
+      String value = queue.remove().open();
+      assertThat(call.isConfirmed()).isFalse();
+      pool.execute(() -> slow.send(new ProducerRecord<>(out, value)));
+    }
+    assertThat(call.isConfirmed()).isFalse();
+    free.complete(null);
+    CompletableFuture.runAsync(() -> {}, pool).join();
+    assertThat(call.isConfirmed()).isFalse();
+    slow.flush();
+    assertThat(call.isConfirmed()).isTrue();
+  }
+
+  @Test
+  void anInputComesAgainIfTheOpenersTaskIsDropped() {
+    Attempt call = callThat(() -> queue.add(Sealed.of("a")));
+    try (Scope job = zone("worker")) {
+      String value = queue.remove().open();
+      pool.execute(() -> seen.add(value));
+    }
+    pool.shutdownNow();
+    assertThat(call.failure()).hasMessageContaining("dropped by its pool");
+  }
+
+  @Test
+  void anInputFollowsItsItemThroughAnyNumberOfQueues() {
+    Attempt call = callThat(() -> queue.add(Sealed.of("a")));
+    for (int lap = 0; lap < 20_000; lap++) {
+      try (Scope job = zone("worker")) {
+        queue.add(Sealed.of(queue.remove().open()));
+      }
+    }
+    assertThat(call.isConfirmed()).isFalse();
+    sendNext(producer("worker"));
+    until(call::isConfirmed);
+  }
+
+  @Test
+  void aCallThatOpensTheLastCallsItemAndQueuesItsOwnFreesTheLast() {
+    Attempt first = callThat(() -> queue.add(Sealed.of("a")));
+    Attempt second =
+        callThat(
+            () -> {
+              seen.add(queue.remove().open());
+              queue.add(Sealed.of("b"));
+            });
+    assertThat(first.isConfirmed()).isTrue();
+    assertThat(second.isConfirmed()).isFalse();
+  }
+
+  @Test
+  void aBufferThatGoesBackToItsPoolHoldsUpNothing() {
+    var buffers = new LinkedBlockingQueue<>(List.of(new byte[1]));
+    assertThat(callThat(() -> buffers.add(buffers.remove())).isConfirmed()).isTrue();
+  }
+
+  @Test
+  void theInputOfABareItemIsCommittedBeforeItsWorkerHasSent() {
+    var bare = new LinkedBlockingQueue<String>();
+    Attempt call = callThat(() -> bare.add("a"));
+    boolean early = call.isConfirmed();
+    try (Scope job = zone("worker")) {
+      Calls.await(producer("worker").send(new ProducerRecord<>(out, bare.remove())));
+    }
+    until(call::isConfirmed);
+    ExpectedFailure.of("kafka-work-unseen", () -> assertThat(early).isFalse());
+  }
+
+  private Attempt callThat(Runnable handler) {
+    try (Scope scope = zone("worker");
+        Attempt call = callIn(scope)) {
+      handler.run();
+      return call;
+    }
   }
 
   private void sendNext(GuardedProducer<String, String> producer) {

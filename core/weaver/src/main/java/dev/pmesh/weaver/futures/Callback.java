@@ -97,9 +97,10 @@ public abstract class Callback {
     if (untilCalled == null) {
       return executor;
     }
+    Executor heeded = Errand.heeding(executor);
     return task -> {
       try {
-        executor.execute(task);
+        heeded.execute(task);
       } catch (RuntimeException rejected) {
         Errand.end(untilCalled);
         throw rejected;

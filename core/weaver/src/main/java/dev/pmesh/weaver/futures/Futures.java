@@ -9,6 +9,7 @@ import static net.bytebuddy.matcher.ElementMatchers.takesNoArguments;
 import com.google.auto.service.AutoService;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
@@ -99,6 +100,10 @@ public final class Futures implements Weaving {
     for (String listenable : List.of("AbstractFuture", "ImmediateFuture", "ListenableFutureTask")) {
       weaver.advise(GUAVA + listenable, named("addListener"), Listen.class);
     }
+    weaver.advise(
+        GUAVA + "MoreExecutors", named("rejectionPropagatingExecutor"), Stages.Heed.class);
+    weaver.advise(
+        GUAVA + "Futures$FutureCombiner", namedOneOf("call", "callAsync"), Stages.HeedSecond.class);
 
     for (String type : List.of(future, FUTURE_TASK, FORK_JOIN, guava, GUAVA + "ImmediateFuture")) {
       weaver.advise(type, namedOneOf("get", "join", "resultNow", "exceptionNow"), Take.class);
@@ -272,7 +277,8 @@ public final class Futures implements Weaving {
         return new Object[] {listener, executor};
       }
       if (executor instanceof ThreadPoolExecutor && Pools.isKnownByItsClass(listener)) {
-        Runnable handIn = () -> executor.execute(listener);
+        Executor heeded = Errand.heeding(executor);
+        Runnable handIn = () -> heeded.execute(listener);
         return new Object[] {
           new Callback.Plain(handIn, future).awaited(), MoreExecutors.directExecutor()
         };

@@ -8,6 +8,7 @@ import static net.bytebuddy.matcher.ElementMatchers.not;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import com.google.auto.service.AutoService;
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
@@ -19,9 +20,9 @@ import dev.pmesh.weaver.pools.Ticket;
 import dev.pmesh.weaver.runtime.Members;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import net.bytebuddy.asm.Advice;
 import net.bytebuddy.asm.Advice.AssignReturned.ToArguments.ToArgument;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,13 @@ public final class Stages implements Weaving {
   }
 
   private static void each(Weaver weaver, Class<?> advice, String... kinds) {
-    List.of(kinds).forEach(kind -> weaver.advise(FUTURE, named(kind + "Stage"), advice));
+    for (String kind : kinds) {
+      weaver.advise(FUTURE, named(kind + "Stage"), advice);
+      // One that follows no other stage throws a rejection at its caller.
+      if (!kind.startsWith("async")) {
+        weaver.advise(FUTURE, named(kind + "Stage"), Heed.class);
+      }
+    }
   }
 
   /** A future with the stage's outcome, which is data of the given zone. */
@@ -118,6 +125,25 @@ public final class Stages implements Weaving {
         // The stage ends whether or not its callback is called.
         await(dependent, wrapped);
       }
+    }
+  }
+
+  static final class Heed {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@ToArgument(0))
+    static @Nullable Executor enter(@Advice.Argument(0) @Nullable Executor executor) {
+      // Guava knows its direct executor by identity.
+      return executor == null || executor == MoreExecutors.directExecutor()
+          ? executor
+          : Errand.heeding(executor);
+    }
+  }
+
+  static final class HeedSecond {
+    @Advice.OnMethodEnter(inline = false)
+    @Advice.AssignReturned.ToArguments(@ToArgument(1))
+    static @Nullable Executor enter(@Advice.Argument(1) @Nullable Executor executor) {
+      return Heed.enter(executor);
     }
   }
 

@@ -137,7 +137,7 @@ public final class Queues implements Weaving {
     var many = named("addAll").and(takesArguments(Collection.class));
     var takes = own.and(nameMatches(TAKES)).and(not(returns(isPrimitive())));
     var shows = own.and(looks).and(not(takes));
-    advise.accept(puts.and(not(many)), Put.class);
+    advise.accept(puts.and(not(many)), Offer.class);
     advise.accept(puts.and(many), PutAll.class);
     advise.accept(takes, Take.class);
     advise.accept(shows, Look.class);
@@ -225,6 +225,30 @@ public final class Queues implements Weaving {
       } else if (item instanceof Sealed<?> sealed) {
         Parcels.queued(sealed);
       }
+    }
+  }
+
+  /** As {@link Put}. A sealed item that is turned down is its sender's again, as if opened. */
+  static final class Offer {
+    @Advice.OnMethodEnter(inline = false)
+    static @Nullable Object enter(
+        @Advice.This Object queue, @Advice.Argument(0) @Nullable Object item) {
+      if (item instanceof Sealed<?> sealed) {
+        return Parcels.queued(sealed) ? sealed : null;
+      }
+      Put.enter(queue, item);
+      return null;
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(
+        @Advice.Enter @Nullable Object counted,
+        @Advice.Return(typing = DYNAMIC) @Nullable Object taken,
+        @Advice.Thrown @Nullable Throwable thrown) {
+      if (counted instanceof Sealed<?> item && (thrown != null || Boolean.FALSE.equals(taken))) {
+        Parcels.opened(item);
+      }
+      Call.ended(thrown);
     }
   }
 

@@ -10,9 +10,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.Zones;
 import dev.pmesh.enforcer.internal.carry.Errand;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.testkit.contract.TransferContract.Step;
 import dev.pmesh.weaver.MeshFixture;
 import io.vertx.core.Vertx;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Timer;
@@ -35,6 +37,8 @@ import java.util.concurrent.ThreadPoolExecutor.AbortPolicy;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import reactor.core.publisher.Flux;
+import reactor.core.publisher.Mono;
 import reactor.core.scheduler.Scheduler;
 import reactor.core.scheduler.Schedulers;
 
@@ -187,5 +191,13 @@ class ErrandsTest extends MeshFixture {
           Zones.detach(this::assertHoldsReligion);
         };
     assertThat(errandsOf(handler)).isEmpty();
+  }
+
+  @Test
+  void aLibrarysDelayIsAwaitedAndWhatItRepeatsIsNot() throws Exception {
+    Duration day = Duration.ofDays(1);
+    assertThat(errandsOf(() -> Mono.delay(day, elastic).subscribe())).isNotEmpty();
+    List<Errand> ticks = errandsOf(() -> Flux.interval(day, elastic).take(1).subscribe());
+    ExpectedFailure.of("kafka-work-unseen", () -> assertThat(ticks).isNotEmpty());
   }
 }

@@ -90,6 +90,9 @@ public final class Attempt implements AutoCloseable, Errand.Sender {
   private Stage stage = BEGUN;
   private Floors floors = Floors.NONE;
 
+  /** Set once this call has opened another's item. That one then waits for this one's tasks. */
+  private volatile @Nullable Job job;
+
   /** Set from an abort of that kind until the call has made a transaction that commits. */
   private @Nullable Outgrown outgrown;
 
@@ -186,6 +189,9 @@ public final class Attempt implements AutoCloseable, Errand.Sender {
     if (stage != Closed.DONE) {
       errands.add(new Work.Task(errand));
     }
+    if (job != null) {
+      job.sentOn(errand);
+    }
   }
 
   @Override
@@ -194,7 +200,21 @@ public final class Attempt implements AutoCloseable, Errand.Sender {
     if (stage != Closed.DONE) {
       errands.add(item);
     }
+    // Not its job's too: calls that each empty a queue and add an item would form an endless chain.
     return item::opened;
+  }
+
+  @Nullable Job job() {
+    return job;
+  }
+
+  /** Gives this call's job, which is the first that it was offered. */
+  synchronized Job serve(Job offered) {
+    if (job == null) {
+      errands.tasks().forEach(offered::sentOn);
+      job = offered;
+    }
+    return job;
   }
 
   /**

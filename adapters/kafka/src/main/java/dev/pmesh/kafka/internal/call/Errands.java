@@ -1,12 +1,15 @@
 package dev.pmesh.kafka.internal.call;
 
+import dev.pmesh.enforcer.internal.carry.Errand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The work that one call has handed on. None of it ends by the clock. The call's lock guards this.
+ * The work that a call or a job has handed on. None of it ends by the clock. The owner's lock
+ * guards this.
  */
 final class Errands {
   private static final int FEW = 16;
@@ -43,6 +46,12 @@ final class Errands {
   /** As of the last {@link #remain}. */
   @Nullable Exception failure() {
     return failure;
+  }
+
+  Stream<Errand> tasks() {
+    return unfinished.stream()
+        .filter(Work.Task.class::isInstance)
+        .map(task -> ((Work.Task) task).errand());
   }
 
   Optional<String> describeOldest() {

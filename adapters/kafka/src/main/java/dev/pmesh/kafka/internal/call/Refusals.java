@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.internal.carry.Errand;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -18,8 +19,8 @@ public final class Refusals {
     try {
       return gate.zone();
     } catch (RefusedException e) {
-      if (Custody.owner() instanceof Attempt attempt) {
-        attempt.refused(e);
+      if (Custody.owner() instanceof Errand.Sender waiter) {
+        waiter.refused(e);
       }
       throw e;
     }

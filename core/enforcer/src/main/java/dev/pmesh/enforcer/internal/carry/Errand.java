@@ -5,7 +5,9 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,8 @@ public final class Errand {
     }
   }
 
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
   private static final String MINIMAL_STAGE = "java.util.concurrent.CompletableFuture$MinimalStage";
 
   private volatile @Nullable Future<?> result;
@@ -86,6 +90,23 @@ public final class Errand {
     return errand;
   }
 
+  /** For an executor that a future will call, and whose rejection that would swallow. */
+  public static Executor heeding(Executor executor) {
+    if (!(Custody.owner() instanceof Sender sender)) {
+      return executor;
+    }
+    return task -> {
+      try {
+        executor.execute(task);
+      } catch (RejectedExecutionException rejected) {
+        Errand errand = new Errand(sender, task, null, null);
+        errand.drop();
+        sender.sentOn(errand);
+        throw rejected;
+      }
+    };
+  }
+
   /** A minimal stage throws when it is asked whether it is done. */
   private static @Nullable Future<?> resultOf(Object task) {
     if (task.getClass().getName().equals(MINIMAL_STAGE)) {
@@ -100,6 +121,15 @@ public final class Errand {
       return null;
     }
     Errand errand = new Errand(sender, thread, null, thread);
+    STACK
+        .walk(
+            frames ->
+                frames
+                    .<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
+                    .dropWhile(caller -> !Thread.class.isAssignableFrom(caller))
+                    .filter(caller -> caller.getClassLoader() != null)
+                    .findFirst())
+        .ifPresent(starter -> errand.kind = starter);
     sender.sentOn(errand);
     return errand;
   }
@@ -162,9 +192,9 @@ public final class Errand {
     kind = inner.getClass();
   }
 
-  /** The task's class or the thread's name, for the message of an error. */
+  /** For a public log, and so without a thread's name, which may be made from data. */
   public String name() {
-    return thread == null ? kind.getName() : "the thread " + thread.getName();
+    return (thread == null ? "" : "a thread started by ") + kind.getName();
   }
 
   public static void end(@Nullable Errand errand) {

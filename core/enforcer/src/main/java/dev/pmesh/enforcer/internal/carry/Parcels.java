@@ -1,6 +1,7 @@
 package dev.pmesh.enforcer.internal.carry;
 
 import com.google.common.collect.MapMaker;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Sealed;
 import java.util.Map;
@@ -11,11 +12,17 @@ public final class Parcels {
 
   private Parcels() {}
 
-  /** An item counts once until it is opened, since a queue's methods call each other. */
-  public static void queued(Sealed<?> item) {
+  /**
+   * An item counts once until it is opened, since a queue's methods call each other. Gives whether
+   * it counts from this call.
+   */
+  @CanIgnoreReturnValue
+  public static boolean queued(Sealed<?> item) {
     if (Custody.owner() instanceof Errand.Sender sender && !WATCHED.containsKey(item)) {
       WATCHED.put(item, sender.queued());
+      return true;
     }
+    return false;
   }
 
   public static void opened(Sealed<?> item) {
