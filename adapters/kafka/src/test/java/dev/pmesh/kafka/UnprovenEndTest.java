@@ -20,6 +20,7 @@ import dev.pmesh.testkit.TestMesh;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,10 +33,11 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.Serdes;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A leader with too few copies in sync is like one that is cut off from its peers: it tells an end
@@ -51,9 +53,10 @@ class UnprovenEndTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path dir;
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "the controllers and the topics"})
   @Timeout(400)
-  void neitherAStateNorACutOverTakesTheEndThatALeaderTells() throws IOException {
+  void neitherAStateNorACutOverTakesTheEndThatALeaderTells(String victimLeads) throws IOException {
     Authority authority = Authority.open(dir.resolve("ca"));
     Credentials operator =
         authority.issue(new Identity(Role.OPERATOR, "test"), dir.resolve("operator"));
@@ -62,9 +65,8 @@ class UnprovenEndTest {
             LocalKafka.start(dir, 3, store -> authority.issue(store, dir.resolve("store")));
         Brokers brokers = Brokers.connect(operator, cluster.bootstrap())) {
       brokers.awaitReady(3, Duration.ofMinutes(3));
-      // The last of these is to die. It leads neither the controllers nor any of the topics.
       List<Integer> nodes = BrokerRoles.controllerFirst(brokers);
-      int victim = nodes.get(2);
+      int victim = nodes.get(victimLeads.equals("nothing") ? 2 : 0);
       var homes = Stream.of(LOG, ADOPTED, SPARE).map(name -> new NewTopic(name, Map.of(0, nodes)));
       await(brokers.admin().createTopics(homes.toList()).all());
       brokers.createTopics(Map.of(LOG, 1, ADOPTED, 1, SPARE, 1));
@@ -79,7 +81,7 @@ class UnprovenEndTest {
 
       requireCopies(brokers, 3);
       cluster.broker(victim).kill();
-      until(() -> nodes.subList(0, 2).containsAll(BrokerRoles.coordinators(brokers)));
+      until(() -> Collections.disjoint(List.of(victim, -1), BrokerRoles.coordinators(brokers)));
       until(() -> copiesInSync(brokers).equals(List.of(2, 2)));
       Label religion = mesh.label(KafkaScenario.RELIGION);
       try (var hasty =
