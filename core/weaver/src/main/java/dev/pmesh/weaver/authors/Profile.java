@@ -40,6 +40,9 @@ public final class Profile {
   /** Whether it has the heap's barriers. */
   final boolean woven;
 
+  /** Whether it is a lambda that can be nothing but a {@link Runnable}. */
+  public final boolean bareLambda;
+
   /** A library turns out to be the application if its code later starts an enforcer. */
   private volatile Author author;
 
@@ -51,6 +54,8 @@ public final class Profile {
   private Profile(Class<?> type) {
     this.type = type;
     this.woven = Author.isWoven(type);
+    this.bareLambda =
+        type.isSynthetic() && List.of(type.getInterfaces()).equals(List.of(Runnable.class));
     this.held = taskFields(type);
     this.homesSeen = Author.homeCount();
     this.author = Author.workOut(type);

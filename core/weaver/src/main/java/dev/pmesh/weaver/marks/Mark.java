@@ -40,6 +40,9 @@ public final class Mark {
   /** If the holder is a task that waits in a pool. */
   private @Nullable Ticket ticket;
 
+  /** Whether it has left the table, so that a ticket here would never be found. */
+  private boolean removed;
+
   /** What that task may have captured. It outlasts the ticket. */
   private volatile Label captured = Label.PUBLIC;
 
@@ -228,14 +231,36 @@ public final class Mark {
     captured = captured.join(more);
   }
 
-  public synchronized void enqueue(Ticket issued) {
-    capture(issued.custody().label());
-    ticket = ticket == null ? issued : ticket.and(issued);
+  public static void enqueue(Object task, Ticket issued) {
+    Mark mark;
+    do {
+      mark = of(task);
+    } while (!mark.tryEnqueue(issued));
+  }
+
+  private synchronized boolean tryEnqueue(Ticket issued) {
+    if (!removed) {
+      capture(issued.custody().label());
+      ticket = ticket == null ? issued : ticket.and(issued);
+    }
+    return !removed;
+  }
+
+  /** Whether a ticket that is enqueued under this mark's lock would be its task's only one. */
+  public synchronized boolean isFree() {
+    return ticket == null && !removed;
   }
 
   public synchronized @Nullable Ticket dequeue() {
     Ticket next = ticket;
     ticket = next == null ? null : next.rest();
     return next;
+  }
+
+  /** Spares the collector the weak entry of a task whose mark holds nothing but tickets. */
+  public synchronized void removeIfFree(Object task) {
+    if (isFree()) {
+      removed = MarkTable.remove(task, this);
+    }
   }
 }

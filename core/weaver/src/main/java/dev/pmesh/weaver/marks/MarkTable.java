@@ -75,4 +75,8 @@ public final class MarkTable {
     Profile.of(holder.getClass()).anyMarked = true;
     return WEAK.putIfAbsent(holder, mark);
   }
+
+  static boolean remove(Object holder, Mark mark) {
+    return WEAK.remove(holder, mark);
+  }
 }

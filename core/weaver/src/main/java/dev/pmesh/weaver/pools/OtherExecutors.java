@@ -140,7 +140,7 @@ public final class OtherExecutors implements Weaving {
       boolean periodic = period >= 0;
       Custody custody = periodic ? Custody.current().withoutZone() : Custody.current();
       Ticket ticket = new Ticket(custody, periodic, 1);
-      Mark.of(task).enqueue(periodic ? ticket : ticket.handedTo(executor, task));
+      Mark.enqueue(task, periodic ? ticket : ticket.handedTo(executor, task));
     }
   }
 

@@ -104,15 +104,6 @@ public final class Pools implements Weaving {
           }
         };
 
-    private static final ClassValue<Boolean> IS_BARE_LAMBDA =
-        new ClassValue<>() {
-          @Override
-          protected Boolean computeValue(Class<?> task) {
-            return task.isSynthetic()
-                && List.of(task.getInterfaces()).equals(List.of(Runnable.class));
-          }
-        };
-
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(0))
     static @Nullable Runnable enter(
@@ -125,7 +116,7 @@ public final class Pools implements Weaving {
       }
       boolean unseen =
           BLIND_QUEUES.contains(queue.getClass()) && !LOOKS_AT_TASKS.get(pool.getClass());
-      if (task instanceof Future || !(unseen || IS_BARE_LAMBDA.get(task.getClass()))) {
+      if (task instanceof Future || !(unseen || Profile.of(task.getClass()).bareLambda)) {
         Ticket.attach(pool, task);
         return task;
       }
@@ -139,7 +130,7 @@ public final class Pools implements Weaving {
     private static boolean attachIfFirst(Object pool, Runnable task) {
       Mark mark = Mark.of(task);
       synchronized (mark) {
-        boolean first = mark.ticket() == null;
+        boolean first = mark.isFree();
         if (first) {
           Ticket.attach(pool, task);
         }
@@ -175,7 +166,7 @@ public final class Pools implements Weaving {
     @Advice.AssignReturned.ToArguments(@ToArgument(0))
     static Runnable enter(@Advice.Argument(0) Runnable queued) {
       if (queued instanceof CarriedTask carried) {
-        Mark.of(carried.task()).enqueue(carried.ticket());
+        Mark.enqueue(carried.task(), carried.ticket());
       }
       return CarriedTask.unwrap(queued);
     }

@@ -43,7 +43,7 @@ public record Ticket(Custody custody, boolean periodic, int waiting, @Nullable T
   public static void attach(@Nullable Object pool, @Nullable Object task) {
     Ticket ticket = task == null ? null : issue(task, false);
     if (task != null && ticket != null) {
-      Mark.of(task).enqueue(ticket.handedTo(pool, task));
+      Mark.enqueue(task, ticket.handedTo(pool, task));
     } else {
       Closings.handedTo(pool, Stages.errandOf(task));
     }
@@ -54,14 +54,21 @@ public record Ticket(Custody custody, boolean periodic, int waiting, @Nullable T
     Ticket ticket = task == null ? null : issue(task, periodic);
     if (task != null && ticket != null) {
       boolean awaited = Profile.authorOfTask(task) == Author.APPLICATION;
-      Mark.of(task).enqueue(awaited ? ticket.handedTo(pool, task) : ticket);
+      Mark.enqueue(task, awaited ? ticket.handedTo(pool, task) : ticket);
     }
   }
 
   /** Takes the ticket that is kept with a task, if it has one. */
   static @Nullable Ticket detach(@Nullable Object task) {
     Mark mark = task == null ? null : markOf(task);
-    return mark == null ? null : mark.dequeue();
+    if (task == null || mark == null) {
+      return null;
+    }
+    Ticket ticket = mark.dequeue();
+    if (Profile.of(task.getClass()).bareLambda) {
+      mark.removeIfFree(task);
+    }
+    return ticket;
   }
 
   /**
