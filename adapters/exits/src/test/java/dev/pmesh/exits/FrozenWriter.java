@@ -3,11 +3,14 @@ package dev.pmesh.exits;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.testkit.TestMesh;
+import dev.pmesh.weaver.deadlines.Watchdog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -48,8 +51,19 @@ public final class FrozenWriter {
           Denial.requireNone(burst.tryAppend(new byte[] {'\n'}));
         }
       }
+      awaitTheWatchdogsNextTicks();
       Files.createFile(Path.of(args[1]));
       Thread.sleep(Duration.ofMinutes(2).toMillis());
+    }
+  }
+
+  /** Its thread works in the order of due times, so it has then had its turn to disarm. */
+  private static void awaitTheWatchdogsNextTicks() throws Exception {
+    Field thread = Watchdog.class.getDeclaredField("THREAD");
+    thread.setAccessible(true);
+    var watchdog = (ScheduledExecutorService) thread.get(null);
+    for (int tick = 0; tick < 3; tick++) {
+      watchdog.schedule(() -> {}, 10, TimeUnit.MILLISECONDS).get();
     }
   }
 

@@ -30,7 +30,6 @@ final class Pipe implements Closeable {
   final Path path;
   private final FileChannel channel;
   private final Semaphore reading = new Semaphore(1);
-  private volatile boolean stalled;
 
   Pipe(Path path, Consumer<String> records) throws Exception {
     this.path = path;
@@ -45,10 +44,8 @@ final class Pipe implements Closeable {
     ByteBuffer buffer = ByteBuffer.allocate(8192);
     try {
       while (channel.read(buffer.clear()) > 0) {
-        stalled = true;
         reading.acquireUninterruptibly();
         reading.release();
-        stalled = false;
         line.append(new String(buffer.array(), 0, buffer.position(), UTF_8));
         for (int end = line.indexOf(END); end >= 0; end = line.indexOf(END)) {
           records.accept(line.substring(0, end).strip());
@@ -72,7 +69,7 @@ final class Pipe implements Closeable {
     Future<?> writing;
     try {
       writing = CompletableFuture.runAsync(write, task -> new Thread(task).start());
-      await().atMost(Duration.ofMinutes(1)).until(() -> stalled);
+      await().atMost(Duration.ofMinutes(1)).until(reading::hasQueuedThreads);
       step.run();
     } finally {
       reading.release();

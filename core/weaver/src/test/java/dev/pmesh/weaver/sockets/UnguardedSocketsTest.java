@@ -157,7 +157,7 @@ class UnguardedSocketsTest {
       EventLoopGroup loop =
           new MultiThreadIoEventLoopGroup(
               1, epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-      Closeable end = () -> loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      Closeable end = () -> loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
       try {
         Channel channel =
             new Bootstrap()
@@ -167,7 +167,14 @@ class UnguardedSocketsTest {
                 .connect(to)
                 .sync()
                 .channel();
-        return new Line(bytes -> channel.writeAndFlush(Unpooled.wrappedBuffer(bytes)).sync(), end);
+        return new Line(
+            bytes -> channel.writeAndFlush(Unpooled.wrappedBuffer(bytes)).sync(),
+            () -> {
+              // A listener takes one caller at a time, and a loop that ends at once may leave this
+              // open.
+              channel.close().syncUninterruptibly();
+              end.close();
+            });
       } catch (Exception e) {
         end.close();
         throw e;

@@ -1,6 +1,5 @@
 package dev.pmesh.weaver.tracing;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Custody;
@@ -14,8 +13,10 @@ import io.opentelemetry.sdk.trace.data.SpanData;
 import io.opentelemetry.sdk.trace.export.BatchSpanProcessor;
 import io.opentelemetry.sdk.trace.export.SimpleSpanProcessor;
 import io.opentelemetry.sdk.trace.export.SpanExporter;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,12 +24,14 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class SpansTest extends MeshFixture {
   private final AtomicReference<Label> exported = new AtomicReference<>();
+  private final Semaphore exports = new Semaphore(0);
 
   private final SpanExporter exporter =
       new SpanExporter() {
         @Override
         public CompletableResultCode export(Collection<SpanData> spans) {
           exported.set(Custody.held());
+          exports.release();
           return flush();
         }
 
@@ -50,7 +53,8 @@ class SpansTest extends MeshFixture {
         Span span = tracing.get("server").spanBuilder("edit").startSpan();
         request(() -> span.setAttribute("value", reads ? readReligion() : "weather"));
         span.end();
-        tracing.forceFlush().join(30, SECONDS);
+        // A call of forceFlush may give the result of the flush before it.
+        exports.acquire();
         assertDoesNotRaise(() -> {});
         request(() -> assertThat(exported.get().covers(religion)).isEqualTo(reads));
       }
@@ -59,7 +63,8 @@ class SpansTest extends MeshFixture {
 
   @Test
   void theThreadThatExportsABatchHasTheLabelsOfItsSpans() throws Exception {
-    assertExportsWithTheLabel(BatchSpanProcessor.builder(exporter).build());
+    assertExportsWithTheLabel(
+        BatchSpanProcessor.builder(exporter).setScheduleDelay(Duration.ofMillis(1)).build());
   }
 
   @Test

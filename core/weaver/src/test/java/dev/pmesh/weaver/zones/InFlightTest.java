@@ -3,6 +3,7 @@ package dev.pmesh.weaver.zones;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException.Reason;
 import dev.pmesh.enforcer.Scope;
@@ -109,6 +110,7 @@ class InFlightTest extends MeshFixture {
       }
     } finally {
       running.set(false);
+      senders.forEach(Uninterruptibles::joinUninterruptibly);
     }
     assertThat(late).hasValue(0);
   }
