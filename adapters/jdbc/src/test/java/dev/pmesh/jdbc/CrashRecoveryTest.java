@@ -10,6 +10,7 @@ import dev.pmesh.local.Child;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -86,6 +87,9 @@ class CrashRecoveryTest extends Recovery {
     start(true);
     site.write(RAISE, "religion");
     site.source("app").close();
+    // PostgreSQL gives files' times in seconds, so a folder from this one may be the older.
+    long closed = Instant.now().getEpochSecond();
+    await().until(() -> Instant.now().getEpochSecond() > closed);
     onB.stop();
     b.cloneFrom(a.address());
     server.start(b);
