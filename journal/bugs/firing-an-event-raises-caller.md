@@ -1,0 +1,10 @@
+# firing-an-event-raises-caller
+
+**Found by** an independent tester (a model), at e3e89330.
+
+**How it showed.** A request with religion fired a change on a shared `PropertyChangeSupport`, whose listener used a pool. A later public request fired a change of
+another property, took a constant from that pool, and could send nothing to ads.
+
+**Cause.** Not isolated. The likely one is that a call that returns nothing counts as a write to the whole of a JDK object, and the next such call reads it.
+
+**Open.** No test shows it yet.
