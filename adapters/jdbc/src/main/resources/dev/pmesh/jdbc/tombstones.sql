@@ -60,16 +60,22 @@ CREATE OR REPLACE FUNCTION pmesh.is_spent(label text, writer xid) RETURNS boolea
 LANGUAGE sql STABLE AS $$ SELECT pmesh.covers('-,EAA', label) AND age(writer) > 0 $$;
 
 -- Leaves a tombstone for a row that had one label and is deleted under another. Gives their join.
--- The first is null if the row is already gone.
+-- The first is null if the row is already gone, and empty if it never came to be.
 -- A table without a key needs only one for each pair of labels, under any number that is free.
 CREATE OR REPLACE FUNCTION pmesh.bury(
   table_id int, in_slot bigint, whole_key bigint, own text, given text)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-  last text := pmesh.joined(coalesce(own, given), given);
-  seen text := split_part(own, ',-,', 1) || ',-';
+  -- Such a row would have taken in its key's tombstone, and been as hidden as the row before it.
+  unborn boolean := own = '';
+  last text := pmesh.joined(coalesce(nullif(own, ''), given), given);
+  seen text;
   filed bigint := coalesce(whole_key, hashtextextended(gen_random_uuid()::text, 0));
 BEGIN
+  IF unborn THEN
+    own := given;
+  END IF;
+  seen := split_part(own, ',-,', 1) || ',-';
   IF table_id > 0 AND pmesh.never_deleted(table_id) THEN
     PERFORM pmesh.note_delete(table_id);
   END IF;
@@ -85,6 +91,7 @@ BEGIN
     label = pmesh.joined(t.label, last),
     had = CASE
       WHEN own IS NOT NULL AND filed = whole_key AND pmesh.is_spent(t.label, t.xmin) THEN own
+      WHEN unborn AND pmesh.covers(t.label || ',-', t.had) THEN t.had
       WHEN (t.had = own OR pmesh.covers(seen, t.had)) IS NOT FALSE THEN t.had ELSE '-' END
   -- A spent one becomes this transaction's, whose end may yet depend on a secret.
   WHERE pmesh.is_spent(t.label, t.xmin) OR NOT (pmesh.covers(t.label, last)

@@ -56,6 +56,25 @@ class PermittedRowsTest extends OnDatabase {
   }
 
   @Test
+  void secretRollbackAtTheKeyOfAHiddenRowBlocksNothing() throws SQLException {
+    connection.setReader(null);
+    site.write("DELETE FROM notes WHERE id = 3", "no_ads");
+    try (Scope zone = site.enter("app")) {
+      for (String sql :
+          List.of(
+              "BEGIN",
+              "INSERT INTO notes (id) VALUES (3), (4) ON CONFLICT (id) DO UPDATE SET n = 1",
+              "SELECT faith FROM members",
+              "ROLLBACK")) {
+        Site.run(site.connection("app"), sql);
+      }
+    }
+    assertThat(site.labelOf("notes", 3)).contains("religion");
+    site.connection("ads").unwrap(GuardedConnection.class).setPermittedRowsOnly(true);
+    assertThat(site.ask("ads", SUM).rows()).containsExactly("3");
+  }
+
+  @Test
   void secretRowUnderAnOpenlyDeletedKeyIsLeftOut() throws SQLException {
     connection.setReader(null);
     site.create("CREATE TABLE t_a (id int PRIMARY KEY)");

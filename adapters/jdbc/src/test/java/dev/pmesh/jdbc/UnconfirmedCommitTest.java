@@ -128,6 +128,11 @@ class UnconfirmedCommitTest {
           assertThat(write.executeUpdate(retry)).isZero();
           write.execute("COMMIT");
         });
+
+    site.closeGuard("app");
+    expectStandby("");
+    assertThat(site.write("UPDATE notes SET n = 1 WHERE n = 5").rows()).containsExactly("0");
+    assertThat(site.write("DELETE FROM notes WHERE n = 5").rows()).containsExactly("0");
   }
 
   private interface Use {

@@ -43,11 +43,11 @@ public record Tombstones(Table table) {
   }
 
   /**
-   * Raises or leaves the tombstone of a key under an alias, which no row has. A new one stands for
-   * a row that was never seen without that label, so it closes no read of permitted rows.
+   * Raises or leaves the tombstone of a key under an alias, which no row has. It stands for a row
+   * that was never seen without that label, so it closes no read of permitted rows.
    */
   Sql raise(String alias, Sql writer) {
-    return bury(alias, writer, writer);
+    return bury(alias, Sql.of("''"), writer);
   }
 
   /** Raises or leaves the pledge of a key under an alias. */
