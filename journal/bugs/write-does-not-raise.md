@@ -11,14 +11,10 @@ Raising before it would give the whole row the label of one column, and so close
 
 **What failed.** At first every named column counted. Hibernate names them all, so the Spring example closed a new member with no faith to ads. A null now counts as no value.
 
-**Cost.** In a transaction, the commit then gives that label to all written rows, also the statement's own. Sparing those was considered and dropped: a zone cannot tell whether it has the label
-from this write alone or also from a later read, on which the commit may depend. A client of the query engine can no longer write a column that it may not read, since the count carries the label.
+**Cost.** A zone's second such statement gives its whole rows the label. At first [a commit did so too](commit-closes-own-row.md). A client of the query engine can no longer write a column that it may not read, since the count carries the label.
 
 The main job's writers already hold their tables' sources, and its checker counts a written table as touched. A run of the evening peak with 2,996 requests had 752 blocks, none of them needless.
 
 **Left.** A value that left the zone before the write, outside its transaction, has no label. Only a source for the route can cover that.
 
 **Test.** `GivenValuesTest`.
-
-**Open in the two-world test.** Seeds 720040 and 720072 end in `UNEVEN_BLOCK`, and pass without this rule. In each, ads sets a secret column in a transaction, and a later read of permitted rows is blocked only in the world where a secret had deleted one of the table's keys.
-No value differs. The likely cause is that the rollback now labels its keys, which leaves a tombstone for an absent one. The test otherwise keeps secret transactions out of the seeds that have this rule.

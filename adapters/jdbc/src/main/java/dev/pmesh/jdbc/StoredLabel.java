@@ -1,9 +1,8 @@
 package dev.pmesh.jdbc;
 
 import com.google.common.base.Splitter;
+import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import dev.pmesh.jdbc.internal.store.Recent;
 import dev.pmesh.policy.Label;
 import dev.pmesh.sql.syntax.LabelColumn;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -34,27 +34,41 @@ public record StoredLabel(Label label, boolean predates, boolean damaged) {
   private static final int CACHE_BYTES = 1 << 20;
   private static final int ENTRY_BYTES = 200;
 
-  private static final LoadingCache<String, StoredLabel> PARSED =
+  private static final Cache<String, StoredLabel> PARSED =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(CACHE_BYTES)
           .<String, StoredLabel>weigher((text, label) -> ENTRY_BYTES + 2 * text.length())
-          .build(CacheLoader.from(StoredLabel::decode));
+          .build();
 
-  private static final LoadingCache<Label, String> WRITTEN =
+  private static final Cache<Label, String> WRITTEN =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(CACHE_BYTES)
           .<Label, String>weigher((label, text) -> ENTRY_BYTES + 2 * text.length())
-          .build(CacheLoader.from(StoredLabel::encode));
+          .build();
 
   private static final int SHORT = 200;
 
   private static final Recent<String, StoredLabel> LAST_PARSED =
-      new Recent<>(PARSED::getUnchecked, (text, label) -> text.length() <= SHORT);
+      new Recent<>(
+          text -> cached(PARSED, text, StoredLabel::decode),
+          (text, label) -> text.length() <= SHORT);
 
   private static final Recent<Label, String> LAST_WRITTEN =
-      new Recent<>(WRITTEN::getUnchecked, (label, text) -> text.length() <= SHORT);
+      new Recent<>(
+          label -> cached(WRITTEN, label, StoredLabel::encode),
+          (label, text) -> text.length() <= SHORT);
+
+  /** A cache's own loader passes its value through a future, which the zone counts as a read. */
+  private static <K, V> V cached(Cache<K, V> cache, K key, Function<K, V> maker) {
+    V value = cache.getIfPresent(key);
+    if (value == null) {
+      value = maker.apply(key);
+      cache.put(key, value);
+    }
+    return value;
+  }
 
   /** What to put in a row's {@link #COLUMN}. */
   public static String text(Label label) {

@@ -2,6 +2,7 @@ package dev.pmesh.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Scope;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -32,6 +33,50 @@ class GivenValuesTest extends OnDatabase {
     request(
         "BEGIN", OUTBOX.formatted(7), "UPDATE members SET faith = 'jain' WHERE id = 3", "COMMIT");
     assertThat(site.labelOf("notes", 7)).contains("religion");
+  }
+
+  @Test
+  void ownRowsStayOpenHoweverTheTransactionEnds() throws SQLException {
+    site.write(OUTBOX.formatted(1), "clicks");
+    request("BEGIN", FAITH.formatted(7), "COMMIT");
+    request("BEGIN", FAITH.formatted(8), "TABLE notes", "COMMIT");
+    request("BEGIN", FAITH.formatted(9), "ROLLBACK");
+    request("BEGIN", "SAVEPOINT p", FAITH.formatted(10), "ROLLBACK TO p", "COMMIT");
+    assertFails("22012", () -> request("BEGIN", FAITH.formatted(11), "SELECT 1 / 0"));
+    request("ROLLBACK");
+    try (Scope zone = site.enter("app")) {
+      Site.run(site.connection("app"), "BEGIN");
+      Site.run(site.connection("app"), FAITH.formatted("?"), 12);
+      Site.run(site.connection("app"), OUTBOX.formatted("?"), 12);
+      Site.run(site.connection("app"), "COMMIT");
+    }
+
+    assertThat(site.labelOf("notes", 12)).contains("religion");
+    assertThat(site.labelOf("members", 8)).containsExactly("clicks", "profile");
+    assertThat(site.ask("ads", "SELECT id FROM members").rows()).contains("7", "8");
+    assertBlocked(() -> site.ask("ads", "SELECT faith FROM members WHERE id = 7"));
+  }
+
+  @Test
+  void unlessItsEndCanDependOnAnotherFaith() throws SQLException {
+    String read = "SELECT faith FROM members WHERE id = 1";
+    request("BEGIN", FAITH.formatted(7), read, "COMMIT");
+    request("BEGIN", FAITH.formatted(8), read, "ROLLBACK");
+    request("BEGIN", FAITH.formatted(9), read);
+    request("COMMIT");
+    request("BEGIN", FAITH.formatted(10));
+    site.write("COMMIT", "religion");
+    try (Scope zone = site.enter("app")) {
+      Site.run(site.connection("app"), "BEGIN");
+      Site.run(site.connection("app"), FAITH.formatted(11));
+      // All that a read from the heap does when the zone has its label.
+      assertThat(Custody.covers(site.mesh.label("religion"))).isTrue();
+      Site.run(site.connection("app"), "COMMIT");
+    }
+    for (int id = 7; id <= 11; id++) {
+      assertThat(site.labelOf("members", id)).as("member %d", id).contains("religion");
+    }
+    assertThat(site.labelOf("members", 12)).doesNotContain("religion");
   }
 
   @Test

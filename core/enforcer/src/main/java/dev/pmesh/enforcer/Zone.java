@@ -1,5 +1,7 @@
 package dev.pmesh.enforcer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
 import dev.pmesh.policy.Label;
@@ -43,6 +45,9 @@ public final class Zone {
 
   /** See {@link Custody#reads}. Threads that race may lose a count, but it changes all the same. */
   private int reads;
+
+  /** See {@link #learnt()}. Null while that is the whole label. */
+  private volatile @Nullable Label learnt;
 
   private volatile @Nullable Object owner;
   private volatile @Nullable Target caller;
@@ -128,26 +133,58 @@ public final class Zone {
    * @param origin the read or call that brought the data, for the audit; never the data itself
    */
   public void join(Label label, String origin) {
-    offer(label);
     if (!last.label.covers(label)) {
       raise(label, origin);
     }
+    offer(label);
     if (guest != null && !guest.isOver()) {
       guest.join(label, origin);
     }
   }
 
-  /** Whether {@link #join} would change nothing. */
-  boolean coversForAll(Label label) {
-    offer(label);
-    return guest == null && last.label.covers(label);
+  /** For an adapter: as {@link #join}, for data that the work held before its label was known. */
+  public void joinHeld(Label label, String origin) {
+    if (outer != null) {
+      join(label, origin);
+    } else if (!last.label.covers(label)) {
+      synchronized (this) {
+        if (learnt == null) {
+          learnt = last.label;
+        }
+        raise(label, origin);
+      }
+    }
+    reads++;
   }
 
+  /** For an adapter: covers all that the work has read, which leaves out {@link #joinHeld}. */
+  public Label learnt() {
+    Label all = label();
+    Label read = learnt;
+    return read == null ? all : read;
+  }
+
+  private synchronized void learn(Label label) {
+    learnt = requireNonNull(learnt).join(label);
+  }
+
+  /** Whether {@link #join} would change nothing. */
+  boolean coversForAll(Label label) {
+    boolean covers = guest == null && last.label.covers(label);
+    offer(label);
+    return covers;
+  }
+
+  /** Call after looking at the label, which another thread's {@link #joinHeld} may just raise. */
   private void offer(Label label) {
     if (outer != null) {
       outer.offer(label);
     } else if (!Label.PUBLIC.covers(label)) {
       reads++;
+      Label read = learnt;
+      if (read != null && !read.covers(label)) {
+        learn(label);
+      }
     }
   }
 

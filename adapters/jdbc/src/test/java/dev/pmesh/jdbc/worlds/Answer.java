@@ -30,7 +30,8 @@ record Answer(
   /** A schema's stamp, a table's id and a portal's name, which differ between any two databases. */
   private static final Pattern PARTICULAR =
       Pattern.compile(
-          "pmesh\\.at\\([^)]*\\)|pmesh\\.\\w+\\(\\d+|'\\d+'::regclass|portal \\S+|\\s+Position: \\d+");
+          "pmesh\\.at\\([^)]*\\)|pmesh\\.\\w+\\(\\d+|'\\d+'::regclass|portal \\S+|\\s+Position: \\d+"
+              + "|g\\.tbl = \\d+|pmesh\\.tables WHERE id = \\d+");
 
   enum Kind {
     ANSWERED,

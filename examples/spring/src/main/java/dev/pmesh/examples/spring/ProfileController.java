@@ -1,5 +1,6 @@
 package dev.pmesh.examples.spring;
 
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -9,6 +10,7 @@ import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RequestBody;
 import org.springframework.web.bind.annotation.RequestMapping;
+import org.springframework.web.bind.annotation.RequestParam;
 import org.springframework.web.bind.annotation.RestController;
 
 /** Ordinary Spring code. What a request reads labels its reply, its event and its later writes. */
@@ -31,9 +33,10 @@ class ProfileController {
   }
 
   @PostMapping("/members")
-  String join(@RequestBody String name) {
+  String join(@RequestBody String name, @RequestParam("faith") Optional<String> faith) {
     Member member = new Member();
     member.name = name;
+    member.faith = faith.orElse(null);
     return String.valueOf(members.save(member).id);
   }
 

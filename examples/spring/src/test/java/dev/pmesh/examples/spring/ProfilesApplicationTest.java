@@ -86,6 +86,12 @@ class ProfilesApplicationTest {
 
       String id = send(ads, request("/members").POST(HttpRequest.BodyPublishers.ofString("Bo")));
       assertThat(get(ads, "/members/" + id + "/name")).isEqualTo("Bo");
+      // A faith that is saved with a member closes only its own column.
+      id =
+          send(
+              ranker,
+              request("/members?faith=jain").POST(HttpRequest.BodyPublishers.ofString("Di")));
+      assertThat(get(ads, "/members/" + id + "/name")).isEqualTo("Di");
 
       assertThat(Files.readString(app.launch().log()))
           .contains("Showing Ann", "(message withheld) [request")

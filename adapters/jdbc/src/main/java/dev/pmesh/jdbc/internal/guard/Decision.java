@@ -17,12 +17,20 @@ import org.jspecify.annotations.Nullable;
  * caller has read by then. This keeps track of the written rows, and of the label that they lack.
  */
 final class Decision {
+  private final GivenValues given;
   private final List<Written> written = new ArrayList<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Zone> users = new ArrayList<>();
 
   /** What was known when the last statement began that found the transaction in order. */
   private Label beforeFailure = Label.PUBLIC;
+
+  /** That statement's zone. */
+  private @Nullable Zone lastUser;
+
+  Decision(GivenValues given) {
+    this.given = given;
+  }
 
   /**
    * Rows whose fate tells of more than their labels say.
@@ -53,6 +61,10 @@ final class Decision {
     final Input table;
     final Label covered;
     final Author author;
+
+    /** The sources of the values that their own statements gave them. */
+    final Label given;
+
     final StringBuilder keys = new StringBuilder();
     boolean unknown;
 
@@ -65,10 +77,25 @@ final class Decision {
     /** The label under which a rollback to a savepoint undid them. */
     @Nullable Label undone;
 
-    Written(Input table, Label covered, Author author) {
+    Written(Input table, Label covered, Author author, Label given) {
       this.table = table;
       this.covered = covered;
       this.author = author;
+      this.given = given;
+    }
+
+    /**
+     * What their fate can tell of a zone's label. That leaves out what the writer has from these
+     * very writes, or setting one column would close the others.
+     */
+    Label tell(@Nullable Zone zone, Label label) {
+      if (zone != author.zone() || covered.covers(given)) {
+        return label;
+      }
+      Label learnt = author.zone().learnt();
+      return label.covers(learnt) && learnt.join(covered).join(given).covers(label)
+          ? learnt.join(author.label())
+          : label;
     }
   }
 
@@ -79,6 +106,7 @@ final class Decision {
       users.add(zone);
     }
     beforeFailure = zone != null ? zone.label() : known();
+    lastUser = zone;
   }
 
   /**
@@ -127,8 +155,9 @@ final class Decision {
         || !last.table.equals(table)
         || last.undone != null
         || !last.covered.equals(covered)
-        || !last.author.equals(author)) {
-      last = new Written(table, covered, author);
+        || !last.author.equals(author)
+        || !last.given.equals(given.sources())) {
+      last = new Written(table, covered, author, given.sources());
       written.add(last);
     }
     return last;
@@ -219,11 +248,12 @@ final class Decision {
     }
     // Once a statement has failed, nothing that is read later can save these rows.
     if (hasFailed && index >= lastSavepoint()) {
-      return beforeFailure;
+      return rows.tell(lastUser, beforeFailure);
     }
     // The writer may have left the end to another zone, after it had read more.
-    Label writer = rows.author.zone().label();
-    return writer.equals(rows.author.label()) ? known : known.join(writer);
+    Label writer = rows.tell(rows.author.zone(), rows.author.zone().label());
+    Label caller = rows.tell(Zone.find().orElse(users.size() == 1 ? users.get(0) : null), known);
+    return writer.equals(rows.author.label()) ? caller : caller.join(writer);
   }
 
   /** What the caller knows. Code in no zone acts for all the zones that used the transaction. */

@@ -15,6 +15,11 @@ final class GivenValues {
     origin = table.name();
   }
 
+  /** Those of the statement that is running. */
+  Label sources() {
+    return sources;
+  }
+
   /**
    * Call after a statement, whatever its outcome. No sooner, or a second try or a batch's next
    * entry would give its whole row the label of one column.
@@ -23,7 +28,7 @@ final class GivenValues {
     Label due = sources;
     if (!due.equals(Label.PUBLIC)) {
       sources = Label.PUBLIC;
-      Zone.find().ifPresent(zone -> zone.join(due, origin));
+      Zone.find().ifPresent(zone -> zone.joinHeld(due, origin));
     }
   }
 }

@@ -20,7 +20,6 @@ import java.time.temporal.Temporal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +48,7 @@ final class Parameters {
       @Nullable String type,
       @Nullable String namedType,
       @Nullable ArrayType arrayType,
+      @Nullable Zone zone,
       @Nullable Label label) {}
 
   Parameters() {
@@ -80,6 +80,7 @@ final class Parameters {
     Object plain =
         setter.getName().equals("setNull") || isCutShort(arguments) ? null : arguments[1];
     String type = ParameterTypes.of(setter.getName(), arguments);
+    Zone zone = Zone.find().orElse(null);
     values[number - 1] =
         new Value(
             binder,
@@ -89,7 +90,8 @@ final class Parameters {
             type,
             ParameterTypes.named(setter.getName(), arguments),
             ArrayType.of(setter.getName(), arguments),
-            zoneLabel());
+            zone,
+            zone == null ? null : zone.label());
   }
 
   /** Whether the driver is asked for a type or a scale that may not hold an integer whole. */
@@ -101,11 +103,6 @@ final class Parameters {
         || type == Types.TINYINT
         || (type == Types.SMALLINT && !(arguments[1] instanceof Short))
         || (type == Types.INTEGER && !(arguments[1] instanceof Integer));
-  }
-
-  private static @Nullable Label zoneLabel() {
-    Optional<Zone> zone = Zone.find();
-    return zone.isPresent() ? zone.get().label() : null;
   }
 
   boolean isNull(int number) {
@@ -229,7 +226,9 @@ final class Parameters {
             RefusedException.Reason.NO_ZONE,
             "a parameter was set outside one; set it in the zone that its value comes from");
       }
-      zone.join(value.label, "a statement's parameter");
+      if (value.zone != zone) {
+        zone.join(value.label, "a statement's parameter");
+      }
     }
   }
 

@@ -46,7 +46,7 @@ final class Transaction {
   private final Connection physical;
   private final BaseConnection driver;
   private final Conflicts conflicts;
-  private final Decision decision = new Decision();
+  private final Decision decision;
   private final Holdings holdings = new Holdings();
   private final Map<Target, Label> labels = new HashMap<>();
   private final Map<Target, Input> tables = new HashMap<>();
@@ -66,6 +66,7 @@ final class Transaction {
     this.physical = physical;
     this.driver = physical.unwrap(BaseConnection.class);
     this.conflicts = new Conflicts(session);
+    this.decision = new Decision(session.given());
   }
 
   Conflicts conflicts() {
