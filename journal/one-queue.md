@@ -1,0 +1,47 @@
+# One queue for all checks
+
+## The problem
+
+A full run took 50 minutes on 32 cores, so it was seldom run whole. Maven starts a module only when its dependencies' tests have ended, and the starter,
+the workloads and JDK 25 then followed one by one.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| More forks in Surefire, or one Maven for each module | Not tried. Neither can order classes across modules, nor tell a class of half a core from one of four. |
+| Cores pinned for each run with faults | Not tried. Such a run uses 0.3 to 4 cores in the mean, and many more while its nodes start, so pinned cores would be mostly idle and still too few. |
+| One queue, a JVM for each class, and a budget of measured cores | Chosen. Runs with faults keep a quarter to spare, the others run under `nice`, and the former get a network namespace. |
+
+The runner is Java with no dependencies, so `./test` can compile it with `javac` and leave the one build to it.
+
+## Waiting was not the whole problem
+
+We expected the queue alone to do it. Its first run, on a machine that other builds shared, used 24,300 CPU-seconds: 12.7 minutes of all 32 cores before any new test.
+Most went to optimizing compilers in JVMs that live for a minute. The launchers already drop those below five cores, so each job's JVM now sees four.
+One run each, on a busy machine, and with other changes between them:
+
+| CPU-seconds | 32 cores seen | 4, and the first compiler only |
+| --- | --- | --- |
+| `RootFaultsTest`, before its split | 334 | 251 |
+| `UpDownTest` | 233 | 122 |
+| `TwoWorldsTest` | 178 | 81 |
+| `KeyedStateTest` | 93 | 43 |
+| `SimulationTest` | 66 | 33 |
+| `HttpContractTest` | 30 | 13 |
+| All jobs | 24,300 | 16,400, with more tests |
+
+Optimized code is still covered by the runs on JDK 25 and by the workload `demo.json`, which sees the whole machine.
+
+## The same tests
+
+Surefire's dry run at 87e1fe6a lists 1,896 test methods in 301 classes. The queue's first run had every one of them, and 203 more. A dry run leaves out
+parameterized tests, and a few were new. `SelectionTest` fails if a class with tests has a name that the runner would miss. The long classes were split with no change to a test's steps.
+
+## What went wrong
+
+- A variable `PMESH_POSTGRES_18_BIN` failed every Spring test, since Boot binds it as `pmesh.postgres[18].bin`.
+- With no costs yet, all eight workloads started at once, and the load passed 300.
+- At a load of 250 from other work, `faults.json` left the roots without a lease to give. It rolls one root back 21 s after wiping another, and the first had probably not caught up.
+  Priority only holds against the run's own jobs.
+- A refused socket made a test wait out two limits of five minutes, long after all else had ended. A job's limit is still 30 minutes.
