@@ -1,5 +1,7 @@
 package dev.pmesh.weaver.heap;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Sealed;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 record Access(Call call, Backing backing, Write write, boolean keyed, boolean empties)
     implements Effect {
+  private static final ClassValue<Boolean> CAPTURES_NOTHING =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> function) {
+          return function.isHidden() && function.getDeclaredFields().length == 0;
+        }
+      };
+
   /** When the receiver is stamped. */
   enum Write {
     NEVER,
@@ -35,7 +45,29 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
 
   @Override
   public Object callback(Object function, Object receiver, @Nullable Object key) {
+    Object map = keyed && call.derived != null ? backing.hashTable(receiver) : null;
+    if (map != null && isPlain(key) && CAPTURES_NOTHING.get(function.getClass())) {
+      return deriving(function, map, key);
+    }
     return call.between(() -> read(receiver, key), function, () -> stamp(receiver, key, null));
+  }
+
+  private static boolean isPlain(@Nullable Object key) {
+    return key instanceof Class || (key != null && ThreadSlot.isScalar(key));
+  }
+
+  /**
+   * If the function reads no data either, a later call here gets what it would have worked out
+   * itself. Any other reader can tell that the key is there, and gains its label.
+   */
+  private Object deriving(Object function, Object map, @Nullable Object key) {
+    long reads = Custody.reads();
+    return call.between(
+        () -> {},
+        function,
+        () ->
+            Stamps.writeKey(
+                map, key, Custody.reads() == reads ? requireNonNull(call.derived) : call));
   }
 
   @Override
@@ -58,7 +90,8 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
     if (map == null) {
       backing.read(receiver);
     } else {
-      Actor.take(Stamps.ofKey(map, key));
+      Stamp stamp = Stamps.ofKey(map, key);
+      Actor.take(call.derived == null ? stamp : Stamp.without(stamp, call.derived));
     }
   }
 

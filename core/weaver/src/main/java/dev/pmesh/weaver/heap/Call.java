@@ -22,6 +22,9 @@ final class Call extends Site {
   private final Callbacks.@Nullable Wrapper wrapper;
   private final boolean takesAFunction;
 
+  /** For {@code computeIfAbsent}: the site of the values that follow from their keys alone. */
+  final @Nullable Site derived;
+
   /** A race loses an entry, which is then worked out again. */
   private @Nullable Seen recent;
 
@@ -41,6 +44,7 @@ final class Call extends Site {
     this.descriptor = call.desc;
     this.opcode = call.getOpcode();
     this.used = used;
+    this.derived = name.equals("computeIfAbsent") ? new Site(position, holder, owner) : null;
     this.wrapper = Callbacks.wrapperFor(call);
     this.takesAFunction =
         call.desc.contains("Ljava/util/function/") || call.desc.contains("(Ljava/util/Comparator;");

@@ -37,7 +37,7 @@ record Stamp(Site site, Label label, @Nullable Level request, @Nullable Stamp ne
     return all;
   }
 
-  private static @Nullable Stamp without(@Nullable Stamp all, Site site) {
+  static @Nullable Stamp without(@Nullable Stamp all, Site site) {
     Stamp rest = null;
     for (Stamp each = all; each != null; each = each.next) {
       if (each.site != site) {

@@ -67,7 +67,7 @@ final class ThreadSlot {
     }
   }
 
-  private static boolean isScalar(Object value) {
+  static boolean isScalar(Object value) {
     return value instanceof Boolean
         || value instanceof Integer
         || value instanceof Long

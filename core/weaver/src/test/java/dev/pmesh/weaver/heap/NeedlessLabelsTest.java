@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pmesh.weaver.MeshFixture;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** What the first request fills in for all, and the cure for a label that is needless. */
@@ -96,6 +100,25 @@ class NeedlessLabelsTest extends MeshFixture {
     assertDoesNotRaise(constant::get);
     assertRaises(read::get);
     assertRaises(() -> constant.first("tea"));
+  }
+
+  @Test
+  void aValueThatFollowsFromItsKeyRaisesOnlyWhoLooksForTheKey() throws Exception {
+    Map<String, String> memo = new ConcurrentHashMap<>();
+    BiConsumer<String, UnaryOperator<String>> load =
+        (key, how) -> assertThat(memo.computeIfAbsent(key, how)).isNotEmpty();
+    request(
+        () -> {
+          seed = readReligion();
+          String faith = readReligion();
+          load.accept("tea", String::trim);
+          load.accept("captured", key -> faith);
+          load.accept("read", key -> seed);
+        });
+    assertDoesNotRaise(() -> load.accept("tea", String::trim));
+    assertRaises(() -> assertThat(memo.containsKey("tea")).isTrue());
+    assertRaises(() -> load.accept("captured", String::trim));
+    assertRaises(() -> load.accept("read", String::trim));
   }
 
   @Test
