@@ -24,8 +24,12 @@ the future completes. If that is missed in a race, the completion counts as a ch
 
 **Test.** `LargeAndMemoizedValuesTest`.
 
-## Given up
+## Given up at first
 
 A change after the reader has taken the value. The reader then has a plain reference, and calls nothing that the agent could advise: this is [K55](K11.md). The only moment left is each of its sends,
 which would have to look through every value that the request ever took. A change by code in no zone has no label to give. A change inside machinery cannot be told from that machinery's own work.
 The test is `OpenBugsTest.aChangeAfterTheReaderHasTakenTheValue`.
+
+## Fixed
+
+The [barriers](../heap-barriers.md) replaced the look at values. The change is stamped where it is made, and raises whoever reads that part. The test named above now passes.

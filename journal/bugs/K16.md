@@ -14,8 +14,12 @@ A thread that a library starts for a request's call gets the label and no zone, 
 
 **Test.** `LibraryCallbacksTest`.
 
-## Given up
+## Given up at first
 
 A callback on a thread that was there before the request, with a future that no request made. The data gets there in a captured variable or a library's field, so this is [K55](K11.md).
 The agent sees one call, `complete(value)`, from code with no zone, the same for a faith and for the weather. The only label that is safe for it is the one that failed above.
 The test is `OpenBugsTest.aFutureThatIsMadeAndCompletedInNoZone`.
+
+## Fixed
+
+A lambda or anonymous class that labelled code makes keeps that label, and gives it to whoever runs it. See the [barriers](../heap-barriers.md). The test is `SharedPlacesTest.aCallbackHasTheLabelOfWhatItCapturedOnAnyThread`.

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model).
 
-**Open.**
+**Open at first.**
 
 **How it shows.** The finder put 10,000 products that point to their catalog into Caffeine in 20 s, against 0.7 s while the look had a bound. With 2,000, a read took 340 µs against 33.
 
@@ -11,4 +11,8 @@
 **No fix was tried.** A bound on the look either misses changes, which leaks, or takes a large value as changed by every holder, which labels what was only read.
 Values would have to share the fingerprint of a part that they have in common.
 
-**Test.** `LargeAndMemoizedValuesTest.valuesThatPointToOneCatalog` counts the looks, and is expected to fail.
+**Test.** `LargeAndMemoizedValuesTest.valuesThatPointToOneCatalog` counts the looks, and was expected to fail.
+
+## Fixed
+
+The [barriers](../heap-barriers.md) replaced the fingerprints, so a `put` looks at nothing. The test now counts no looks.

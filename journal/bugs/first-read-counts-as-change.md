@@ -8,6 +8,10 @@
 
 **What failed.** Taking the first outcome of a future in a field for no change. That [leaked](nested-future-outcome-unlabelled.md), and was undone.
 
-**Open.** Both cases. No fix was tried for the index: a reader that fills a map by a secret makes the same changes as one that builds an index.
+**Open at first.** Both cases. No fix was tried for the index: a reader that fills a map by a secret makes the same changes as one that builds an index.
 
-**Test.** `LargeAndMemoizedValuesTest.waitingForAFutureInAField` and `anIndexThatIsBuiltAtFirstRead` are expected to fail.
+**Test.** `LargeAndMemoizedValuesTest.waitingForAFutureInAField` and `anIndexThatIsBuiltAtFirstRead` were expected to fail.
+
+## Fixed
+
+The [barriers](../heap-barriers.md) replaced the fingerprints. An index that is filled behind a test of its field has only the label of what that code reads. Both tests now pass.
