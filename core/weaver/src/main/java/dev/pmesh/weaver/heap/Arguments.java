@@ -20,6 +20,8 @@ final class Arguments {
       Pattern.compile("read\\w*|get|nextBytes|toArray|drainTo|copyInto");
   private static final Pattern FILLED =
       Pattern.compile("\\[.*|java/nio/\\w+Buffer|java/util/Collection");
+  private static final Pattern UPDATES_ITS_FIRST =
+      Pattern.compile("\\w+(ForUpdating|ToUpdate)|updateValue");
 
   private Arguments() {}
 
@@ -29,7 +31,13 @@ final class Arguments {
         || (types.length == 4 && (name.equals("getChars") || name.equals("getBytes")))) {
       return 2;
     }
+    if (UPDATES_ITS_FIRST.matcher(name).matches() && types.length > 0) {
+      return 0;
+    }
     for (int i = 0; i < types.length; i++) {
+      if (i > 0 && name.contains("Into") && types[i].getInternalName().startsWith("java/util/")) {
+        return i;
+      }
       if (OUTPUT.matcher(types[i].getInternalName()).matches()
           && !READS_AN_OUTPUT.matcher(name).matches()) {
         return i;

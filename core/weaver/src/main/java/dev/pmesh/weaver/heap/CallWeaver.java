@@ -66,6 +66,7 @@ final class CallWeaver {
   }
 
   private void weave() {
+    AbstractInsnNode end = step.code().getNext();
     InsnList barriers = onArguments();
     // A map that is bounded asks for its own size in each put.
     if (hasAnEffect(call)
@@ -79,13 +80,21 @@ final class CallWeaver {
       }
       barriers.add(Code.loadAll(types, slots[0]));
       body.before(step, barriers);
+      for (int i = 0; i <= types.length; i++) {
+        if (i == types.length || Code.isReference(types[i])) {
+          body.method.instructions.insertBefore(end, Code.forget(slots[i]));
+        }
+      }
     }
   }
 
   /** Whether a reference to the method would miss a barrier that the JDK does not make up for. */
   static boolean needsBarriers(MethodInsnNode call, ClassLoader loader) {
     Type[] types = Type.getArgumentTypes(call.desc);
-    return (hasAnEffect(call)
+    boolean checksItsCaller =
+        call.owner.matches("java/lang/(Class|reflect/(Method|Constructor)|invoke/.*)");
+    return !checksItsCaller
+        && (hasAnEffect(call)
             || Arrays.stream(types).anyMatch(type -> type.getSort() == Type.ARRAY)
             || Arguments.written(call.owner, call.name, call.getOpcode() == INVOKESTATIC, types)
                 >= 0)

@@ -3,6 +3,7 @@ package dev.pmesh.weaver.heap;
 import static java.util.Objects.requireNonNull;
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.DUP2_X1;
@@ -103,6 +104,11 @@ final class Code {
 
   static VarInsnNode store(int slot) {
     return new VarInsnNode(ASTORE, slot);
+  }
+
+  /** Clears a spare variable, which would keep its object from being collected. */
+  static InsnList forget(int slot) {
+    return of(op(ACONST_NULL), store(slot));
   }
 
   /** Loads values that are in a row of variables. */

@@ -25,6 +25,11 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
+  public int number(Object holder, long offset) {
+    return rawInt(holder, offset);
+  }
+
+  @Override
   public long offset(Field field) {
     return rawOffset(field);
   }
@@ -92,6 +97,11 @@ final class Dispatch extends Hooks implements Memory {
   @Override
   protected void onReadReflected(Field field, @Nullable Object holder) {
     ReflectedFields.read(field, holder);
+  }
+
+  @Override
+  protected MethodHandle onGetter(MethodHandle plain, Field field) {
+    return ReflectedFields.getter(plain, field);
   }
 
   @Override

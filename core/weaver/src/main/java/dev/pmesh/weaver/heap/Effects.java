@@ -21,7 +21,7 @@ final class Effects {
       Pattern.compile(
           "(get|is|has|contains|peek|find|to|as|forEach|indexOf|equals|hashCode|size|length|charAt|sum"
               + "|\\w+Value|next|tryAdvance|\\w*[iI]terator|stream|keySet|values|entrySet|wait|notify|close|flush"
-              + "|send|publish|execute|handle|invoke|run|call|apply|test|validate|verify|check|assert"
+              + "|fire|send|publish|execute|handle|invoke|run|call|apply|test|validate|verify|check|assert"
               + "|convert|parse|process|render|encode|decode|matches|lock|unlock|acquire|release)([A-Z].*)?");
 
   private static final Pattern BY_KEY =

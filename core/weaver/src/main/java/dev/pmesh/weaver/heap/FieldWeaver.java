@@ -2,6 +2,7 @@ package dev.pmesh.weaver.heap;
 
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.DASTORE;
 import static org.objectweb.asm.Opcodes.DLOAD;
 import static org.objectweb.asm.Opcodes.DSUB;
@@ -54,6 +55,11 @@ record FieldWeaver(Body body) {
         case PUTFIELD -> putField(step, field);
         default -> accessStatic(step, field);
       }
+    } else if (code.getOpcode() == ARETURN
+        && body.method.desc.contains(")[")
+        && !body.isPrivate(step.operand(0))) {
+      // The caller may be a framework, whose loads from the array have no barriers.
+      body.before(step, Code.of(Code.op(DUP), Code.hook("readInJdk")));
     } else if (Code.isIn(code, IALOAD, SALOAD)
         && !body.isPrivate(step.operand(1))
         && !onlyCounts(code, DUP2)) {
@@ -142,6 +148,9 @@ record FieldWeaver(Body body) {
     code.add(Code.isReference(type) ? Code.load(spare) : Code.op(ACONST_NULL));
     code.add(
         Code.of(Code.site(site), Code.hook(hook), new VarInsnNode(type.getOpcode(ILOAD), spare)));
+    if (Code.isReference(type)) {
+      code.add(Code.forget(spare));
+    }
     body.before(step, code);
   }
 

@@ -111,7 +111,7 @@ public final class HeapBarriers implements Weaving {
     /** They are loaded now, as the JVM shows a transformer no class that loads while it runs. */
     private final Set<String> ofJdk =
         Stream.concat(
-                Stream.of(JdkWeaver.FIELD, JdkWeaver.SERIALISER),
+                Stream.of(JdkWeaver.FIELD, JdkWeaver.LOOKUP, JdkWeaver.SERIALISER),
                 IN_CONTAINERS ? JdkWeaver.containers() : Stream.of())
             .filter(name -> Class.forName(Object.class.getModule(), name.replace('/', '.')) != null)
             .collect(Collectors.toUnmodifiableSet());

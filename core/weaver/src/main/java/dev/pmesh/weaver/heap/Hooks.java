@@ -38,7 +38,7 @@ public abstract class Hooks {
   /** Zero if this JVM keeps hash codes elsewhere. Every object is then looked up. */
   private static long findHashAndLockBits() {
     for (int shift = 0; shift <= Integer.SIZE; shift++) {
-      if (hashIsAt(shift) && hashIsAt(shift)) {
+      if (hashIsAt(shift)) {
         return (long) Integer.MAX_VALUE << shift | LOCK_BITS;
       }
     }
@@ -73,6 +73,10 @@ public abstract class Hooks {
 
   protected static @Nullable Object rawReference(Object holder, long offset) {
     return MEMORY.getReference(holder, offset);
+  }
+
+  protected static int rawInt(Object holder, long offset) {
+    return MEMORY.getInt(holder, offset);
   }
 
   protected static Class<?> rawClass(Class<?> neighbour, byte[] file) {
@@ -154,6 +158,17 @@ public abstract class Hooks {
     if (STAMPED_NAMES[(char) field.getName().hashCode()]) {
       slow.onReadReflected(field, holder);
     }
+  }
+
+  public static void readIfAnArray(@Nullable Object value) {
+    if (value != null && value.getClass().isArray()) {
+      readInJdk(value);
+    }
+  }
+
+  /** Gives the handle to use in place of one that reads the field. */
+  public static MethodHandle getter(MethodHandle plain, Field field) {
+    return field.getDeclaringClass().getClassLoader() == null ? plain : slow.onGetter(plain, field);
   }
 
   public static void writeReflected(Field field, @Nullable Object holder) {
@@ -266,6 +281,8 @@ public abstract class Hooks {
   protected abstract void onReadKeyInJdk(Object map, @Nullable Object key);
 
   protected abstract void onReadReflected(Field field, @Nullable Object holder);
+
+  protected abstract MethodHandle onGetter(MethodHandle plain, Field field);
 
   protected abstract void onWriteReflected(Field field, @Nullable Object holder);
 

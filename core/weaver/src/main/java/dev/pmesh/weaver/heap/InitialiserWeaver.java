@@ -146,7 +146,7 @@ final class InitialiserWeaver {
       case IFNULL, IF_ACMPEQ -> true;
       case IFNONNULL, IF_ACMPNE -> false;
       case IFEQ, IFNE ->
-          ofAFlag || ofEmptiness ? Boolean.valueOf((opcode == IFEQ) == ofAFlag) : null;
+          (ofAFlag || ofEmptiness) ? Boolean.valueOf((opcode == IFEQ) == ofAFlag) : null;
       default -> null;
     };
   }

@@ -28,6 +28,7 @@ import org.objectweb.asm.tree.MethodNode;
  */
 final class JdkWeaver {
   static final String FIELD = "java/lang/reflect/Field";
+  static final String LOOKUP = "java/lang/invoke/MethodHandles$Lookup";
   static final String SERIALISER = "java/io/ObjectOutputStream";
 
   private static final List<String> CONTAINERS =
@@ -88,6 +89,8 @@ final class JdkWeaver {
       }
       if (type.name.equals(FIELD)) {
         weaveReflection(method);
+      } else if (type.name.equals(LOOKUP)) {
+        weaveLookup(method);
       } else if (type.name.equals(SERIALISER)) {
         weaveSerialiser(method);
       } else {
@@ -98,10 +101,19 @@ final class JdkWeaver {
   }
 
   private static void weaveReflection(MethodNode method) {
+    if (method.name.equals("get")) {
+      atReturns(method, () -> Code.of(Code.op(DUP), Code.hook("readIfAnArray")));
+    }
     if (method.desc.startsWith("(Ljava/lang/Object;") && method.name.startsWith("get")) {
       atReturns(method, () -> Code.of(Code.load(0), Code.load(1), Code.hook("readReflected")));
     } else if (method.desc.startsWith("(Ljava/lang/Object;") && method.name.startsWith("set")) {
       method.instructions.insert(Code.of(Code.load(0), Code.load(1), Code.hook("writeReflected")));
+    }
+  }
+
+  private static void weaveLookup(MethodNode method) {
+    if (method.name.equals("unreflectGetter")) {
+      atReturns(method, () -> Code.of(Code.load(1), Code.hook("getter")));
     }
   }
 

@@ -18,6 +18,8 @@ interface Memory {
 
   long offset(Field field);
 
+  int number(Object holder, long offset);
+
   @Nullable Object reference(Object holder, long offset);
 
   /** Defines a class with the loader and the protection domain of another. */

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -35,7 +34,7 @@ import org.objectweb.asm.tree.analysis.Interpreter;
  * given needs no barrier: whoever gets it later reads it from a place that has a stamp.
  */
 final class Origins extends BasicInterpreter {
-  private final Map<Object, Origin> made = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Origin> made = new IdentityHashMap<>();
   private final List<BasicValue> escaped = new ArrayList<>();
   private final MethodNode method;
   private final ClassLoader loader;

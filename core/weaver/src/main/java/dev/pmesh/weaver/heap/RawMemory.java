@@ -9,9 +9,12 @@ import org.jspecify.annotations.Nullable;
  * against that class, so {@link Linkage} puts its name in place of this one's.
  */
 abstract class RawMemory {
+  @SuppressWarnings("DoNotCallSuggester") // The copy calls the JDK's in its place.
   static RawMemory getUnsafe() {
     throw new LinkageError("only the copy of Hooks in java.lang may run");
   }
+
+  abstract int getInt(Object holder, long offset);
 
   abstract long getLong(Object holder, long offset);
 

@@ -3,6 +3,9 @@ package dev.pmesh.weaver.heap;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.policy.Label;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.HashMap;
@@ -34,6 +37,29 @@ final class ReflectedFields {
 
   static void read(Field field, @Nullable Object holder) {
     Actor.pass(Stamps.ofField(holderOf(field, holder), field.getName().hashCode()));
+  }
+
+  static MethodHandle getter(MethodHandle plain, Field field) {
+    if (Modifier.isStatic(field.getModifiers()) || Outline.of(field.getDeclaringClass()) == null) {
+      return plain;
+    }
+    try {
+      MethodType type =
+          MethodType.methodType(Object.class, MethodHandle.class, Field.class, Object.class);
+      MethodHandle get = MethodHandles.lookup().findStatic(ReflectedFields.class, "get", type);
+      return MethodHandles.insertArguments(get, 0, plain, field).asType(plain.type());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot put a barrier on " + field, e);
+    }
+  }
+
+  static @Nullable Object get(MethodHandle plain, Field field, Object holder) throws Throwable {
+    Object value = plain.invoke(holder);
+    read(field, holder);
+    if (value != null && value.getClass().isArray()) {
+      Actor.pass(Stamps.ofAll(value));
+    }
+    return value;
   }
 
   static void write(Field field, @Nullable Object holder) {

@@ -1,19 +1,33 @@
 package dev.pmesh.weaver.heap;
 
 import dev.pmesh.enforcer.Custody;
+import dev.pmesh.weaver.runtime.Members;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The one way in which a stamp falls: a buffer or collection that is emptied for its next user. It
  * holds only for classes that no two threads may use at once, so no write can come in between.
  */
 final class Scratch {
+  private static final Map<Class<?>, Long> SIZES =
+      Stream.<Class<?>>of(
+              ArrayList.class,
+              HashMap.class,
+              LinkedHashMap.class,
+              StringBuilder.class,
+              ByteArrayOutputStream.class)
+          .collect(Collectors.toUnmodifiableMap(type -> type, type -> offset(type, "size|count")));
+
+  private static final long HEAD = offset(ArrayDeque.class, "head");
+  private static final long TAIL = offset(ArrayDeque.class, "tail");
+
   private Scratch() {}
 
   /** Before a labelled write. */
@@ -33,16 +47,20 @@ final class Scratch {
     }
   }
 
+  /** It calls no method of the object, which may be a test's spy. */
   private static boolean isEmpty(Object holder) {
-    Class<?> type = holder.getClass();
-    if (type == ArrayList.class || type == ArrayDeque.class) {
-      return ((Collection<?>) holder).isEmpty();
+    if (holder.getClass() == ArrayDeque.class) {
+      return Memory.LINKED.number(holder, HEAD) == Memory.LINKED.number(holder, TAIL);
     }
-    if (type == HashMap.class || type == LinkedHashMap.class) {
-      return ((Map<?, ?>) holder).isEmpty();
-    }
-    return type == ByteArrayOutputStream.class
-        ? ((ByteArrayOutputStream) holder).size() == 0
-        : holder instanceof StringBuilder text && text.isEmpty();
+    Long size = SIZES.get(holder.getClass());
+    return size != null && Memory.LINKED.number(holder, size) == 0;
+  }
+
+  private static long offset(Class<?> type, String names) {
+    return Members.instanceFields(type).stream()
+        .filter(field -> field.getName().matches(names))
+        .mapToLong(Memory.LINKED::offset)
+        .findFirst()
+        .orElseThrow();
   }
 }

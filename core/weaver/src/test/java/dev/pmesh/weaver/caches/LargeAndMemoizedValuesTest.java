@@ -154,8 +154,8 @@ class LargeAndMemoizedValuesTest extends MeshFixture {
           });
       for (Step read :
           List.<Step>of(
-              () -> carts.getIfPresent("ann").get().toString(),
-              () -> others.get().get().toString())) {
+              () -> assertThat(carts.getIfPresent("ann").get().toString()).isNotEmpty(),
+              () -> assertThat(others.get().get().toString()).isNotEmpty())) {
         if (changes) {
           assertRaises(read);
         } else {

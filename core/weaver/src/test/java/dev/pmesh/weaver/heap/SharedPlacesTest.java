@@ -17,6 +17,7 @@ import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.Serializable;
 import java.io.StringWriter;
+import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
@@ -28,12 +29,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,6 +44,7 @@ import java.util.stream.Stream;
 import org.apache.commons.lang3.mutable.MutableObject;
 import org.junit.jupiter.api.Test;
 import org.springframework.core.env.StandardEnvironment;
+import org.springframework.util.CollectionUtils;
 import org.springframework.util.LinkedCaseInsensitiveMap;
 
 /** Places in the heap that one request writes and another reads. */
@@ -62,9 +66,15 @@ class SharedPlacesTest extends MeshFixture {
         AtomicReferenceFieldUpdater.newUpdater(Bean.class, String.class, "note");
 
     public final List<String> items = new ArrayList<>();
+    public final String[] tags = {""};
+    private final String[] words = {""};
     public volatile String note = "";
     String town = "York";
     long count;
+
+    public String[] getWords() {
+      return words;
+    }
 
     Bean copy() throws CloneNotSupportedException {
       return (Bean) super.clone();
@@ -114,12 +124,19 @@ class SharedPlacesTest extends MeshFixture {
     assertRaises(() -> assertThat(bean.count).isEqualTo(2));
     assertRaises(() -> assertThat(buckets[0]).isEqualTo(4));
     assertRaises(() -> assertThat(views.get()).isEqualTo(2));
+    assertRaises(() -> assertThat(log.get(0)).isEqualTo("York"));
   }
 
   @Test
   void reflectionAndHandles() throws Exception {
     Field note = Bean.class.getField("note");
     VarHandle handle = MethodHandles.lookup().unreflectVarHandle(note);
+    @SuppressWarnings("unchecked") // The JDK calls the handle, as a framework would.
+    Function<Object, Object> getter =
+        MethodHandleProxies.asInterfaceInstance(
+            Function.class, MethodHandles.lookup().unreflectGetter(note));
+    assertCarries(
+        Bean::new, (bean, faith) -> bean.note = faith, bean -> Optional.of(bean).map(getter));
     assertCarries(Bean::new, note::set, bean -> bean.note);
     assertCarries(Bean::new, (bean, faith) -> bean.note = faith, note::get);
     assertCarries(Bean::new, Bean.NOTE::set, bean -> bean.note);
@@ -173,6 +190,14 @@ class SharedPlacesTest extends MeshFixture {
   @Test
   void frameworksObjects() throws Exception {
     assertCarries(
+        ArrayList<String>::new,
+        (all, faith) -> CollectionUtils.mergeArrayIntoCollection(new String[] {faith}, all),
+        List::size);
+    assertCarries(
+        HashMap<String, String>::new,
+        (all, faith) -> JSON.readerForUpdating(all).readValue("{\"" + faith + "\": 1}"),
+        Map::size);
+    assertCarries(
         ArrayListMultimap::<String, String>create,
         (all, faith) -> all.get("ann").add(faith),
         all -> all.values());
@@ -201,6 +226,8 @@ class SharedPlacesTest extends MeshFixture {
         List.<Read<List<Bean>>>of(JSON::writeValueAsString, SharedPlacesTest::serialise)) {
       assertCarries(nested, (beans, faith) -> beans.get(0).items.add(faith), serialiser);
       assertCarries(nested, (beans, faith) -> beans.get(0).note = faith, serialiser);
+      assertCarries(nested, (beans, faith) -> beans.get(0).tags[0] = faith, serialiser);
+      assertCarries(nested, (beans, faith) -> beans.get(0).words[0] = faith, serialiser);
     }
   }
 

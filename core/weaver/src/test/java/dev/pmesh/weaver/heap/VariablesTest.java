@@ -32,7 +32,7 @@ class VariablesTest extends MeshFixture {
     try (Scope first = enforcer.enter("home")) {
       faith = readReligion();
     }
-    long length = faith.length() + 1;
+    long length = faith.length() + 1L;
     try (Scope second = enforcer.enter("home")) {
       assertThat(town).isNotEmpty();
       assertHoldsOnlyBasics();

@@ -21,6 +21,10 @@ class WovenClassesTest extends MeshFixture {
   private static final Notes EARLY = new Notes(null, 7, new ArrayList<>());
 
   private record Notes(@Nullable String about, int page, List<@Nullable String> lines) {
+    private String title() {
+      return "page " + page;
+    }
+
     void add(String line) {
       lines.add(line + page);
     }
@@ -31,6 +35,16 @@ class WovenClassesTest extends MeshFixture {
     assertDoesNotRaise(() -> assertThat(EARLY.lines().size()).isZero());
     request(() -> EARLY.add(readReligion()));
     assertRaises(() -> assertThat(EARLY.lines().get(0)).isEqualTo("a faith7"));
+  }
+
+  private interface Invoker {
+    Object invoke(Object receiver, Object... arguments) throws ReflectiveOperationException;
+  }
+
+  @Test
+  void aReferenceToReflectionKeepsItsCallersRights() throws Exception {
+    Invoker own = Notes.class.getDeclaredMethod("title")::invoke;
+    assertThat(own.invoke(EARLY)).isEqualTo(EARLY.title());
   }
 
   private static List<String> members(byte[] file) {
