@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
 
 /** Whose code a class is, which decides whether its work may be taken for one request's. */
 public enum Author {
@@ -22,76 +21,11 @@ public enum Author {
   /** Any other library. Its task or thread may be a loop that goes on to serve other requests. */
   LIBRARY;
 
-  private static final List<String> MESH =
-      Stream.of(
-              "enforcer",
-              "weaver",
-              "protocol",
-              "exits",
-              "grpc",
-              "http",
-              "kafka",
-              "sql",
-              "jdbc",
-              "query")
-          .map(module -> "dev.pmesh." + module + ".")
-          .toList();
-
-  private static final List<String> CLIENTS =
-      List.of(
-          "java.lang.VirtualThread",
-          "jdk.internal.net.http.",
-          "io.grpc.",
-          "org.apache.kafka.clients.",
-          "org.apache.kafka.common.",
-          "org.apache.calcite.",
-          "org.postgresql.",
-          "com.zaxxer.hikari.",
-          // A log's own tasks only move lines that have been checked.
-          "ch.qos.logback.classic.joran.ReconfigureOnChangeTask",
-          "ch.qos.logback.core.rolling.",
-          "org.apache.logging.log4j.core.appender.rolling.",
-          "com.github.benmanes.caffeine.cache.BoundedLocalCache$PerformCleanupTask",
-          "com.github.benmanes.caffeine.cache.Pacer");
-
-  private static final List<String> ONE_JOB =
-      List.of(
-          "java.util.stream.",
-          "java.util.Arrays",
-          "java.util.concurrent.ConcurrentHashMap$",
-          "dev.pmesh.enforcer.Zones$",
-          "io.grpc.Context$",
-          "io.opentelemetry.context.",
-          "io.micrometer.context.",
-          "reactor.core.scheduler.ExecutorScheduler$ExecutorPlainRunnable",
-          "reactor.core.scheduler.ExecutorScheduler$ExecutorTrackedRunnable",
-          "com.github.benmanes.caffeine.cache.BoundedLocalCache$$Lambda",
-          "com.github.benmanes.caffeine.cache.UnboundedLocalCache$$Lambda",
-          "com.google.common.cache.RemovalListeners",
-          "com.google.common.util.concurrent.CombinedFuture$",
-          "com.google.common.util.concurrent.TrustedListenableFutureTask",
-          "com.google.common.util.concurrent.MoreExecutors$ScheduledListeningDecorator",
-          "org.springframework.aop.interceptor.",
-          "org.springframework.context.event.SimpleApplicationEventMulticaster",
-          "org.springframework.core.task.",
-          "org.springframework.http.client.OutputStreamPublisher",
-          "org.springframework.web.context.request.async.WebAsyncManager",
-          "dev.failsafe.",
-          "io.github.resilience4j.bulkhead.",
-          "io.github.resilience4j.retry.",
-          "org.springframework.scheduling.concurrent.SimpleAsyncTaskScheduler",
-          "org.springframework.scheduling.support.",
-          "org.springframework.security.concurrent.");
-
   /** The jars and the top packages of the code that has started an enforcer. */
   private static final Set<String> HOMES = ConcurrentHashMap.newKeySet();
 
   /** The packages of that code. A framework that shares its top package is still a library. */
   private static final CopyOnWriteArrayList<String> PACKAGES = new CopyOnWriteArrayList<>();
-
-  /** These start an enforcer for the application, as for a bean that is defined in XML. */
-  private static final List<String> CONTAINERS =
-      List.of("org.springframework.beans.", "org.springframework.util.");
 
   public static Author of(Class<?> type) {
     return Profile.of(type).author();
@@ -112,7 +46,7 @@ public enum Author {
                     .<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
                     .toList());
     callers.stream()
-        .filter(type -> isWoven(type) || !isIn(callers.get(0), CONTAINERS))
+        .filter(type -> isWoven(type) || !Family.CONTAINERS.has(callers.get(0)))
         .findFirst()
         .ifPresent(Author::recognise);
   }
@@ -139,21 +73,16 @@ public enum Author {
   }
 
   public static boolean isIn(Class<?> type, List<String> prefixes) {
-    for (String prefix : prefixes) {
-      if (type.getName().startsWith(prefix)) {
-        return true;
-      }
-    }
-    return false;
+    return Family.startsWithAny(type.getName(), prefixes);
   }
 
   public static boolean runsOneJob(Class<?> type) {
-    return isIn(type, ONE_JOB);
+    return Family.ONE_JOB.has(type);
   }
 
   /** For a class that is not loaded yet. */
   public static boolean isOursOrPlumbing(String className) {
-    return className.startsWith("dev.pmesh.") || CLIENTS.stream().anyMatch(className::startsWith);
+    return className.startsWith("dev.pmesh.") || Family.CLIENTS.has(className);
   }
 
   static Author workOut(Class<?> type) {
@@ -162,9 +91,9 @@ public enum Author {
       return APPLICATION;
     }
     // An asynchronous stage's callback brings its zone itself.
-    if (isIn(type, CLIENTS)
+    if (Family.CLIENTS.has(type)
         || CompletableFuture.AsynchronousCompletionTask.class.isAssignableFrom(type)
-        || (isIn(type, MESH) && !location.endsWith("/test-classes/"))) {
+        || (Family.MESH.has(type) && !location.endsWith("/test-classes/"))) {
       return PLUMBING;
     }
     boolean inNoJar = location.matches("(?!.*\\.jar!?/$).*/");

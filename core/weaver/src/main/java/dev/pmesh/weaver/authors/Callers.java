@@ -4,7 +4,6 @@ import dev.pmesh.weaver.runtime.Call;
 import dev.pmesh.weaver.runtime.Installer;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -20,31 +19,6 @@ public final class Callers {
   /** A method reference has only a hidden frame to tell whose it is. */
   private static final StackWalker STACK =
       StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
-
-  /** These fetch a value for whoever calls them. */
-  private static final List<String> GO_BETWEENS =
-      List.of(
-          "java.", "jdk.internal.reflect.", "com.google.common.", "com.github.benmanes.caffeine.");
-
-  private static final List<String> REFLECTION =
-      List.of("java.lang.invoke.", "java.lang.reflect.", "jdk.internal.reflect.");
-
-  /**
-   * What these do is not the work of the code that launched them. Test runners report to their
-   * build on the test's thread, and Boot starts its servers below the application's {@code main}.
-   */
-  private static final List<String> LAUNCHED =
-      List.of(
-          "org.apache.maven.surefire.", "org.junit.", "org.springframework.boot.SpringApplication");
-
-  private static final List<String> ADVICE =
-      List.of("dev.pmesh.weaver.", "dev.pmesh.enforcer.internal.carry.");
-
-  /** What these fetch is for their own use. */
-  private static final List<String> EXITS =
-      Stream.of("files.", "sockets.", "logs.", "deadlines.")
-          .map("dev.pmesh.weaver."::concat)
-          .toList();
 
   private static final long JUST_LOADED_NANOS = 200_000_000;
 
@@ -67,7 +41,7 @@ public final class Callers {
         frames ->
             frames
                 .filter(frame -> frame.getDeclaringClass() != asker)
-                .takeWhile(frame -> !Author.isIn(frame.getDeclaringClass(), LAUNCHED))
+                .takeWhile(frame -> !Family.LAUNCHED.has(frame.getDeclaringClass()))
                 .anyMatch(Callers::isOfTheApplicationItself));
   }
 
@@ -107,13 +81,13 @@ public final class Callers {
     Class<?> caller = Call.ASK.to(future);
     return caller == null
         ? direct().filter(Callers::isOutsider).isPresent()
-        : !Author.isIn(caller, GO_BETWEENS) && Author.of(caller) != Author.PLUMBING;
+        : !Family.GO_BETWEENS.has(caller) && Author.of(caller) != Author.PLUMBING;
   }
 
   /** Null if only the stack can tell whom the call is for. */
   private static @Nullable Class<?> announced(Call call, Object receiver) {
     Class<?> caller = call.to(receiver);
-    return caller == null || Author.isIn(caller, GO_BETWEENS) ? null : caller;
+    return caller == null || Family.GO_BETWEENS.has(caller) ? null : caller;
   }
 
   /** Whether the application called the classes with such names, and no other library did. */
@@ -150,7 +124,7 @@ public final class Callers {
   }
 
   public static boolean isReflection(StackFrame frame) {
-    return Author.isIn(frame.getDeclaringClass(), REFLECTION);
+    return Family.REFLECTION.has(frame.getDeclaringClass());
   }
 
   /**
@@ -178,7 +152,7 @@ public final class Callers {
   }
 
   public static boolean isGoBetween(StackFrame frame) {
-    return Author.isIn(frame.getDeclaringClass(), GO_BETWEENS);
+    return Family.GO_BETWEENS.has(frame.getDeclaringClass());
   }
 
   public static Author author(StackFrame frame) {
@@ -187,8 +161,8 @@ public final class Callers {
 
   private static boolean isAdvice(Class<?> type) {
     return type.getPackageName().equals("java.lang.invoke")
-        || (Author.isIn(type, ADVICE)
-            && !Author.isIn(type, EXITS)
+        || (Family.ADVICE.has(type)
+            && !Family.EXITS.has(type)
             && Author.of(type) == Author.PLUMBING);
   }
 }

@@ -17,6 +17,7 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
+import dev.pmesh.weaver.authors.Family;
 import dev.pmesh.weaver.authors.Profile;
 import dev.pmesh.weaver.futures.Futures;
 import dev.pmesh.weaver.marks.Mark;
@@ -46,10 +47,6 @@ import org.jspecify.annotations.Nullable;
 public final class OtherExecutors implements Weaving {
   private static final String HANDS_IN =
       "(lazyE|tryE|e)xecute(Blocking)?|submit|schedule\\w*|runOnContext|newTimeout|set(Timer|Periodic)";
-
-  /** These pass each task on to one of the JDK's. */
-  private static final List<String> WRAPPERS =
-      List.of("com.google.common.", "org.springframework.");
 
   private static final String THREAD_PER_TASK =
       "reactor.core.scheduler.BoundedElasticThreadPerTaskScheduler";
@@ -104,7 +101,7 @@ public final class OtherExecutors implements Weaving {
                 "ContextBase",
                 "ContextImpl",
                 "ContextInternal"),
-            name -> Author.isOursOrPlumbing(name) || WRAPPERS.stream().anyMatch(name::startsWith),
+            name -> Author.isOursOrPlumbing(name) || Family.POOL_WRAPPERS.has(name),
             Pattern.compile(HANDS_IN).asMatchPredicate());
     weaver.advise(kind, isPublic().and(not(isStatic())).and(nameMatches(HANDS_IN)), HandIn.class);
     weaver.advise(

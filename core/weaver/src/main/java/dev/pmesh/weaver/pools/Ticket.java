@@ -6,10 +6,10 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
+import dev.pmesh.weaver.authors.Family;
 import dev.pmesh.weaver.authors.Profile;
 import dev.pmesh.weaver.futures.Stages;
 import dev.pmesh.weaver.marks.Mark;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param turns null unless several have been
  */
 public record Ticket(Custody custody, boolean periodic, int waiting, @Nullable Turns turns) {
-  /** These only run tasks that have tickets of their own, and which may be other requests'. */
-  private static final List<String> RELAYS =
-      List.of(
-          "com.google.common.util.concurrent.ExecutionSequencer$",
-          "com.google.common.util.concurrent.SequentialExecutor$");
-
   Ticket(Custody custody, boolean periodic, int waiting) {
     this(custody, periodic, waiting, null);
   }
@@ -114,7 +108,7 @@ public record Ticket(Custody custody, boolean periodic, int waiting, @Nullable T
 
   /** For a task that is in a pool's hands, and so will run. A callback may never be called. */
   Ticket handedTo(@Nullable Object pool, Object task) {
-    Custody counted = Author.isIn(task.getClass(), RELAYS) ? custody : custody.forTask(task);
+    Custody counted = Family.RELAYS.has(task.getClass()) ? custody : custody.forTask(task);
     Errand errand = counted.errand();
     if (errand == null) {
       return this;

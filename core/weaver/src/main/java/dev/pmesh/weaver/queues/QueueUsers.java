@@ -2,23 +2,14 @@ package dev.pmesh.weaver.queues;
 
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
+import dev.pmesh.weaver.authors.Family;
 import dev.pmesh.weaver.runtime.Call;
 import dev.pmesh.weaver.runtime.CallSites;
 import java.lang.StackWalker.StackFrame;
 import java.util.Collection;
-import java.util.List;
 
 /** Whose code uses a queue, itself or through helpers. */
 public final class QueueUsers {
-  private static final List<String> HELPERS =
-      List.of(
-          Queues.PUBLISHER,
-          Queues.DISRUPTOR,
-          "java.util.concurrent.Exchanger",
-          "java.util.Collections",
-          "com.google.common.collect.",
-          "com.google.common.util.concurrent.Uninterruptibles");
-
   private QueueUsers() {}
 
   /** The class that this thread's call to the queue is for. */
@@ -44,6 +35,7 @@ public final class QueueUsers {
     return author != Author.APPLICATION
         && (Collection.class.isAssignableFrom(type)
             || (author == Author.LIBRARY
-                && ((wasGivenAQueue && !Author.isUnlisted(type)) || Author.isIn(type, HELPERS))));
+                && ((wasGivenAQueue && !Author.isUnlisted(type))
+                    || Family.QUEUE_HELPERS.has(type))));
   }
 }

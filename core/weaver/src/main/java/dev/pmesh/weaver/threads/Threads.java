@@ -12,6 +12,7 @@ import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
+import dev.pmesh.weaver.authors.Family;
 import dev.pmesh.weaver.authors.Profile;
 import dev.pmesh.weaver.queues.QueueUsers;
 import dev.pmesh.weaver.queues.Queues;
@@ -20,7 +21,6 @@ import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.lang.StackWalker.StackFrame;
 import java.util.Iterator;
-import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import net.bytebuddy.asm.Advice;
@@ -32,39 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 @AutoService(Weaving.class)
 public final class Threads implements Weaving {
-  /** Executors that start a thread for each task, and what passes a task on to them. */
-  private static final List<String> THREAD_PER_TASK =
-      List.of(
-          "java.util.concurrent.ThreadPerTaskExecutor",
-          "java.util.concurrent.StructuredTaskScope",
-          "java.util.concurrent.AbstractExecutorService",
-          "java.util.concurrent.ExecutorCompletionService",
-          "java.util.concurrent.Executors$",
-          "com.google.common.util.concurrent.AbstractListeningExecutorService",
-          "com.google.common.util.concurrent.MoreExecutors$ListeningDecorator",
-          "org.springframework.core.task.");
-
-  /** The ways in which a call reaches the start of a thread. */
-  private static final List<String> THREADS =
-      List.of(
-          "java.lang.Thread",
-          "java.lang.VirtualThread",
-          "java.lang.System$",
-          "java.lang.invoke.",
-          "java.lang.reflect.",
-          "jdk.internal.misc.ThreadFlock",
-          "jdk.internal.reflect.");
-
-  /** These start a thread for one piece of their caller's code, and it ends with that. */
-  private static final List<String> STARTERS =
-      List.of(
-          "com.google.common.util.concurrent.AbstractExecutionThreadService",
-          "com.google.common.util.concurrent.AbstractIdleService",
-          "com.google.common.util.concurrent.AbstractService",
-          "com.google.common.util.concurrent.MoreExecutors",
-          "com.google.common.util.concurrent.ServiceManager",
-          "kotlin.concurrent.ThreadsKt");
-
   /** Classes whose threads wait for work, which brings its own label. */
   private static final Pattern POOLS =
       Pattern.compile("Executor|Pool|EventLoop|Scheduler|Timer|Watchdog");
@@ -122,7 +89,7 @@ public final class Threads implements Weaving {
     /** Whether a library starts the thread for what it was asked, and not as a part of itself. */
     private static boolean isForACall(Stream<StackFrame> stack) {
       return stack
-          .filter(frame -> !Author.isIn(frame.getDeclaringClass(), THREADS) || builds(frame))
+          .filter(frame -> !Family.THREADS.has(frame.getDeclaringClass()) || builds(frame))
           .takeWhile(frame -> Callers.author(frame) != Author.APPLICATION)
           .noneMatch(
               frame ->
@@ -146,12 +113,12 @@ public final class Threads implements Weaving {
       for (Iterator<StackFrame> frames = stack.iterator(); frames.hasNext(); ) {
         StackFrame frame = frames.next();
         Class<?> caller = frame.getDeclaringClass();
-        if (Author.isIn(caller, THREADS) && frame.getMethodName().equals("<clinit>")) {
+        if (Family.THREADS.has(caller) && frame.getMethodName().equals("<clinit>")) {
           return null; // The JDK starts a thread of its own along with the first virtual one.
         }
-        if (Author.isIn(caller, THREAD_PER_TASK)) {
+        if (Family.THREAD_PER_TASK.has(caller)) {
           forOneTask = true;
-        } else if (!Author.isIn(caller, THREADS) && !Author.isIn(caller, STARTERS)) {
+        } else if (!Family.THREADS.has(caller) && !Family.STARTERS.has(caller)) {
           if (Author.of(caller) != Author.APPLICATION) {
             return null;
           }
