@@ -83,6 +83,7 @@ class RetriesTest extends MeshFixture {
 
   @Test
   void reactor() throws Exception {
+    @SuppressWarnings("UnnecessaryMethodReference") // Reactor must not see that it is a pool.
     Executor plain = pool::execute;
     for (Scheduler threads :
         List.of(

@@ -46,6 +46,6 @@ class LibraryQueuesTest extends MeshFixture {
           readReligion();
           put.accept("a spare buffer");
         });
-    assertDoesNotRaise(take::get);
+    assertDoesNotRaise(() -> assertThat(take.get()).isEqualTo("a spare buffer"));
   }
 }
