@@ -9,6 +9,7 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +67,14 @@ class DiskWitnessTest {
   @Test
   void anotherNodesDiskIsNotCurrent() throws IOException {
     assertThat(restart("b")).isEqualTo(Verdict.WENT_BACK);
+  }
+
+  @Test
+  void aCountOfFormatOneIsRead() throws IOException {
+    String stored =
+        "00000001000000000000000900000000000000080000000000000007000000000000000600000005204272e0";
+    Files.write(file(), HexFormat.of().parseHex(stored));
+    assertThat(Count.read(file(), "a")).isEqualTo(new Count(9, 8, 7, 6, 5));
   }
 
   private void missBeats(int beats) {

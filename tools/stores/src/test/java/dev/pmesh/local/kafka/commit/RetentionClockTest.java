@@ -39,6 +39,14 @@ class RetentionClockTest implements Time {
     }
   }
 
+  @Test
+  void aStoredTimeOfFormatOneIsRead(@TempDir Path logs) throws IOException {
+    Files.writeString(logs.resolve("retention-clock"), "1799425200000\n");
+    wallMillis = 1_900_000_000_000L;
+    RetentionClock.start(logs, this);
+    assertThat(RetentionClock.read(this)).isEqualTo(1_799_425_200_000L);
+  }
+
   @Override
   public long milliseconds() {
     return wallMillis;
