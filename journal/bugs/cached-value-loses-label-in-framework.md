@@ -15,4 +15,8 @@
 **Cause.** The release looked through a cached value at each read. Barriers replaced that look, and a listed framework has none. So its read of an array or through a method handle
 is unseen. So is its write to a collection that it was given, unless the method's name and the argument's position suggest one.
 
-**Open.** No test shows it yet. The release's tests of changes in place still pass, since they now read the value from woven code.
+**Open at first.** No test shows it yet. The release's tests of changes in place still pass, since they now read the value from woven code.
+
+## Fixed
+
+An array that a getter or reflection hands out is read as a whole, a handle from `unreflectGetter` has a barrier, and a method named for filling its argument writes it. The tests are in `SharedPlacesTest`. An array inside a collection, and a filling method with another name, are still unseen.

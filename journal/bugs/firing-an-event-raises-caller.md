@@ -7,4 +7,8 @@ another property, took a constant from that pool, and could send nothing to ads.
 
 **Cause.** Not isolated. The likely one is that a call that returns nothing counts as a write to the whole of a JDK object, and the next such call reads it.
 
-**Open.** No test shows it yet.
+**Open at first.** No test shows it yet.
+
+## Fixed
+
+A method named `fire...` is no write. The test is `SharedPlacesTest.frameworksObjects`. Another void method of a framework still counts as one.

@@ -6,4 +6,8 @@
 
 **Cause.** All of `io.netty` is listed as plumbing, so neither it nor a call to it has barriers. Kafka's `LRUCache` leaks for the same reason.
 
-**Open.** No test shows it yet.
+**Open at first.** No test shows it yet.
+
+## Fixed
+
+Netty's attributes are now stamped as a framework's objects are. The test is `SharedPlacesTest.frameworksObjects`.

@@ -12,4 +12,8 @@
 | A key counts the calls of its `hashCode`, in a labelled zone | Twice as many | A map's labels are kept by key |
 | `getClass().isHidden()` on a lambda that captures, in a labelled zone | False | It is wrapped |
 
-**Open.** No test shows them yet. Java promises none of the last three.
+**Open at first.** No test shows them yet. Java promises none of the last three.
+
+## Fixed
+
+A container's size is read from its field, references to reflection get no bridge, and borrowed variables are cleared. Only the second has a test: `WovenClassesTest.aReferenceToReflectionKeepsItsCallersRights`.

@@ -7,4 +7,8 @@ So a service that reloads plugins or compiles scripts gains classes for good.
 
 **Cause,** from reading the code. `Site` keeps every site in a static array. A `Call` holds the classes of its last receivers strongly, and a `Closure` its wrapper's class.
 
-**Open.** No test shows it yet.
+**Open at first.** No test shows it yet.
+
+## Fixed
+
+A site no longer holds a class of another loader strongly. It was checked with the finder's program, and has no test here.

@@ -155,7 +155,7 @@ final class Backing {
       return known;
     }
     Backing found = of(next.getClass());
-    if (known == null) {
+    if (known == null && found.type.getClassLoader() == null) {
       usualNext = found;
     }
     return found;

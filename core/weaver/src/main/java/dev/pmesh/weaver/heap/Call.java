@@ -59,7 +59,9 @@ final class Call extends Site {
       }
       count++;
     }
-    if (count >= MAX_RECENT) {
+    // A site lasts for good, so it must not hold a class that could be unloaded.
+    ClassLoader loader = type.getClassLoader();
+    if (count >= MAX_RECENT || (loader != null && loader != Call.class.getClassLoader())) {
       return others().get(type).orElse(null);
     }
     Effect effect = Effects.of(this, type);

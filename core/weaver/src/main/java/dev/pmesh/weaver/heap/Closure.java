@@ -1,5 +1,6 @@
 package dev.pmesh.weaver.heap;
 
+import static java.util.Objects.requireNonNull;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
@@ -8,6 +9,7 @@ import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.IRETURN;
 
+import java.lang.ref.WeakReference;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
@@ -31,7 +33,8 @@ final class Closure extends Site {
   private final Type erased;
   private volatile @Nullable Wrapper wrapper;
 
-  private record Wrapper(Class<?> type, long lambda, long stamp) {}
+  /** The class lives as long as its loader, which a site must not keep. */
+  private record Wrapper(WeakReference<Class<?>> type, long lambda, long stamp) {}
 
   Closure(Position position, Type face, String method, Type erased) {
     super(position, "a lambda's variables", position.className());
@@ -51,7 +54,8 @@ final class Closure extends Site {
         known = define(lambda.getClass());
         wrapper = known;
       }
-      return Memory.LINKED.instantiate(known.type, known.lambda, lambda, known.stamp, stamp);
+      return Memory.LINKED.instantiate(
+          requireNonNull(known.type.get()), known.lambda, lambda, known.stamp, stamp);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot wrap the lambda at " + position(), e);
     }
@@ -65,7 +69,7 @@ final class Closure extends Site {
     file.methods.add(forwarder(file, neighbour.getClassLoader()));
     Class<?> type = Memory.LINKED.define(neighbour, Code.write(file));
     return new Wrapper(
-        type,
+        new WeakReference<>(type),
         Memory.LINKED.offset(type.getDeclaredField(LAMBDA)),
         Memory.LINKED.offset(type.getDeclaredField(STAMP)));
   }

@@ -11,6 +11,9 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.weaver.MeshFixture;
+import io.netty.util.AttributeKey;
+import io.netty.util.DefaultAttributeMap;
+import java.beans.PropertyChangeSupport;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.OutputStream;
@@ -189,6 +192,14 @@ class SharedPlacesTest extends MeshFixture {
 
   @Test
   void frameworksObjects() throws Exception {
+    AttributeKey<String> key = AttributeKey.valueOf("faith");
+    assertCarries(
+        DefaultAttributeMap::new,
+        (all, faith) -> all.attr(key).set(faith),
+        all -> all.attr(key).get());
+    PropertyChangeSupport events = new PropertyChangeSupport(this);
+    request(() -> events.firePropertyChange("faith", "", readReligion()));
+    assertDoesNotRaise(() -> events.firePropertyChange("town", "", "York"));
     assertCarries(
         ArrayList<String>::new,
         (all, faith) -> CollectionUtils.mergeArrayIntoCollection(new String[] {faith}, all),
