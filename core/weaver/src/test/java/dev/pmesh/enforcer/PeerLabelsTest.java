@@ -65,6 +65,29 @@ class PeerLabelsTest {
   }
 
   @Test
+  void peersThatAPrefixHasBroughtTogetherShareTheirEarlierMarks() {
+    mesh.apply(POLICY + "  cache-2: {kind: sink, purposes: [matchmaking]}\n");
+    send(religion, "cache-2");
+    assertThat(heldBy("cache-3")).isEqualTo(Label.PUBLIC);
+
+    mesh.apply(POLICY);
+    send(religion, "cache-2");
+    assertThat(heldBy("cache-3")).isEqualTo(religion);
+    assertThat(heldBy("ads")).isEqualTo(Label.PUBLIC);
+  }
+
+  @Test
+  void aStoredKeyNamesTheEmptyingsAndTheEntry() {
+    writer.registry().raise("peers/sent/0/cache-*", religion);
+    writer.registry().compareAndSet("peers/change", null, new byte[] {1});
+    assertThat(heldBy("cache-2")).isEqualTo(religion);
+
+    send(religion, "cache-2");
+    assertThat(reader.registry().labels("peers/"))
+        .containsOnlyKeys("peers/sent/0/cache-*", "peers/known/0/cache-*");
+  }
+
+  @Test
   void withNoControlPlaneAReplyIsRefused() {
     mesh.dropLeases();
     assertThatThrownBy(() -> heldBy("cache-2")).isInstanceOf(RefusedException.class);

@@ -52,7 +52,9 @@ public enum PeerMarks {
     Label mark = Label.PUBLIC;
     for (Map.Entry<String, Label> label : labels.entrySet()) {
       Matcher key = keys.matcher(label.getKey());
-      if (key.matches() && Integer.parseInt(key.group(1)) >= emptied && fits(key.group(2), peer)) {
+      if (key.matches()
+          && Integer.parseInt(key.group(1)) >= emptied
+          && (fits(key.group(2), peer) || isListedWith(key.group(2), peer, policy.rules()))) {
         mark = mark.join(label.getValue());
       }
     }
@@ -92,6 +94,11 @@ public enum PeerMarks {
         .flatMap(rules.destinations()::find)
         .map(Rule.Place::emptied)
         .orElse(0);
+  }
+
+  /** Whether a former entry has become part of the peer's. */
+  private static boolean isListedWith(String entry, String peer, Rules rules) {
+    return rules.entryFor(entry).isPresent() && rules.entryFor(entry).equals(rules.entryFor(peer));
   }
 
   private static boolean fits(String entry, String peer) {
