@@ -72,6 +72,16 @@ public final class ChildWeaving implements Weaving {
   }
 
   static final class Pipeline {
+    /** Each child is fed what the commands before it remember, so each is started under that. */
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.Argument(0) List<ProcessBuilder> builders) throws IOException {
+      for (ProcessBuilder feeder : builders.subList(0, Math.max(0, builders.size() - 1))) {
+        if (!feeder.command().isEmpty()) {
+          LocalExit.process(feeder, null).gainEarlierRuns();
+        }
+      }
+    }
+
     @Advice.OnMethodExit(inline = false)
     static void exit(
         @Advice.Argument(0) List<ProcessBuilder> builders, @Advice.Return List<Process> children)

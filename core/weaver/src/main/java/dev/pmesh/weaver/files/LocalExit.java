@@ -162,6 +162,15 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
     }
   }
 
+  /** Gives this thread what a command may remember. */
+  void gainEarlierRuns() throws IOException {
+    try {
+      new Replies(this).toThisThread();
+    } catch (FlowException denied) {
+      throw failure(() -> {}, denied);
+    }
+  }
+
   /** What a child is given may come back through its pipes. */
   void give(Label label) {
     AtomicReference<Label> all = given;

@@ -34,6 +34,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
@@ -197,10 +198,11 @@ class RepliesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"output", "status", "file"})
+  @ValueSource(strings = {"output", "status", "file", "pipeline"})
   void andALaterRunOfACommand(String way, @TempDir Path dir) throws Exception {
     Path file = dir.resolve("output");
-    app = new GuardedProcess("process:echo", "matchmaking", "file:" + file, "matchmaking");
+    String use = "matchmaking";
+    app = new GuardedProcess("process:echo", use, "process:cat", use, "file:" + file, use);
     Files.writeString(file, "home");
     ProcessBuilder echo = new ProcessBuilder("echo");
     assertRemembers(
@@ -208,6 +210,11 @@ class RepliesTest {
         switch (way) {
           case "output" -> () -> echo.start().getInputStream().read();
           case "status" -> () -> echo.start().waitFor();
+          case "pipeline" ->
+              () -> {
+                var both = List.of(new ProcessBuilder("echo"), new ProcessBuilder("cat"));
+                ProcessBuilder.startPipeline(both).get(1).getInputStream().read();
+              };
           default ->
               () -> {
                 echo.redirectOutput(ProcessBuilder.Redirect.appendTo(file.toFile())).start();
