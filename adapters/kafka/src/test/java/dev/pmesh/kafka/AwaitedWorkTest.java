@@ -273,8 +273,8 @@ class AwaitedWorkTest extends TasksScenario {
             () -> stage.thenCombineAsync(stage, String::concat, on),
             () -> future.addListener(() -> {}, on),
             () -> future.addListener(new Job(() -> {}), on),
-            () -> Futures.transform(future, seen::add, on),
-            () -> Futures.whenAllComplete(future).run(() -> {}, on));
+            () -> assertThat(Futures.transform(future, seen::add, on)).isDone(),
+            () -> assertThat(Futures.whenAllComplete(future).run(() -> {}, on)).isDone());
     for (Runnable way : ways) {
       try (Scope scope = zone("worker");
           Attempt call = callIn(scope)) {
