@@ -18,4 +18,4 @@ Below it, an aggregate or a limit closes the whole subquery, even where a closer
 
 **Cost to that test.** On seeds 1 to 8, the share of ads' statements that are answered fell from 37.7% to 36.2%, with [writes that raise their zone](write-does-not-raise.md), and answers with omissions from 105 to 67.
 Three fixed queries for each table brought the latter to 127, but did not lift the share. On two ranges of 120 and 100 seeds it was 34.9% and 33.6%, under the 35% that a run asks for.
-On seeds 720001 to 720040 it fell from 35.7% to 32.8%. Most of that was [another bug](commit-closes-own-row.md), without which it is 35.4%.
+On seeds 720001 to 720040 it fell from 35.7% to 32.8%. Most of that was [another bug](commit-closes-own-row.md), without which it is 35.1%.
