@@ -31,7 +31,8 @@ One run each, on a busy machine, and with other changes between them:
 | `HttpContractTest` | 30 | 13 |
 | All jobs | 24,300 | 16,400, with more tests |
 
-Optimized code is still covered by the runs on JDK 25 and by the workload `demo.json`, which sees the whole machine.
+Optimized code is still covered by the runs on JDK 25 and by the workloads `demo.json` and `faults.json`, which see the whole machine. The second was limited too at first.
+An independent tester (a model) pointed out that its faults follow a timetable, so slower nodes change what it tests.
 
 ## The same tests
 

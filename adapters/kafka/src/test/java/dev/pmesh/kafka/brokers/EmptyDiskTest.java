@@ -1,6 +1,5 @@
 package dev.pmesh.kafka.brokers;
 
-
 import java.nio.file.Files;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

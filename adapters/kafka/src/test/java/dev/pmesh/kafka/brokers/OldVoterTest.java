@@ -1,6 +1,5 @@
 package dev.pmesh.kafka.brokers;
 
-
 import java.util.List;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package dev.pmesh.kafka.brokers;
 
-
 import java.util.List;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
