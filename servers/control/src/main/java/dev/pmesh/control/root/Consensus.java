@@ -60,7 +60,8 @@ final class Consensus {
   }
 
   RegistryReply registry(RegistryRequest request) throws IOException {
-    if (local().orElseThrow(Consensus::notMember).view().suspended()) {
+    // This root may not have applied a resume yet that the leader has confirmed.
+    if (local().orElseThrow(Consensus::notMember).view().suspended() && read().view().suspended()) {
       throw Seeds.suspended();
     }
     return request.hasRaise() || request.hasSwap()
