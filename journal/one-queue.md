@@ -45,4 +45,7 @@ parameterized tests, and a few were new. `SelectionTest` fails if a class with t
 - With no costs yet, all eight workloads started at once, and the load passed 300.
 - At a load of 250 from other work, `faults.json` left the roots without a lease to give. It rolls one root back 21 s after wiping another, and the first had probably not caught up.
   Priority only holds against the run's own jobs.
+- Budgets alone did not protect the runs with faults. They had been measured on a busy machine, which made them too small, and all the longest jobs started their nodes in the same minute.
+  Up to 320 threads waited for a core, and the promise check's short run stalled for 20.5 s, where 20 is its bound. Now no job starts while over 85% of the cores are in use,
+  and the four runs with faults under load weigh nine times as much as any other.
 - A refused socket made a test wait out two limits of five minutes, long after all else had ended. A job's limit is still 30 minutes.

@@ -4,10 +4,17 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 
 /** Hands out jobs longest first, and no more at once than their budgets allow. */
 final class Agenda {
+  /** Budgets are means. Above this share, jobs are in their bursts, and no more start. */
+  private static final double FULL = 0.85;
+
+  /** What a run takes even if other work fills the machine. */
+  private static final int LEAST_CORES = 4;
+
   private final Costs costs;
   private final int cores;
   private final Queue<Job> waiting;
@@ -21,17 +28,20 @@ final class Agenda {
             jobs.stream().sorted(Comparator.comparing(costs::seconds).reversed()).toList());
   }
 
-  /** The jobs to start now. One that needs more than the machine has runs alone. */
-  List<Job> next() {
-    int before = running.size();
-    while (!waiting.isEmpty() && (running.isEmpty() || fits(waiting.element()))) {
-      running.add(waiting.remove());
+  /**
+   * The job to start now, if any. One that needs more than the machine has runs alone.
+   *
+   * @param busy the share of the machine's cores that is in use
+   */
+  Optional<Job> next(double busy) {
+    Job job = waiting.peek();
+    double taken = running.stream().mapToDouble(costs::budget).sum();
+    boolean crowded = busy > FULL && taken >= LEAST_CORES;
+    if (job == null || crowded || (taken > 0 && taken + costs.budget(job) > cores)) {
+      return Optional.empty();
     }
-    return List.copyOf(running.subList(before, running.size()));
-  }
-
-  private boolean fits(Job job) {
-    return running.stream().mapToDouble(costs::budget).sum() + costs.budget(job) <= cores;
+    running.add(waiting.remove());
+    return Optional.of(job);
   }
 
   void ended(String name) {

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** What each job is expected to take, and which jobs have faults and deadlines. */
-record Costs(Map<String, Cost> measured, Pattern faults) {
+record Costs(Map<String, Cost> measured, Pattern faults, Pattern underLoad) {
   /** Wall time, and the mean number of busy cores. */
   record Cost(double seconds, double cores) {}
 
@@ -32,7 +32,11 @@ record Costs(Map<String, Cost> measured, Pattern faults) {
           fields[0], new Cost(Double.parseDouble(fields[1]), Double.parseDouble(fields[2])));
     }
     return new Costs(
-        measured, Pattern.compile(String.join("|", lines(root.resolve(".ci/faults")))));
+        measured, anyOf(root.resolve(".ci/faults")), anyOf(root.resolve(".ci/faults-under-load")));
+  }
+
+  private static Pattern anyOf(Path file) throws IOException {
+    return Pattern.compile(String.join("|", lines(file)));
   }
 
   private static List<String> lines(Path file) throws IOException {
@@ -62,6 +66,14 @@ record Costs(Map<String, Cost> measured, Pattern faults) {
   double budget(Job job) {
     double mean = Math.max(0.5, measured.getOrDefault(job.name(), SHORT).cores());
     return hasFaults(job) ? mean * HEADROOM : mean;
+  }
+
+  /** A thread gets about three times the CPU of one that is five steps nicer. */
+  int niceness(Job job) {
+    if (underLoad.matcher(job.name()).find()) {
+      return 0;
+    }
+    return hasFaults(job) ? 10 : 13;
   }
 
   boolean hasFaults(Job job) {

@@ -31,16 +31,15 @@ final class Machine {
     hasNamespaces = probe.waitFor() == 0;
   }
 
-  Outcome run(Job job, boolean faults) throws IOException, InterruptedException {
+  Outcome run(Job job, boolean faults, int niceness) throws IOException, InterruptedException {
     Path results = Files.createDirectories(Job.results(root, job.name()));
     Path log = results.resolve("log");
     Path cpu = results.resolve("cpu");
     Path report = results.resolve("TEST-junit-jupiter.xml");
     Files.deleteIfExists(report);
     List<String> command = new ArrayList<>(List.of("bash", "-c", TIMED, cpu.toString()));
-    if (!faults) {
-      command.add("nice");
-    } else if (hasNamespaces) {
+    command.addAll(List.of("nice", "-n" + niceness));
+    if (faults && hasNamespaces) {
       command.addAll(OWN_NETWORK);
     }
     command.addAll(job.command());

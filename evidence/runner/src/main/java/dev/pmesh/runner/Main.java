@@ -2,8 +2,10 @@ package dev.pmesh.runner;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ public final class Main {
         --measure           rewrite .ci/costs.tsv from this run, which should be a full one""";
   private static final Set<String> FLAGS =
       Set.of("--no-build", "--no-lint", "--no-skips", "--measure");
+  private static final int TICK_MILLIS = 200;
   private static final Path ROOT = Path.of("").toAbsolutePath();
 
   private Main() {}
@@ -121,14 +124,23 @@ public final class Main {
     CompletionService<Outcome> running =
         new ExecutorCompletionService<>(Executors.newCachedThreadPool());
     List<Outcome> outcomes = new ArrayList<>();
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     while (outcomes.size() < jobs.size()) {
-      for (Job job : agenda.next()) {
-        running.submit(() -> machine.run(job, costs.hasFaults(job)));
+      agenda
+          .next(system.getCpuLoad())
+          .ifPresent(
+              job -> {
+                var unused =
+                    running.submit(
+                        () -> machine.run(job, costs.hasFaults(job), costs.niceness(job)));
+              });
+      Thread.sleep(TICK_MILLIS);
+      for (var ended = running.poll(); ended != null; ended = running.poll()) {
+        Outcome outcome = ended.get();
+        agenda.ended(outcome.name());
+        outcomes.add(outcome);
+        report.ended(outcome);
       }
-      Outcome outcome = running.take().get();
-      agenda.ended(outcome.name());
-      outcomes.add(outcome);
-      report.ended(outcome);
     }
     return outcomes;
   }

@@ -6,6 +6,7 @@ import dev.pmesh.runner.Costs.Cost;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,26 +18,42 @@ class AgendaTest {
         Stream.of("unlisted", "middle", "long")
             .map(name -> new Job(name, Path.of(""), List.of()))
             .toList();
-    return new Agenda(jobs, new Costs(measured, Pattern.compile(faults)), cores);
+    return new Agenda(
+        jobs, new Costs(measured, Pattern.compile(faults), Pattern.compile("none")), cores);
+  }
+
+  private static List<String> start(Agenda agenda, double busy) {
+    return Stream.generate(() -> agenda.next(busy))
+        .takeWhile(Optional::isPresent)
+        .map(job -> job.orElseThrow().name())
+        .toList();
+  }
+
+  @Test
+  void aFullMachineHoldsBackAllButTheFirstJobs() {
+    Agenda agenda = agenda(32, "none");
+
+    assertThat(start(agenda, 1)).containsExactly("long");
+    assertThat(start(agenda, 0.5)).containsExactly("middle", "unlisted");
   }
 
   @Test
   void theLongestStartFirstAndTheRestWaitForCores() {
     Agenda agenda = agenda(8, "none");
 
-    assertThat(agenda.next()).extracting(Job::name).containsExactly("long", "middle");
-    assertThat(agenda.next()).isEmpty();
+    assertThat(start(agenda, 0)).containsExactly("long", "middle");
+    assertThat(start(agenda, 0)).isEmpty();
     agenda.ended("middle");
-    assertThat(agenda.next()).extracting(Job::name).containsExactly("unlisted");
+    assertThat(start(agenda, 0)).containsExactly("unlisted");
   }
 
   @Test
   void aRunWithFaultsKeepsCoresToSpare() {
-    assertThat(agenda(8, "long").next()).extracting(Job::name).containsExactly("long");
+    assertThat(start(agenda(8, "long"), 0)).containsExactly("long");
   }
 
   @Test
   void aJobThatIsTooLargeForTheMachineRunsAlone() {
-    assertThat(agenda(2, "none").next()).extracting(Job::name).containsExactly("long");
+    assertThat(start(agenda(2, "none"), 0)).containsExactly("long");
   }
 }

@@ -19,7 +19,7 @@ class ReportTest {
 
   private Outcome run(String script, boolean faults) throws Exception {
     return new Machine(root)
-        .run(new Job("job", Job.results(root, "job"), List.of("sh", "-c", script)), faults);
+        .run(new Job("job", Job.results(root, "job"), List.of("sh", "-c", script)), faults, 0);
   }
 
   private Outcome runWithTest(String verdict) throws Exception {
