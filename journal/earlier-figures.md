@@ -1,7 +1,7 @@
 # Earlier figures, run by run
 
-The runs behind the figures up to d6bc6f4, with their commits, as they were written down then. "Now" means that time, and the goals are those of that time.
-[Performance](../docs/performance.md) has today's figures. The turns here [favoured the guarded side](measuring-the-tax.md).
+The runs behind the figures up to d6bc6f4, and in the last section up to e4d1f02, with their commits, as they were written down then. "Now" means that time, and the goals are those of that time.
+[Performance](../docs/performance.md) has today's figures. The turns up to d6bc6f4 [favoured the guarded side](measuring-the-tax.md).
 
 All figures come from one virtual machine: 32 AMD EPYC cores, about 125 GB, one disk, Linux 6.18, OpenJDK 17.0.15. It ran
 nothing else, though its host had other tenants. Figures marked **busy** were taken beside builds and tests, at a load of
@@ -286,3 +286,70 @@ Give these `-Xmx4g`.
 | Flows of 1,800 enforcers (busy) | 0.5 to 3.3 s | | `audit.FlowSpeed` |
 | One record alone, beside other benchmarks on the same disk | p50 1.33, p99 5.7 ms | 2 fsyncs and a round trip, 1.65 ms there: met | `audit.AppendLatency` |
 | 500 records a second, p99: no fault; a warden frozen; one killed | 4.7; 6.6; 8.4 ms | | the same |
+
+## The main job at e4d1f02
+
+These stood in the manual until f435d218 was timed. The run with `--pin` is of 9a87bc2.
+
+```
+pmesh bench-turns workloads/evening-peak.json --rate 8000 --turns 6 --warmup 100 --peer
+```
+
+That is 33 service instances with the agent on, three durable brokers and PostgreSQL, at about 60% of the baseline's capacity, with three tightenings.
+The sides [take turns](../docs/workloads.md#taking-turns) on the same requests, and each is charged the CPU that it uses at rest. Each figure is from one run, and
+a ± is two standard errors within it. [The journal](measuring-the-tax.md#the-runs) has every run.
+
+| Figure | Baseline | Mesh | Ratio | Goal | Peer | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| p99 wait, ms: **the tax** | 59 | 92 | **1.55 ± 0.37** | 1.05 | 74 | 1.24 ± 0.23 |
+| p50 wait, ms | 20.0 | 25.6 | 1.28 ± 0.10 | | 23.5 | 1.17 ± 0.08 |
+| CPU a request, all processes, µs | 2,524 | 2,885 | **1.14 ± 0.02** | 1.05 | 2,628 | 1.04 ± 0.02 |
+| CPU added, µs | | **361** | | 75, and half the peer's | 104 | |
+| Cores in use at rest | 0.53 | 0.94 | | | 0.53 | |
+
+With `--pin`, and `--from 10000 --to 16000 --steps 4` in place of `--peer`:
+
+| Figure | Baseline | Mesh | Ratio | Goal |
+| --- | --- | --- | --- | --- |
+| p99 wait, ms | 59 | 68 | 1.16 ± 0.21 | 1.05 |
+| CPU a request, µs | 1,977 | 2,377 | 1.20 ± 0.04 | 1.05 |
+| Capacity, requests a second, in steps of 2,000 | 14,000 | 12,000 | **0.86** | 0.95 |
+
+- **The tax depends on how full the machine is.** At 9,000 requests a second without `--pin` it was 2.75 ± 1.30. Even with `--pin`, the busiest threads wait for a core about as long as they run.
+- **The measure's own noise:** two baselines, with `--baseline --rate 9000 --turns 16`, give 0.97 ± 0.05 for the p99 and 1.003 ± 0.005 for the CPU. The goal for the p99 is ± 0.03.
+- The JVMs are still compiling after this warm-up, the guarded ones most. The mesh's slowest turns are its first two.
+- Blocks save the mesh and the peer 2.6% of the events consumed. The runs were not repeated with `--allow-all`.
+- The checker's recording takes 1.7% of the baseline's CPU, 1.8% of the mesh's and 2.7% of the peer's.
+- A step of the capacity is one turn of 5 s, which hides a slow backlog. Take the ratio and not the rates.
+- No guarded run had a violation.
+
+### Where its cost was
+
+CPU added to a request in the first run above, in µs. The floors are estimates, from the parts' own benchmarks and a bare synced file.
+
+| Process | Baseline | The mesh adds | The peer adds | The mesh's floor |
+| --- | --- | --- | --- | --- |
+| Services | 1,509 | 185 | 53 | 40: the adapters in a tight loop |
+| JIT compilers of all JVMs | 60 | 85 | 25 | 0, once warm |
+| Control nodes: audit and leases | | 71 | | 25 |
+| PostgreSQL | 371 | 30 | 15 | 10 |
+| Query engine | | 6 | | |
+| Brokers | 445 | -3 | 14 | 0 |
+| Generator | 137 | -13 | -2 | 0 |
+
+The services' part by cause is from async-profiler, on three machines of 8 cores at 1,800 requests a second. A request costs over twice as much there, so take the shares.
+
+| In the services, without compiling | µs added | Share |
+| --- | --- | --- |
+| Database threads: the JDBC guard and the steps that follow a statement | 155 | 29% |
+| Event loops: gRPC, emits, sinks and zones | 116 | 22% |
+| Lease threads | 111 | 21% |
+| Audit threads | 39 | 7% |
+| Kafka consumers | 24 | 4% |
+| Polls for database takeovers | 13 | 2% |
+| The exits' watchdog | 6 | 1% |
+| The JVM's own threads, and others | 70 | 13% |
+
+### The agent's part
+
+Every figure of this section includes the [agent](../docs/agent.md). Its code for carrying labels took 58 µs in that profile, spread over the first rows. That is 0.9% of the guarded side's CPU.

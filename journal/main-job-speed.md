@@ -2,6 +2,7 @@
 
 The results are in [performance](../docs/performance.md). This is what was tried, in three sittings. The second begins at
 [Half the capacity](#half-the-capacity-for-11-more-cpu), and the third at [Taking turns](#taking-turns).
+The latest timing is [against the release 87e1fe6a](#against-the-release-87e1fe6a).
 
 ## The baseline was the first bottleneck
 
@@ -194,3 +195,48 @@ Considered and not built:
 - The docs said that the main job had 12 brokers. On one machine it has always had three.
 - One run of the third sitting timed the wrong commit, since a rebase had stopped at a conflict. It counts as a second sample of the code before my changes:
   a tax of 1.15 ± 0.11 and a CPU ratio of 1.06, where the first had 1.13 ± 0.11 and 1.09.
+
+## Against the release 87e1fe6a
+
+f435d218 has many fixes, the [heap's barriers](heap-barriers.md), and [no stack walk](call-sites.md) on a request's path. Dropping the walks should have saved
+CPU and shortened the p99. Taken together, **the CPU is unchanged and the p99 is worse.**
+
+```
+pmesh bench-turns workloads/evening-peak.json --rate 6000 --turns 5 --warmup 75
+```
+
+The two commits ran in turn, in the order of the columns, on one idle virtual machine with 32 AMD EPYC cores, 128 GiB and OpenJDK 17.0.15. Six runs had to fit in
+half an hour, so the warm-up is short and there is no peer. No run is left out.
+
+| | Release 1 | f435d218 1 | Release 2 | f435d218 2 | Release 3 | f435d218 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| p99, ms: baseline; mesh | 50; 143 | 50; 251 | 219; infinite | 45; 266 | 47; 138 | 45; 203 |
+| The tax | 2.8 ± 1.0 | 5.1 ± 4.0 | infinite | 5.9 ± 5.5 | 3.0 ± 1.5 | 4.5 ± 2.9 |
+| p50, ms | 18.2; 29.6 | 18.2; 34.3 | 40.9; 89.0 | 17.1; 30.7 | 17.7; 32.6 | 17.2; 30.5 |
+| CPU a request, µs | 2,531; 3,994 | 2,568; 3,936 | 2,525; 3,322 | 2,444; 3,923 | 2,549; 3,957 | 2,464; 3,961 |
+| Its ratio | 1.58 ± 0.03 | 1.53 ± 0.07 | 1.32 ± 0.09 | 1.61 ± 0.04 | 1.55 ± 0.04 | 1.61 ± 0.03 |
+| Added in services, µs | 911 | 789 | 414 | 878 | 882 | 886 |
+| In PostgreSQL | 280 | 274 | 183 | 286 | 286 | 288 |
+| In compilers | 163 | 204 | 155 | 194 | 145 | 196 |
+| In control nodes | 89 | 95 | 93 | 91 | 89 | 93 |
+| The mesh's requests not completed, of 150,000 | 0 | 0 | 12,107 | 60 | 0 | 23 |
+| Its violations; needless blocks | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| Its p99 in turn 1, ms | 161 | 212 | infinite | 127 | 72 | 145 |
+| Turn 2, with the first tightening | 225 | 353 | infinite | 388 | 205 | 332 |
+| Turn 3 | 68 | 120 | infinite | 109 | 88 | 106 |
+| Turn 4, with the second | 81 | 195 | 139 | 238 | 119 | 151 |
+| Turn 5, with the third | 87 | 121 | 165 | 122 | 97 | 238 |
+| The tightenings, ms | 173; 59; 50 | 200; 215; 89 | 297; 86; 61 | 224; 94; 91 | 162; 62; 88 | 198; 138; 69 |
+| Cores withheld by the host in the mesh's turns, % | 0.1 | 0.1 | 14.2 | 0.0 | 1.0 | 0.0 |
+| The whole command, s | 249 | 270 | 236 | 275 | 232 | 277 |
+| Its CPU, s | 5,117 | 5,373 | 4,527 | 5,359 | 4,808 | 5,421 |
+
+- The release's second run says little about the code: the host withheld 14 to 20% of the cores. Its CPU is low partly because 8% of the requests were not completed.
+  The points below use its other two runs.
+- The mesh's p99 went from about 140 ms to between 203 and 266. One run's error is wider than that gap, but in each of turns 2 to 5 all three new runs are slower than both old ones.
+  Turns with a tightening lost most.
+- The services' CPU did not fall by more than it varies. My guess is that the barriers and the fixes cost what the walks did. No profile was taken, and the changes were not timed apart here.
+- The compilers add about 45 µs more, so the new code may only be further from warm. A longer warm-up would tell, and was not tried.
+- The whole command takes 20 to 45 s longer on the same schedule. That time lies before or after the load, and I did not find out where.
+- Both sides of all six runs had steps that failed on deadlines. Those counts cover the whole run, and the baseline completed every measured request.
+- The manual's 1.14 for the CPU and 1.55 for the tax, from e4d1f02 at 8,000 a second, were already untrue of the release.
