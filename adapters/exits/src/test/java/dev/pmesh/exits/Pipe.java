@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -18,6 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.condition.OS;
 
 /** A named pipe whose reader can stall, so that a large write sticks halfway. */
 final class Pipe implements Closeable {
@@ -69,7 +71,7 @@ final class Pipe implements Closeable {
     Future<?> writing;
     try {
       writing = CompletableFuture.runAsync(write, task -> new Thread(task).start());
-      await().atMost(Duration.ofMinutes(1)).until(reading::hasQueuedThreads);
+      await().atMost(Duration.ofMinutes(1)).until(() -> reading.hasQueuedThreads() && isFull());
       step.run();
     } finally {
       reading.release();
@@ -78,6 +80,12 @@ final class Pipe implements Closeable {
       Uninterruptibles.getUninterruptibly(writing);
     } catch (ExecutionException e) {
       throw (RuntimeException) e.getCause();
+    }
+  }
+
+  private boolean isFull() throws IOException {
+    try (FileInputStream unread = new FileInputStream(path.toFile())) {
+      return unread.available() >= (OS.LINUX.isCurrentOs() ? 64 << 10 : 16 << 10);
     }
   }
 

@@ -36,6 +36,7 @@ class NewNamesTest {
   private final ExecutorService writer = Executors.newSingleThreadExecutor();
   private Path dir;
   private GuardedProcess app;
+  private volatile boolean linking;
 
   @BeforeEach
   void start(@TempDir Path temporary) throws Exception {
@@ -51,7 +52,7 @@ class NewNamesTest {
     app.close();
   }
 
-  private static boolean passes(Step step) throws Exception {
+  private boolean passes(Step step) throws Exception {
     try {
       step.run();
       return true;
@@ -60,7 +61,8 @@ class NewNamesTest {
           .rootCause()
           .matches(
               cause ->
-                  cause instanceof BlockedException || cause.getMessage().contains("hard link"));
+                  cause instanceof BlockedException
+                      || (linking && cause.getMessage().contains("hard link")));
       return false;
     }
   }
@@ -159,6 +161,7 @@ class NewNamesTest {
   @ParameterizedTest
   @CsvSource({"false,false", "true,false", "false,true"})
   void aWriteBesideALinkOrMove(boolean links, boolean throughSymbolicLink) throws Exception {
+    linking = links;
     for (String place : new String[] {"ads", "matches"}) {
       Files.createSymbolicLink(
           dir.resolve(place), Files.createDirectory(dir.resolve("volume-" + place)));

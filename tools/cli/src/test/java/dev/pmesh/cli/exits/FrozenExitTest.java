@@ -2,6 +2,7 @@ package dev.pmesh.cli.exits;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
 import dev.pmesh.cluster.Cluster;
@@ -16,9 +17,9 @@ import dev.pmesh.local.Jvm;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import java.io.BufferedInputStream;
+import java.io.FileInputStream;
 import java.io.InputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,9 +63,11 @@ class FrozenExitTest {
         admin.apply(POLICY.formatted("analytics"));
         try (Child writer =
                 Child.start(Jvm.launch("writer", dir, 128, Exporter.class.getName(), args));
-            InputStream reader = Channels.newInputStream(FileChannel.open(pipe))) {
+            InputStream reader = new BufferedInputStream(new FileInputStream(pipe.toFile()))) {
           assertThat(new String(reader.readNBytes(RECORD.length()), UTF_8)).endsWith("faith");
           assertThat(reader.read()).as("the start of the second record").isEqualTo(' ');
+          // Only a full pipe holds the writer inside a write.
+          await().until(() -> reader.available() > 60 << 10);
 
           writer.pause();
           admin.apply(POLICY.formatted(""));
