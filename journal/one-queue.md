@@ -34,6 +34,11 @@ One run each, on a busy machine, and with other changes between them:
 Optimized code is still covered by the runs on JDK 25 and by the workloads `demo.json` and `faults.json`, which see the whole machine. The second was limited too at first.
 An independent tester (a model) pointed out that its faults follow a timetable, so slower nodes change what it tests.
 
+## The result
+
+`.ci/run` in a fresh clone passed in 13 min 26 s, with 20,500 CPU-seconds, so it is now bound by the CPU. With budgets alone it took 12 min 44 s, and failed.
+In the crowded first minutes, a dozen classes and scripts still take over two minutes.
+
 ## The same tests
 
 Surefire's dry run at 87e1fe6a lists 1,896 test methods in 301 classes. The queue's first run had every one of them, and 203 more. A dry run leaves out
