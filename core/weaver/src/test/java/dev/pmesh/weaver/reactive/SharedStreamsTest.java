@@ -196,7 +196,11 @@ class SharedStreamsTest extends MeshFixture {
     Sinks.Many<Object> unicast = Sinks.many().unicast().onBackpressureBuffer();
     Sinks.Many<Object> replay = Sinks.unsafe().many().replay().all();
     Sinks.One<Object> one = Sinks.one();
-    unicast.asFlux().bufferTimeout(9, Duration.ofMillis(1)).subscribe(batch -> job(batch.get(0)));
+    unicast
+        .asFlux()
+        .buffer(1)
+        .delayElements(Duration.ofMillis(1))
+        .subscribe(batch -> job(batch.get(0)));
     replay.asFlux().subscribe(this::job);
     one.asMono().subscribe(this::job);
     var publish = PublishSubject.create().toSerialized();
