@@ -32,9 +32,26 @@ A file that is emptied now keeps its label past a restart too. Another process t
 logger's archiver passes the label on.
 
 **Not taken.** Stamping as a file is opened: code often makes an empty temporary file for a child to fill. Stamping everywhere: it costs each file an attribute, and tells nothing outside listed places.
-Size and time in the stamp, to notice a `cp` over a stamped file: each write would need a second call, and a reader between the two would be raised. So that case is left.
+Size and time in the stamp, to notice a `cp` over a stamped file: each write would need a second call, and a reader between the two would be raised. The next section has what was done instead.
 
 **Test.** `ForeignFilesTest` and `RollingLogsTest`.
+
+## Files that another program changed
+
+`cp faiths report` kept the public stamp of `report`, since attributes belong to the inode.
+
+**Fix.** In a listed place, a `Seal` says which times of change are a service's. A closed file has its exact time and size. An open one has a span of a second each way, renewed twice a second,
+so a write costs two looks at the clock and no system call. A file that has seals and fits none gains its place's purposes, and the next writer makes that part of its stamp.
+A seal is all in its attribute's name, so a read pays one `stat` more, and only in a listed place.
+
+**Not taken.** Reading every file of a listed place under the place's purposes is sound and would delete code, but it blocks public uploads in a container's spool folder.
+A seal for each descriptor: ext4 has room for about 60 attributes, and a pool has more writers. My first version listed the attributes three times a read, which `LabelLookupsTest` caught.
+
+**What cannot be told.** A file has one time of change, and the kernel does not say whose. So a program that writes while a service is writing is unseen. A file of an earlier release has no seal until its next write.
+
+**Mapped files.** A writable mapping from before `connect` was an exit with no check. `connect` now looks in `/proc/self/maps`, and fails with the file's name.
+
+**Test.** `ForeignFilesTest`, from `whatAProgramWritesOverAPublicFile` on, and `MappingsTest`.
 
 ## Which literal is logged
 

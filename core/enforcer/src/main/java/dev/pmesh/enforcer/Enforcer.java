@@ -79,15 +79,15 @@ public final class Enforcer implements AutoCloseable {
     WardenLink link = new WardenLink(own, controlAddresses);
     AuditClient audit = new AuditClient(own, link);
     Enforcer enforcer = start(own, link, audit, application);
-    enforcer.unguard = JavaAgent.get().guard(enforcer.gate);
     try {
+      enforcer.unguard = JavaAgent.get().guard(enforcer.gate);
       if (enforcer.awaitLease(FIRST_LEASE)) {
         audit.signIn(link.registry(), FIRST_LEASE);
         return enforcer;
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-    } catch (RefusedException e) {
+    } catch (RuntimeException e) {
       enforcer.close();
       throw e;
     }

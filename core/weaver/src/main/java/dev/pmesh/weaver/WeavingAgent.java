@@ -8,6 +8,7 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.caches.CacheLibrary;
+import dev.pmesh.weaver.files.Mappings;
 import dev.pmesh.weaver.futures.Stages;
 import dev.pmesh.weaver.heap.HeapBarriers;
 import dev.pmesh.weaver.runtime.Installer;
@@ -32,6 +33,9 @@ public final class WeavingAgent extends JavaAgent {
   @Override
   public Runnable guard(Gate gate) {
     HeapBarriers.follow(gate);
+    if (!Exits.everGuarded()) {
+      Mappings.requireNone();
+    }
     return Exits.guard(gate)::close;
   }
 

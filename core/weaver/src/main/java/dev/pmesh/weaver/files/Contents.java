@@ -149,14 +149,16 @@ public final class Contents {
   }
 
   private static Label stored(String path) throws IOException {
-    Label stamp = StoredLabel.of(path).find();
-    return stamp != null ? stamp : foreign(path);
+    return foreign(path)
+        .join(Objects.requireNonNullElse(StoredLabel.of(path).find(), Label.PUBLIC));
   }
 
   /** The label of what a program with no enforcer has left in a file. */
   private static Label foreign(String path) throws IOException {
     Label place = Places.labelOf(path);
-    return place != null && lacksStamp(path, key(path)) ? place : Label.PUBLIC;
+    return place != null && (lacksStamp(path, key(path)) || Seal.isBroken(path))
+        ? place
+        : Label.PUBLIC;
   }
 
   /** A writer stamps a file before it writes, so the size is looked at first. */
@@ -179,10 +181,13 @@ public final class Contents {
         top,
         file -> {
           Label place = Places.labelOf(file);
-          if ((place != null || Places.labelOf(target + file.substring(top.length())) != null)
-              && lacksStamp(file, key(file))) {
+          if (place == null && Places.labelOf(target + file.substring(top.length())) == null) {
+            return;
+          }
+          if (lacksStamp(file, key(file)) || Seal.isBroken(file)) {
             stamp(file, Objects.requireNonNullElse(place, Label.PUBLIC));
           }
+          Seal.close(file);
         });
   }
 
@@ -308,6 +313,9 @@ public final class Contents {
           ALL.remove(key(path), noted);
         }
       }
+    }
+    if (Places.labelOf(path) != null && !Files.isSymbolicLink(Path.of(path))) {
+      Seal.close(path);
     }
   }
 

@@ -76,6 +76,7 @@ public final class FileWeaving implements Weaving {
     // A connection's thread must not gain a label by reading its certificate.
     weaver.advise("dev.pmesh.protocol.tls.KeyMaterial", named("read"), OwnFiles.class);
     ReadAhead.declare(weaver);
+    SealWeaving.declare(weaver);
   }
 
   static final class Read {
@@ -94,8 +95,9 @@ public final class FileWeaving implements Weaving {
         OpenFile.behind(descriptor, path).wasRead(descriptor);
       }
       Label stamp = StoredLabel.findAgain(descriptor);
-      if (stamp == null && Places.now() != null && Pass.current() == null) {
-        stamp = OpenFile.behind(descriptor, path).foreign(descriptor);
+      if (Places.now() != null && Pass.current() == null) {
+        OpenFile file = OpenFile.behind(descriptor, path);
+        stamp = stamp == null ? file.foreign(descriptor) : file.withChanges(descriptor, stamp);
       }
       Contents.gain(stamp);
       if (!descriptor.valid() && path != null) {
@@ -345,10 +347,7 @@ public final class FileWeaving implements Weaving {
           mode instanceof FileChannel.MapMode && mode.toString().startsWith("READ_WRITE");
       Gate gate = writable && Pass.current() == null ? Exits.lastGate() : null;
       if (gate != null && (Exits.anyOpen() || !Exits.isPublic(gate.everHeld()))) {
-        RefusedException refused =
-            gate.refusal(
-                RefusedException.Reason.UNTRACEABLE,
-                "any request could write to a mapped file unchecked; map it READ_ONLY or PRIVATE, and write through its channel");
+        RefusedException refused = gate.refusal(RefusedException.Reason.UNTRACEABLE, Mappings.CURE);
         throw new IOException(refused.getMessage(), refused);
       }
       if (target instanceof FileChannel

@@ -60,7 +60,7 @@ final class OpenFile {
     }
   }
 
-  private @Nullable Label place(FileDescriptor descriptor) {
+  @Nullable Label place(FileDescriptor descriptor) {
     Places places = Places.now();
     if (places == null) {
       return null;
@@ -90,6 +90,20 @@ final class OpenFile {
       }
     }
     return Objects.requireNonNullElse(foreign, Label.PUBLIC);
+  }
+
+  /** The stamp, with the label of what a program with no enforcer has written since. */
+  Label withChanges(FileDescriptor descriptor, Label stamp) throws IOException {
+    Label place = place(descriptor);
+    if (place == null
+        || stamp.covers(place)
+        || Seal.anyFits(StoredLabel.sealsSeen(descriptor, stamp), Contents.pathTo(descriptor))) {
+      return stamp;
+    }
+    // A writer that finds the seal broken raises the stamp before it makes a new one.
+    return Seal.isBroken(Contents.pathTo(descriptor))
+        ? stamp.join(place)
+        : Objects.requireNonNullElse(StoredLabel.findAgain(descriptor), stamp);
   }
 
   /**

@@ -46,12 +46,12 @@ public final class StoredLabel {
   private static final Charset OF_PATHS =
       Charset.forName(System.getProperty("sun.jnu.encoding", UTF_8.name()));
 
-  private static final int USUAL_BYTES = 128;
+  private static final int USUAL_BYTES = 256;
   private static final Map<FileDescriptor, Seen> SEEN = new MapMaker().weakKeys().makeMap();
 
   private static volatile boolean available;
 
-  private record Seen(ByteBuffer names, Label label) {}
+  private record Seen(ByteBuffer names, Label label, List<Seal> seals) {}
 
   private final int descriptor;
   private final byte @Nullable [] path;
@@ -108,9 +108,18 @@ public final class StoredLabel {
     // If a writer has replaced one of the names since, this is higher than they were.
     Label label = joined(file.labels(names));
     if (label != null) {
-      SEEN.put(open, new Seen(ByteBuffer.wrap(names), label));
+      SEEN.put(
+          open, new Seen(ByteBuffer.wrap(names), label, Seal.parse(namesFrom(Seal.PREFIX, names))));
     }
     return label;
+  }
+
+  /**
+   * The seals that the file had at the last {@link #findAgain}, if it had no more than this label.
+   */
+  static List<Seal> sealsSeen(FileDescriptor open, Label stamp) {
+    Seen seen = SEEN.get(open);
+    return seen != null && stamp.covers(seen.label) ? seen.seals : List.of();
   }
 
   /** Null if the file has no stamp, or is closed or gone. */
@@ -149,11 +158,24 @@ public final class StoredLabel {
     if (!set(name, all)) {
       return false;
     }
-    for (String covered : before.keySet()) {
-      int unused =
-          path == null ? Libc.fremovexattr(descriptor, covered) : Libc.removexattr(path, covered);
-    }
+    before.keySet().forEach(this::remove);
     return true;
+  }
+
+  void remove(String name) {
+    int unused = path == null ? Libc.fremovexattr(descriptor, name) : Libc.removexattr(path, name);
+  }
+
+  List<String> namesFrom(String prefix) throws IOException {
+    byte[] names = names();
+    return names == null ? List.of() : namesFrom(prefix, names);
+  }
+
+  private static List<String> namesFrom(String prefix, byte[] names) {
+    return Splitter.on('\0')
+        .splitToStream(new String(names, UTF_8))
+        .filter(name -> name.startsWith(prefix))
+        .toList();
   }
 
   private @Nullable Map<String, Label> labels() throws IOException {
@@ -165,8 +187,7 @@ public final class StoredLabel {
       return names == null ? null : Map.of();
     }
     Map<String, Label> labels = new HashMap<>();
-    List<String> all = Splitter.on('\0').splitToList(new String(names, UTF_8));
-    for (String name : all.stream().filter(one -> one.startsWith(LABEL)).toList()) {
+    for (String name : namesFrom(LABEL, names)) {
       byte[] bytes = fetch((into, size) -> get(name, into, size));
       if (bytes == null) {
         // Another writer has put a higher one in its place.
@@ -197,7 +218,7 @@ public final class StoredLabel {
         : Libc.getxattr(path, name, into, size);
   }
 
-  private boolean set(String name, byte[] value) throws IOException {
+  boolean set(String name, byte[] value) throws IOException {
     int result =
         path == null
             ? Libc.fsetxattr(descriptor, name, value, value.length, 0)

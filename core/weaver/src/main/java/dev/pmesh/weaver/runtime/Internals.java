@@ -59,6 +59,8 @@ public final class Internals {
 
   private static final Field DESCRIPTOR;
   private static final Field PATH;
+  private static final Field CHANNEL_DESCRIPTOR;
+  private static final Field CHANNEL_PATH;
   private static final Field PRINTERS_ENCODER;
   private static final Field PEER_ADDRESS;
   private static final Field PEER_PORT;
@@ -90,6 +92,8 @@ public final class Internals {
     try {
       DESCRIPTOR = FileDescriptor.class.getDeclaredField("fd");
       PATH = FileOutputStream.class.getDeclaredField("path");
+      CHANNEL_DESCRIPTOR = Class.forName("sun.nio.ch.FileChannelImpl").getDeclaredField("fd");
+      CHANNEL_PATH = CHANNEL_DESCRIPTOR.getDeclaringClass().getDeclaredField("path");
       PRINTERS_ENCODER = PrintStream.class.getDeclaredField("charOut");
       PEER_ADDRESS = SocketImpl.class.getDeclaredField("address");
       PEER_PORT = SocketImpl.class.getDeclaredField("port");
@@ -108,6 +112,8 @@ public final class Internals {
           new AccessibleObject[] {
             DESCRIPTOR,
             PATH,
+            CHANNEL_DESCRIPTOR,
+            CHANNEL_PATH,
             PRINTERS_ENCODER,
             PEER_ADDRESS,
             PEER_PORT,
@@ -135,6 +141,17 @@ public final class Internals {
 
   public static @Nullable String path(FileOutputStream file) {
     return (String) read(PATH, file);
+  }
+
+  /** Null if the channel is not one of the JDK's files. */
+  public static @Nullable FileDescriptor descriptorOfChannel(Object channel) {
+    return CHANNEL_DESCRIPTOR.getDeclaringClass().isInstance(channel)
+        ? (FileDescriptor) read(CHANNEL_DESCRIPTOR, channel)
+        : null;
+  }
+
+  public static @Nullable String pathOfChannel(Object fileChannel) {
+    return (String) read(CHANNEL_PATH, fileChannel);
   }
 
   public static FileDescriptor descriptorOfZip(Object source) throws IOException {

@@ -3,6 +3,7 @@ package dev.pmesh.weaver.files;
 import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
 import static dev.pmesh.testkit.contract.GuardedProcess.contentOf;
 import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,8 +12,11 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.testkit.contract.GuardedProcess;
 import dev.pmesh.testkit.contract.GuardedProcess.Step;
+import java.io.FileOutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,6 +25,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that a program with no enforcer has put in a listed place. */
 @EnabledOnOs(OS.LINUX)
@@ -81,6 +87,72 @@ class ForeignFilesTest {
     Path copy = copyOfAFaith();
     app.inPublic(() -> Files.writeString(copy, "home", APPEND));
     assertThat(labelOf(copy)).isEqualTo(forMatchmaking);
+  }
+
+  private static void shell(String script, Path from, Path to) throws Exception {
+    Process child =
+        new ProcessBuilder("sh", "-c", script, "sh", from.toString(), to.toString()).start();
+    assertThat(child.waitFor()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cp $1 $2", "cp -p $1 $2", "cat $1 >> $2"})
+  void whatAProgramWritesOverAPublicFileServesOnlyThePurposesOfItsPlace(String script)
+      throws Exception {
+    Path faith = copyOfAFaith();
+    Path file = Files.writeString(matches.resolve("report"), "home");
+    assertThat(labelOf(file)).isEqualTo(Label.PUBLIC);
+    shell(script, faith, file);
+    assertThat(labelOf(file)).isEqualTo(forMatchmaking);
+    assertThatThrownBy(() -> app.labelAfter(() -> Files.move(file, ads.resolve("list"))))
+        .hasCauseInstanceOf(BlockedException.class);
+    app.inPublic(() -> Files.writeString(file, "home", APPEND));
+    assertThat(labelOf(file)).isEqualTo(forMatchmaking);
+  }
+
+  @Test
+  void aChangeOfAFileThatWasCopiedOrMovedInOutlivesARename() throws Exception {
+    Path faith = copyOfAFaith();
+    Path outside = Files.writeString(dir.resolve("outside"), "home");
+    for (Path file :
+        List.of(
+            Files.copy(outside, matches.resolve("copied")),
+            Files.move(outside, matches.resolve("moved")))) {
+      shell("cp $1 $2", faith, file);
+      assertThat(labelOf(Files.move(file, Path.of(file + ".old")))).isEqualTo(forMatchmaking);
+    }
+  }
+
+  @Test
+  void aStoredSealOfVersionOneIsRead() throws Exception {
+    Path file = Files.writeString(matches.resolve("report"), "home");
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+    assertThat(labelOf(file)).isEqualTo(forMatchmaking);
+    Files.setAttribute(file, "user:pmesh.seal.3b9aca00.3b9aca00.4", new byte[0]);
+    assertThat(labelOf(file)).isEqualTo(Label.PUBLIC);
+  }
+
+  @Test
+  void changesByServicesAndAWholeCopyLeaveAFilePublic() throws Exception {
+    Path source = Files.writeString(dir.resolve("source"), "home");
+    Path file = matches.resolve("shared");
+    try (FileOutputStream lasting = new FileOutputStream(file.toFile(), true)) {
+      for (int i = 0; i < 200; i++) {
+        lasting.write('a');
+        Files.writeString(file, "b", APPEND);
+      }
+      assertThat(labelOf(file)).isEqualTo(Label.PUBLIC);
+    }
+    try (FileChannel to = FileChannel.open(file, WRITE)) {
+      to.truncate(3);
+    }
+    try (FileChannel from = FileChannel.open(source);
+        FileChannel to = FileChannel.open(file, WRITE)) {
+      from.transferTo(0, 4, to);
+    }
+    shell("cp -a $1 $2", file, matches.resolve("backup"));
+    assertThat(labelOf(file)).isEqualTo(Label.PUBLIC);
+    assertThat(labelOf(matches.resolve("backup"))).isEqualTo(Label.PUBLIC);
   }
 
   @Test
