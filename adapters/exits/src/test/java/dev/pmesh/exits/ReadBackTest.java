@@ -721,8 +721,10 @@ class ReadBackTest {
   void aDamagedLabelIsNotTakenForNone() throws Exception {
     app.withFaith(() -> Files.writeString(secret, FAITH));
     var attributes = Files.getFileAttributeView(secret, UserDefinedFileAttributeView.class);
-    assertThat(attributes.list()).hasSize(1);
-    attributes.write(attributes.list().get(0), ByteBuffer.wrap(new byte[] {-1}));
+    List<String> labels =
+        attributes.list().stream().filter(name -> name.contains(".label.")).toList();
+    assertThat(labels).hasSize(1);
+    attributes.write(labels.get(0), ByteBuffer.wrap(new byte[] {-1}));
     assertThatThrownBy(() -> app.inPublic(() -> Files.readString(secret)))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("damaged");
