@@ -22,6 +22,24 @@ Among three copies, a restarted primary is read only after a guard's first token
 
 **Cost.** No round trip. A commit that times out costs its connection.
 
-**Left.** PostgreSQL shows the row if an operator cancels or ends the waiting session, or restarts a primary with no keeper while its standby is away. The first token of such a run waits for nobody, so that a lone server can be read.
+## A restarted primary
 
-**Tests.** `UnconfirmedCommitTest`, and `AbsentStandbyTest.queryDoesNotSeeAWriteThatAFailoverMayUndo`. The test of retries now gets its visible, unconfirmed row from an operator's cancellation.
+A primary that restarts shows every commit that was still waiting. With no keeper, the first token of its new run waited for nobody, so guards served those rows while the standby was away.
+
+**Fix.** Before a new run of the marked server is taken over, one commit must be confirmed, which confirms all before it. Until then statements fail with 53000, or are refused if it crashed. A server with no synchronous standby confirms at once.
+A promoted standby and a restored server do not wait: what they have is all that there is. Nor does `pmesh sql vouch`, since the standby may have diverged: the operator then accepts the rows as they are.
+
+**Cost.** Nothing on a request's path. With two servers, a primary that restarts while its standby is away cannot be read until that is back, or is taken out of `synchronous_standby_names`.
+
+## What no guard can mend
+
+If an operator cancels or ends a waiting session, PostgreSQL shows its rows at once. No guard acknowledges that write (40003 or 57P01), nor a retry or any later write, until the standby has it. But a query sees it:
+
+- The row has no sign of it. Its transaction is committed like any other, and the server keeps no record of a wait that was cut short.
+- The writer cannot warn readers. It learns of the cancellation after the row is visible, may be dead, and an ended session keeps no lock.
+- A reader could compare the standby's position with the primary's after each query, and wait. Under load the primary is always ahead, so every read would wait as a commit does, and none would be answered while the standby is away.
+- Prepared transactions do not help: `COMMIT PREPARED` has the same wait, and shows the rows when that is cancelled. It would turn a lost row into one that somebody must commit on the new primary, for two waits a write.
+
+So it is the operator's act that gives the guarantee up, as taking the standby out of `synchronous_standby_names` does. The row is served under its own label either way.
+
+**Tests.** `UnconfirmedCommitTest`, and `AbsentStandbyTest.queryDoesNotSeeAWriteThatAFailoverMayUndo` and `norOnceThePrimaryHasRestarted`, which failed without the fix. The test of retries gets its visible, unconfirmed row from an operator's cancellation.

@@ -55,4 +55,19 @@ class AbsentStandbyTest extends Recovery {
     List<String> found = site.write("SELECT id FROM notes WHERE id = 7").rows();
     assertThat(found).isEmpty();
   }
+
+  @Test
+  void norOnceThePrimaryHasRestarted() throws Exception {
+    queryDoesNotSeeAWriteThatAFailoverMayUndo();
+    String read = "SELECT id FROM notes WHERE id = 7";
+    onA.stop();
+    server.start(a);
+    site.reconnect();
+    assertThat(site.admin(read)).containsExactly("7");
+
+    OnDatabase.assertFails("53000", () -> site.ask("matcher", read));
+
+    server.start(b);
+    assertThat(site.ask("matcher", read).rows()).containsExactly("7");
+  }
 }

@@ -153,7 +153,7 @@ public final class RestoreToken {
       }
       Takeovers.announce(registry, database);
     }
-    settle(access);
+    settle(access, true);
     // The standby may be down or have diverged. If it takes over, the token shows what it missed.
     if (rolledBack && !record(access, begin(access, Commits.MAY_BE_LOST))) {
       throw contended();
@@ -178,6 +178,11 @@ public final class RestoreToken {
 
   /** Gives the mark, once it names this run. */
   private Mark settle(Access access) throws SQLException {
+    return settle(access, false);
+  }
+
+  @CanIgnoreReturnValue
+  private Mark settle(Access access, boolean vouched) throws SQLException {
     boolean claimed = false;
     for (int i = 0; i < TRIES; i++) {
       Mark last = read();
@@ -188,18 +193,18 @@ public final class RestoreToken {
       } else if (last == null || (last.isBlank() && registry.mayBeOutdated(key))) {
         replaceEvenIfOutdated(last, Mark.blank(place));
       } else if (last.isBlank()) {
-        takeOver(access, last, Commits.COMPLETE);
+        takeOver(access, last, Commits.COMPLETE, true);
       } else if (last.claim().isEmpty() && place.isStill(last)) {
         return last;
       } else if (last.claim().isEmpty() && (place.isAlone(last) || place.hasDisplaced(last))) {
-        takeOver(access, last, place.commitsSince(last));
+        takeOver(access, last, place.commitsSince(last), vouched);
       } else if (last.claim().equals(place.run())) {
         claimed = true;
         long announced = Takeovers.of(registry).announceOnce(database, last.token().value());
         // A standby that has replayed this run's recovery confirms no other run's commits.
         Commits commits = judge(access, place, last, witness);
         if (staysFor(Takeovers.WAIT.minusNanos(System.nanoTime() - announced), last)) {
-          takeOver(access, last, commits);
+          takeOver(access, last, commits, vouched);
         }
       } else if (last.claim().isEmpty() || !claimed || staysFor(ABANDONED, last)) {
         // Another run's claim is mostly that of a dead one. If it displaces ours, it is alive.
@@ -217,7 +222,8 @@ public final class RestoreToken {
     return crashed && witness.get().confirms(access, last) ? Commits.COMPLETE : commits;
   }
 
-  private void takeOver(Access access, Mark last, Commits commits) throws SQLException {
+  private void takeOver(Access access, Mark last, Commits commits, boolean vouched)
+      throws SQLException {
     if (!Objects.equals(last, read())) {
       return;
     }
@@ -226,6 +232,9 @@ public final class RestoreToken {
     }
     Token token = begin(access, commits);
     Place place = Place.read(access, last);
+    if (!vouched && commits != Commits.MAY_BE_LOST && place.isCalled(last.server())) {
+      Stall.requireConfirmed(access, commits == Commits.IN_DOUBT);
+    }
     replace(last, Mark.of(token, place, last.isBlank() ? List.of() : last.formerAfter(place)));
   }
 

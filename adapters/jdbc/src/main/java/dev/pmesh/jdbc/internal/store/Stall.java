@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.internal.store;
 
 import com.google.common.collect.MapMaker;
+import dev.pmesh.enforcer.RefusedException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -67,6 +68,18 @@ final class Stall {
     } finally {
       server = null;
     }
+  }
+
+  /** Call before a restarted server is read: it shows the commits that were still waiting. */
+  static void requireConfirmed(Access restarted, boolean crashed) throws SQLException {
+    if (confirms(restarted)) {
+      return;
+    }
+    String cause = "the primary has restarted, and no standby confirms its last commits: see ";
+    if (crashed) {
+      throw new RefusedException(RefusedException.Reason.IN_DOUBT, cause + "'pmesh sql vouch'");
+    }
+    throw new SQLException(cause + "'pmesh status'", "53000");
   }
 
   private static boolean confirms(Access primary) throws SQLException {
