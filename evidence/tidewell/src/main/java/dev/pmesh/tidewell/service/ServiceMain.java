@@ -2,6 +2,7 @@ package dev.pmesh.tidewell.service;
 
 import dev.pmesh.checker.HistoryWriter;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.exits.Pass;
 import dev.pmesh.grpc.EventLoop;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.tidewell.meter.Meter;
@@ -53,7 +54,6 @@ public final class ServiceMain {
     this.figures = folder.newFigures(instance.name());
     Truths truths = new Truths(workload.rules());
     Meter meter = new Meter(workload, false);
-    var history = HistoryWriter.create(folder.history(), instance.name());
     this.setting =
         new Setting(
             workload,
@@ -71,7 +71,7 @@ public final class ServiceMain {
             new Draws(workload),
             truths,
             meter,
-            new Recorder(instance.service(), history, plan.clock(), meter));
+            new Recorder(instance.service(), newHistory(), plan.clock(), meter));
     this.emits = new Emits(setting);
     Rows rows = new Rows(setting);
     Deliveries deliveries = new Deliveries(setting, folder.process(instance.name()));
@@ -102,6 +102,13 @@ public final class ServiceMain {
             consumer.name(),
             setting.platform().subscribe(plan.queues().get(queue), consumer, batches));
       }
+    }
+  }
+
+  /** The file is mapped, which a guarded process may do only under a pass. */
+  private HistoryWriter newHistory() throws IOException {
+    try (Pass noPayload = Pass.withoutData()) {
+      return HistoryWriter.create(folder.history(), instance.name());
     }
   }
 
