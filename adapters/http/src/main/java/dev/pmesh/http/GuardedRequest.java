@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.util.Collection;
 import java.util.Enumeration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * guarded.
  */
 final class GuardedRequest extends HttpServletRequestWrapper {
+  private static final String ATTRIBUTE = "a request's attribute";
+
   private final GuardedResponse response;
   private final Reply reply;
   private final Label admitted;
@@ -124,12 +127,17 @@ final class GuardedRequest extends HttpServletRequestWrapper {
     }
   }
 
-  /** The request's own zone needs no record, as every reader has its label. */
+  /** What the request's own zone covers needs no record, as every reader gains that label. */
   @Override
   public void setAttribute(String name, @Nullable Object value) {
     Label label = Custody.ofResults();
-    if (value != null && !(value instanceof Sealed) && !reply.zone().label().covers(label)) {
-      reply.attributeLabels().merge(name, label, Label::join);
+    if (value != null && !(value instanceof Sealed)) {
+      if (!reply.zone().label().covers(label)) {
+        reply.attributeLabels().merge(name, label, Label::join);
+      } else if (Custody.peekZone() != reply.zone()) {
+        // It may have the label only from its own writes, and must now count it as learnt.
+        reply.zone().join(label, ATTRIBUTE);
+      }
     }
     super.setAttribute(name, value);
   }
@@ -138,7 +146,7 @@ final class GuardedRequest extends HttpServletRequestWrapper {
   public @Nullable Object getAttribute(String name) {
     Object value = super.getAttribute(name);
     if (value != null) {
-      gain(reply.attributeLabels().get(name));
+      gain(reply.attributeLabels().getOrDefault(name, Label.PUBLIC));
     }
     return value;
   }
@@ -146,13 +154,15 @@ final class GuardedRequest extends HttpServletRequestWrapper {
   @Override
   public Enumeration<String> getAttributeNames() {
     Enumeration<String> names = super.getAttributeNames();
-    reply.attributeLabels().values().forEach(this::gain);
+    gain(Label.joinAll(List.copyOf(reply.attributeLabels().values())));
     return names;
   }
 
-  private void gain(@Nullable Label ofAttribute) {
-    if (ofAttribute != null) {
-      Zone.find().orElse(reply.zone()).join(ofAttribute, "a request's attribute");
+  private void gain(Label ofAttribute) {
+    Zone reader = Zone.find().orElse(reply.zone());
+    reader.join(ofAttribute, ATTRIBUTE);
+    if (!reader.within(reply.zone())) {
+      reader.join(reply.zone().label(), ATTRIBUTE);
     }
   }
 

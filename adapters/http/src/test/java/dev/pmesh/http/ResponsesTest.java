@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
@@ -33,6 +34,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.apache.catalina.Globals;
 import org.apache.catalina.WebResourceRoot;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every part of a response, and every way to end one, is checked against the caller. */
 class ResponsesTest extends WebFixture {
@@ -133,6 +136,38 @@ class ResponsesTest extends WebFixture {
               out.getWriter().print(in.getAttribute("faith"));
             });
     assertThat(response.body()).isEqualTo("pastafarian");
+  }
+
+  /** A commit that such an attribute decides must give its rows the label. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherZonesAttributeIsLearntThoughTheRequestHeldItsLabel(boolean own) throws Exception {
+    WebServer.Handler handler =
+        (in, out) -> {
+          Zone request = Zone.current();
+          request.joinHeld(religion, "table");
+          Zone writer = own ? request : profiles.gate().open(religion, "table", null);
+          try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK);
+              Scope scope = writer.bind()) {
+            in.setAttribute("faith", "quaker");
+          }
+          out.getWriter().print(in.getAttribute("faith") + " " + request.learnt().covers(religion));
+        };
+    assertThat(blockedOnlyForAds(handler).body()).isEqualTo("quaker " + !own);
+  }
+
+  @Test
+  void anotherZoneThatReadsAnAttributeGainsItsLabel() throws Exception {
+    WebServer.Handler handler =
+        (in, out) -> {
+          in.setAttribute("faith", readFaith());
+          Zone other = profiles.gate().open(Label.PUBLIC, "entry", null);
+          try (Scope scope = other.bind()) {
+            in.getAttribute("faith");
+          }
+          out.getWriter().print(other.label().covers(religion));
+        };
+    assertThat(blockedOnlyForAds(handler).body()).isEqualTo("true");
   }
 
   @Test
