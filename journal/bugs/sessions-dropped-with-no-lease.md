@@ -18,6 +18,6 @@ private key. Loading a session opens them again, and each read is checked as eve
 
 **Not taken.** Writing under the last policy: a tightening may have been acknowledged since. A key in the same folder: its readers would have the data. A key beside the credentials: that folder is often read-only.
 
-**What is left.** If the private key is replaced between that stop and the next start, the attributes cannot be opened, and an error says so.
+That lost them [if the private key was replaced](sessions-lost-with-key.md) before the next start.
 
 **Test.** `SavedSessionsTest`, the two cases with no lease.

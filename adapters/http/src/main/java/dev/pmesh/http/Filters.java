@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The filters at work on this process's Tomcats, for advice on what Tomcat does around them. */
 final class Filters {
   private static final Map<Object, MeshFilter> BY_CONTEXT = new ConcurrentHashMap<>();
-  private static final Map<Object, Enforcer> LAST = new MapMaker().weakKeys().makeMap();
+  private static final Map<Object, SessionKey> LAST = new MapMaker().weakKeys().makeMap();
 
   private Filters() {}
 
@@ -40,7 +40,9 @@ final class Filters {
   static void add(ServletContext application, MeshFilter filter, Enforcer enforcer) {
     Context context = TomcatErrorPages.contextOf(application);
     BY_CONTEXT.put(context, filter);
-    LAST.put(context, enforcer);
+    SessionKey key = new SessionKey(enforcer);
+    LAST.put(context, key);
+    key.fetchWhile(() -> filter.equals(of(context)));
   }
 
   static void remove(MeshFilter filter) {
@@ -56,7 +58,7 @@ final class Filters {
   }
 
   /** It outlasts the filter, as Tomcat saves an application's sessions after it has ended that. */
-  static @Nullable Enforcer lastOf(Object context) {
+  static @Nullable SessionKey lastKeyOf(Object context) {
     return LAST.get(context);
   }
 

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -24,7 +25,7 @@ import org.apache.catalina.util.CustomObjectInputStream;
 
 /**
  * The attributes that a server must save while it has no lease. Nothing may go to a file's readers
- * then, so they are encrypted under the service's own key, with their labels.
+ * then, so they are encrypted under the service's {@link SessionKey}, with their labels.
  *
  * <p>Format 1: the byte 1, a nonce of 12 bytes, and a serialized map under AES-GCM.
  */
@@ -47,7 +48,7 @@ final class LockedAttributes {
     OWNERS.add(service);
   }
 
-  static byte[] lock(Map<String, Object> attributes, Credentials service) throws IOException {
+  static byte[] lock(Map<String, Object> attributes, byte[] key) throws IOException {
     ByteArrayOutputStream clear = new ByteArrayOutputStream();
     try (ObjectOutputStream out = new ObjectOutputStream(clear)) {
       out.writeObject(new HashMap<>(attributes));
@@ -57,44 +58,50 @@ final class LockedAttributes {
     head[0] = FORMAT;
     try {
       return Bytes.concat(
-          head, cipher(Cipher.ENCRYPT_MODE, service, head).doFinal(clear.toByteArray()));
+          head, cipher(Cipher.ENCRYPT_MODE, key, head).doFinal(clear.toByteArray()));
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot encrypt a session's attributes", e);
     }
   }
 
+  /** Tries the keys that this process can derive, and any others given. */
   @SuppressWarnings("unchecked") // Only lock can have made it.
-  static Map<String, Object> unlock(byte[] locked, ClassLoader application)
+  static Map<String, Object> unlock(byte[] locked, ClassLoader application, byte[]... others)
       throws IOException, ClassNotFoundException {
     try (var in =
-        new CustomObjectInputStream(new ByteArrayInputStream(decrypt(locked)), application)) {
+        new CustomObjectInputStream(
+            new ByteArrayInputStream(decrypt(locked, others)), application)) {
       return (Map<String, Object>) in.readObject();
     }
   }
 
-  private static byte[] decrypt(byte[] locked) throws IOException {
+  private static byte[] decrypt(byte[] locked, byte[][] others) throws IOException {
     if (locked.length < HEAD_BYTES || locked[0] != FORMAT) {
       throw new IOException("they are damaged, or a later release saved them");
     }
-    for (Credentials service : OWNERS) {
+    for (byte[] key :
+        Stream.concat(Stream.of(others), OWNERS.stream().map(LockedAttributes::keyOf)).toList()) {
       try {
-        return cipher(Cipher.DECRYPT_MODE, service, locked)
+        return cipher(Cipher.DECRYPT_MODE, key, locked)
             .doFinal(locked, HEAD_BYTES, locked.length - HEAD_BYTES);
       } catch (GeneralSecurityException notThisKey) {
         // They may be those of another service in this process.
       }
     }
-    throw new IOException("they are damaged, or the service's key has been replaced since");
+    throw new IOException("they are damaged, or neither this service nor the roots have their key");
   }
 
-  private static Cipher cipher(int mode, Credentials service, byte[] head)
-      throws GeneralSecurityException {
+  static byte[] keyOf(Credentials service) {
     X509KeyManager keys = service.keyManager();
     byte[] secret = keys.getPrivateKey(keys.chooseServerAlias("", null, null)).getEncoded();
+    return Hashing.hmacSha256(secret).hashString(NAME, UTF_8).asBytes();
+  }
+
+  private static Cipher cipher(int mode, byte[] key, byte[] head) throws GeneralSecurityException {
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
     cipher.init(
         mode,
-        new SecretKeySpec(Hashing.hmacSha256(secret).hashString(NAME, UTF_8).asBytes(), "AES"),
+        new SecretKeySpec(key, "AES"),
         new GCMParameterSpec(TAG_BITS, head, 1, HEAD_BYTES - 1));
     return cipher;
   }

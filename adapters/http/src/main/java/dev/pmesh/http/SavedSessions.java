@@ -4,7 +4,6 @@ import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
-import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Streams;
@@ -58,7 +57,7 @@ public final class SavedSessions implements Weaving {
   static final class Load {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.This Object session) {
-      Saving.unlock(session);
+      Saving.unlockOnLoad(session);
     }
   }
 
@@ -93,32 +92,36 @@ public final class SavedSessions implements Weaving {
   }
 
   /** Apart from the advice, whose methods the agent reads also where there is no Tomcat. */
-  private record Saving(
-      Object session, ObjectOutputStream stream, Enforcer enforcer, Map<Label, Boolean> verdicts) {
+  record Saving(
+      Object session, ObjectOutputStream stream, SessionKey key, Map<Label, Boolean> verdicts) {
     private static final ThreadLocal<@Nullable Saving> CURRENT = new ThreadLocal<>();
 
     static @Nullable Runnable begin(Object session, ObjectOutputStream stream) {
-      Enforcer enforcer = enforcerOf(session);
-      if (enforcer == null) {
+      SessionKey key = keyOf(session);
+      if (key == null) {
         return null;
       }
-      Runnable leave = Sessions.apart(enforcer.gate(), Label.PUBLIC);
-      CURRENT.set(new Saving(session, stream, enforcer, new HashMap<>()));
+      Runnable leave = Sessions.apart(key.enforcer().gate(), Label.PUBLIC);
+      CURRENT.set(new Saving(session, stream, key, new HashMap<>()));
+      Map<String, Object> attributes = Sessions.attributes((StandardSession) session);
+      boolean wasLocked = attributes.containsKey(LockedAttributes.NAME);
       return () -> {
         CURRENT.remove();
-        Sessions.attributes((StandardSession) session).remove(LockedAttributes.NAME);
+        if (!wasLocked) {
+          attributes.remove(LockedAttributes.NAME);
+        }
         leave.run();
       };
     }
 
     static @Nullable Runnable whole(Object session) {
-      Enforcer enforcer = enforcerOf(session);
-      return enforcer == null ? null : Sessions.apart(enforcer.gate(), Sessions.ofAll(session));
+      SessionKey key = keyOf(session);
+      return key == null ? null : Sessions.apart(key.enforcer().gate(), Sessions.ofAll(session));
     }
 
-    private static @Nullable Enforcer enforcerOf(Object anySession) {
+    private static @Nullable SessionKey keyOf(Object anySession) {
       return anySession instanceof StandardSession session && session.getManager() != null
-          ? Filters.lastOf(session.getManager().getContext())
+          ? Filters.lastKeyOf(session.getManager().getContext())
           : null;
     }
 
@@ -168,7 +171,7 @@ public final class SavedSessions implements Weaving {
       StandardSession tomcats = (StandardSession) session;
       Map<String, Object> attributes = Sessions.attributes(tomcats);
       Map<String, Object> kept = new HashMap<>();
-      Runnable leave = Sessions.apart(enforcer.gate(), Sessions.ofAll(session));
+      Runnable leave = Sessions.apart(key.enforcer().gate(), Sessions.ofAll(session));
       try {
         for (String name : names) {
           Object value = attributes.get(name);
@@ -178,27 +181,55 @@ public final class SavedSessions implements Weaving {
             kept.put(name, value);
           }
         }
-        attributes.put(LockedAttributes.NAME, LockedAttributes.lock(kept, enforcer.credentials()));
+        attributes.put(LockedAttributes.NAME, LockedAttributes.lock(kept, key.forLocking()));
       } finally {
         leave.run();
       }
     }
 
-    static void unlock(Object anySession) {
+    /** Tomcat loads sessions before it starts the filter, so only this process's keys are known. */
+    static void unlockOnLoad(Object session) {
+      try {
+        unlock((StandardSession) session);
+      } catch (IOException | ClassNotFoundException e) {
+        LoggerFactory.getLogger(SavedSessions.class)
+            .debug("A session stays locked until its use", e);
+      }
+    }
+
+    /** Throws a refusal, and keeps the attributes, while the roots cannot give their key. */
+    static void unlockForUse(Object anySession) {
       if (anySession instanceof StandardSession session
-          && Sessions.attributes(session).remove(LockedAttributes.NAME) instanceof byte[] locked) {
+          && Sessions.attributes(session).containsKey(LockedAttributes.NAME)
+          && of(session) == null) {
+        SessionKey key = keyOf(session);
+        if (key == null) {
+          throw new RefusedException(RefusedException.Reason.NO_LEASE);
+        }
         try {
-          ClassLoader application = session.getManager().getContext().getLoader().getClassLoader();
-          Sessions.attributes(session).putAll(LockedAttributes.unlock(locked, application));
+          unlock(session, key.fetch());
         } catch (IOException | ClassNotFoundException e) {
+          Sessions.attributes(session).remove(LockedAttributes.NAME);
           LoggerFactory.getLogger(SavedSessions.class)
-              .error("A session is loaded without the attributes that were saved with no lease", e);
+              .error("A session is used without the attributes that were saved with no lease", e);
+        }
+      }
+    }
+
+    private static void unlock(StandardSession session, byte[]... keys)
+        throws IOException, ClassNotFoundException {
+      Map<String, Object> attributes = Sessions.attributes(session);
+      synchronized (attributes) {
+        if (attributes.get(LockedAttributes.NAME) instanceof byte[] locked) {
+          ClassLoader application = session.getManager().getContext().getLoader().getClassLoader();
+          attributes.putAll(LockedAttributes.unlock(locked, application, keys));
+          attributes.remove(LockedAttributes.NAME);
         }
       }
     }
 
     private boolean admits(Label label) {
-      Zone probe = enforcer.gate().open(label, SessionLabels.ORIGIN, null);
+      Zone probe = key.enforcer().gate().open(label, SessionLabels.ORIGIN, null);
       try {
         return Streams.admits(stream, probe);
       } finally {

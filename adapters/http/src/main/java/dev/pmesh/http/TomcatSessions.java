@@ -49,7 +49,14 @@ public final class TomcatSessions implements Weaving {
         "org.apache.catalina.session.ManagerBase", named("willAttributeDistribute"), Store.class);
   }
 
-  static final class Read {
+  abstract static class Use {
+    @Advice.OnMethodEnter(inline = false)
+    static void enter(@Advice.FieldValue("session") Object session) {
+      SavedSessions.Saving.unlockForUse(session);
+    }
+  }
+
+  static final class Read extends Use {
     @Advice.OnMethodExit(inline = false)
     static void exit(
         @Advice.FieldValue("session") Object session,
@@ -59,7 +66,7 @@ public final class TomcatSessions implements Weaving {
     }
   }
 
-  static final class Names {
+  static final class Names extends Use {
     @Advice.OnMethodExit(inline = false)
     @Advice.AssignReturned.ToReturned
     static Enumeration<String> exit(
@@ -74,6 +81,7 @@ public final class TomcatSessions implements Weaving {
         @Advice.FieldValue("session") Object session,
         @Advice.Argument(0) String name,
         @Advice.Argument(value = 1, optional = true) @Nullable Object value) {
+      Use.enter(session);
       Sessions.labels(session).beforeWrite(name, value);
     }
   }

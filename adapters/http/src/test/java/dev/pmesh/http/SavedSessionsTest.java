@@ -3,6 +3,7 @@ package dev.pmesh.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.enforcer.Custody;
@@ -11,13 +12,16 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.pki.Authority;
 import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.testkit.TestMesh;
 import jakarta.servlet.http.HttpSession;
 import java.io.ByteArrayOutputStream;
 import java.io.ObjectOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PrivateKey;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -156,6 +160,39 @@ class SavedSessionsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatIsReplacedDuringSuchAStopLosesNothing(boolean startsCutOff) throws Exception {
+    String id = session.getId();
+    manager.setPathname(dir.resolve("matchmaking").toString());
+    loseTheLease();
+    context.stop();
+    Credentials credentials = web.credentials();
+    Object former = privateKey();
+    var unused = Authority.open(dir.resolve("ca")).issue(credentials.identity(), credentials.dir());
+    await().until(() -> !privateKey().equals(former));
+    if (startsCutOff) {
+      context.start();
+      HttpSession unopened = manager.findSession(id).getSession();
+      assertThatThrownBy(() -> unopened.getAttribute("faith")).isInstanceOf(RefusedException.class);
+      context.stop();
+      context.start();
+    }
+    mesh.restoreLeases();
+    assertThat(web.awaitLease(Duration.ofMinutes(1))).isTrue();
+    context.start();
+    try (Scope task = task();
+        Scope scope = web.enter("entry")) {
+      assertThat(manager.findSession(id).getSession().getAttribute("faith")).isEqualTo("quaker");
+      assertThat(scope.zone().label()).isEqualTo(mesh.label("religion"));
+    }
+  }
+
+  private PrivateKey privateKey() {
+    var keys = web.credentials().keyManager();
+    return keys.getPrivateKey(keys.chooseServerAlias("", null, null));
+  }
+
   @Test
   void anIdleSessionIsNotSwappedOutInPartForWantOfALease() throws Exception {
     FileStore store = new FileStore();
@@ -196,11 +233,8 @@ class SavedSessionsTest {
   /** A stored sample would need a stored private key, so this writes format 1 by itself. */
   @Test
   void lockedAttributesOfFormat1Open() throws Exception {
-    var keys = web.credentials().keyManager();
     Mac hmac = Mac.getInstance("HmacSHA256");
-    hmac.init(
-        new SecretKeySpec(
-            keys.getPrivateKey(keys.chooseServerAlias("", null, null)).getEncoded(), "HmacSHA256"));
+    hmac.init(new SecretKeySpec(privateKey().getEncoded(), "HmacSHA256"));
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
     byte[] nonce = new byte[12];
     cipher.init(
