@@ -11,6 +11,6 @@ caller's public source. A label that reached the edge was replaced by the browse
 
 **Not taken.** Trusting a certificate that the proxy forwards in a header: any browser could send one. Looking only for the label: the leaking call has none.
 
-**Limit.** A proxy that drops unknown headers hides the mark, and a stock client has none.
+**Limit.** A stock client has no mark. A proxy may [drop it](proxy-drops-mark.md).
 
 **Tests.** `UnknownCallersTest` and `PlainPeersTest.aGuardedCallerCannotPassForTheProxyInFrontOfAService`.

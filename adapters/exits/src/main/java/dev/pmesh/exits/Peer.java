@@ -30,6 +30,7 @@ public final class Peer {
   private final Target target;
   private final boolean plain;
   private final boolean remembers;
+  private volatile boolean hidesAService;
 
   public Peer(Gate gate, String name, boolean plain) {
     this(gate, name, plain, plain);
@@ -150,6 +151,25 @@ public final class Peer {
       zone.join(label, name());
     }
     return denial;
+  }
+
+  /**
+   * Refuses a plain peer, from the first reply that an enforcer has marked. It is a proxy, behind
+   * which a service takes this one for someone else, so neither would get the other's label.
+   */
+  @CheckReturnValue
+  public @Nullable Denial refuseIfProxy(boolean replyIsMarked) {
+    if (plain && replyIsMarked) {
+      hidesAService = true;
+    }
+    return hidesAService ? Denial.of(proxyRefusal(gate)) : null;
+  }
+
+  /** For a call between two enforcers that one of them took for a plain peer's. */
+  public static RefusedException proxyRefusal(Gate gate) {
+    return gate.refusal(
+        RefusedException.Reason.UNTRACEABLE,
+        "a guarded client has called a service without its certificate, as through a proxy that ends TLS. Declare that service with service(...) or pmesh.services, at an address that passes TLS on");
   }
 
   private @Nullable Label ofPlain() {

@@ -102,6 +102,9 @@ final class Attempts extends CallCredentials implements BooleanSupplier {
     if (plain != (toPlain != null)) {
       return MIXED;
     }
+    if (denial == null) {
+      denial = peer().refuseIfProxy(false);
+    }
     if (denial == null && toPlain != null) {
       headers.put(LabelHeader.CLIENT, "1");
       toPlain.use(connection);

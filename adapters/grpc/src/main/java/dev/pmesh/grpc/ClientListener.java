@@ -108,7 +108,10 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
 
   @Override
   public void onHeaders(Metadata headers) {
-    if (method.getType().serverSendsOneMessage()) {
+    Denial proxy = attempts.peer().refuseIfProxy(headers.containsKey(LabelHeader.SERVER));
+    if (proxy != null) {
+      call.stop(proxy);
+    } else if (method.getType().serverSendsOneMessage()) {
       heldHeaders = headers;
     } else if (accept(() -> LabelHeader.RESPONSE.take(headers, attempts.peer(), name()))) {
       try (Scope scope = enter()) {
@@ -180,8 +183,11 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
   }
 
   private void closeLabelled(Peer peer, Status status, Metadata trailers) {
+    Denial proxy = peer.refuseIfProxy(trailers.containsKey(LabelHeader.SERVER));
     Denial denial =
-        peer.receive(zone(), name(), () -> LabelHeader.TRAILERS.take(trailers, peer, name()));
+        proxy != null
+            ? proxy
+            : peer.receive(zone(), name(), () -> LabelHeader.TRAILERS.take(trailers, peer, name()));
     if (denial != null) {
       closeWhenSettled(denial);
       return;

@@ -161,7 +161,9 @@ final class GuardedServerCall<Q, R> extends ServerCall<Q, R> {
   }
 
   private void attach(LabelHeader place, Metadata metadata, Label label) {
-    if (!caller.plain()) {
+    if (caller.plain()) {
+      metadata.put(LabelHeader.SERVER, "1");
+    } else {
       place.put(metadata, label, caller, method.getFullMethodName());
     }
   }
@@ -170,6 +172,9 @@ final class GuardedServerCall<Q, R> extends ServerCall<Q, R> {
     Metadata headers = heldHeaders;
     if (headers != null) {
       heldHeaders = null;
+      if (caller.plain()) {
+        headers.put(LabelHeader.SERVER, "1");
+      }
       wire.sendHeaders(headers);
     }
   }

@@ -27,6 +27,10 @@ enum LabelHeader {
   static final Metadata.Key<String> CLIENT =
       Metadata.Key.of("pmesh-client", Metadata.ASCII_STRING_MARSHALLER);
 
+  /** On a reply to a peer with no enforcer, in case that is a proxy which dropped the above. */
+  static final Metadata.Key<String> SERVER =
+      Metadata.Key.of("pmesh-server", Metadata.ASCII_STRING_MARSHALLER);
+
   void put(Metadata metadata, Label label, Peer to, String method) {
     metadata.put(KEY, Seal.seal(label, place(to.gate().self().name(), to.name(), method)));
   }

@@ -1,6 +1,7 @@
 package dev.pmesh.grpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -17,7 +18,10 @@ import dev.pmesh.protocol.tls.Role;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientInterceptors;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.ServerCalls;
@@ -27,6 +31,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +88,38 @@ class PlainPeersTest extends MeshFixture {
                 CallOptions.DEFAULT,
                 forged))
         .isEqualTo("[segment]");
+  }
+
+  @Test
+  void aCallerRefusesTheServiceBehindAProxyThatDropsItsMark() throws IOException {
+    AtomicReference<Metadata> answered = new AtomicReference<>();
+    Channel onward =
+        ClientInterceptors.intercept(
+            plainCaller("legacy", Rig.answering(request -> readFaith())),
+            MetadataUtils.newCaptureMetadataInterceptor(answered, new AtomicReference<>()));
+    ServerServiceDefinition proxy =
+        Rig.service(
+            Rig.UNARY,
+            (call, headers) -> {
+              String reply = Rig.call(onward, "");
+              call.sendHeaders(requireNonNull(answered.get()));
+              call.sendMessage(reply);
+              call.close(Status.OK, new Metadata());
+              return new ServerCall.Listener<>() {};
+            });
+    List<String> address =
+        rig.start(
+            GrpcTls.server(Rig.LOOPBACK, mesh.credentials(Role.PLAIN, "banner")).addService(proxy));
+    Channel unguarded =
+        rig.open(Fleet.channelBuilder(mesh.credentials(Role.PLAIN, "legacy"), "banner", address));
+    assertThat(Rig.call(unguarded, "")).isEqualTo("pastafarian");
+    Channel guarded = rig.open(MeshGrpc.channelBuilder(ads, "banner", address));
+    try (Scope scope = ads.enter("entry")) {
+      assertThatThrownBy(() -> Rig.call(guarded, "")).isInstanceOf(RefusedException.class);
+      answered.set(null);
+      assertThatThrownBy(() -> Rig.call(guarded, "")).isInstanceOf(RefusedException.class);
+      assertThat(answered).hasNullValue();
+    }
   }
 
   @Test

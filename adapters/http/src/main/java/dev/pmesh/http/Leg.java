@@ -128,6 +128,10 @@ final class Leg<T> {
 
   /** On HTTP/1.1, cancelling closes the socket, and a response means that all has been written. */
   private CompletableFuture<HttpResponse<T>> toPlainPeer(@Nullable BodyPublisher body) {
+    Denial proxy = peer.refuseIfProxy(false);
+    if (proxy != null) {
+      return failure(proxy);
+    }
     HttpRequest wire =
         copy(body == null ? null : RequestBodies.checked(body, zone, this::checkPiece))
             .header(MeshHeaders.CLIENT, "1")
@@ -208,7 +212,8 @@ final class Leg<T> {
     String frames = peer.plain() ? null : first(sent, MeshHeaders.FRAMES);
     Supplier<@Nullable Label> label =
         () -> headers.open(Direction.RESPONSE, sent.allValues(MeshHeaders.LABEL), frames);
-    Denial denial = peer.receive(zone, request.method(), label);
+    Denial proxy = peer.refuseIfProxy(first(sent, MeshHeaders.SERVER) != null);
+    Denial denial = proxy != null ? proxy : peer.receive(zone, request.method(), label);
     if (denial != null) {
       outcome = denial.settled();
       return ResponseBody.dropped();

@@ -198,12 +198,7 @@ public final class MeshFilter extends HttpFilter {
       // Its authority may have been replaced, and only a handshake shows the new certificate.
       TomcatConnections.close(request);
     } else {
-      RefusedException refused =
-          enforcer
-              .gate()
-              .refusal(
-                  RefusedException.Reason.UNTRACEABLE,
-                  "a guarded client has called without its certificate, as through a proxy that ends TLS. Declare this service with service(...) or pmesh.services, at an address that passes TLS on");
+      RefusedException refused = Peer.proxyRefusal(enforcer.gate());
       if (!warned.getAndSet(true)) {
         log.warn("A request was {}", refused.getMessage());
       }

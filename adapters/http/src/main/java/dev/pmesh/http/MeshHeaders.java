@@ -27,9 +27,12 @@ record MeshHeaders(String client, String server, String method, String path) {
   /** On a request to a peer with no enforcer, in case that is a proxy for a service with one. */
   static final String CLIENT = "Pmesh-Client";
 
+  /** On a response to a peer with no enforcer, in case that is a proxy which dropped the above. */
+  static final String SERVER = "Pmesh-Server";
+
   static final String BLOCKED = "Pmesh-Blocked";
   static final String REFUSED = "Pmesh-Refused";
-  static final List<String> ALL = List.of(LABEL, FRAMES, BLOCKED, REFUSED);
+  static final List<String> ALL = List.of(LABEL, FRAMES, SERVER, BLOCKED, REFUSED);
 
   enum Direction {
     REQUEST,

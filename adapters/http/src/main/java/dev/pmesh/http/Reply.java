@@ -279,7 +279,9 @@ final class Reply extends ServletOutputStream {
     } else if (hasBody && whole) {
       container.setContentLengthLong(length);
     }
-    if (!caller.plain()) {
+    if (caller.plain()) {
+      container.setHeader(MeshHeaders.SERVER, "1");
+    } else {
       container.setHeader(MeshHeaders.LABEL, headers.seal(Direction.RESPONSE, label, framed));
     }
   }

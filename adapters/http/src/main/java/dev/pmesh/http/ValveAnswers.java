@@ -96,6 +96,7 @@ public final class ValveAnswers implements Weaving {
 
     private static void pass(Response response, @Nullable ByteBuffer piece) throws IOException {
       if (piece == null) {
+        response.setHeader(MeshHeaders.SERVER, "1");
         response.commit();
       } else {
         response.doWrite(piece);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.tls.Credentials;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,35 @@ class UnknownCallersTest extends WebFixture {
       assertThat(reply.statusCode()).isEqualTo(503);
       assertThat(reply.headers().firstValue("Pmesh-Refused")).hasValue("UNTRACEABLE");
     }
+  }
+
+  @Test
+  void aCallerRefusesTheEdgeBehindAProxyThatDropsItsMark() throws Exception {
+    AtomicInteger delivered = new AtomicInteger();
+    URI edge = web.start(null, MeshFilter.atEdge(profiles, "legacy")::register, faith);
+    URI proxy =
+        web.outside(
+            (in, out) -> {
+              delivered.incrementAndGet();
+              HttpResponse<String> reply =
+                  HttpClient.newHttpClient()
+                      .sendAsync(
+                          HttpRequest.newBuilder(edge).build(),
+                          HttpResponse.BodyHandlers.ofString())
+                      .join();
+              reply.headers().map().forEach((name, values) -> out.setHeader(name, values.get(0)));
+              out.getWriter().print(reply.body());
+            });
+    assertThat(Web.get(HttpClient.newHttpClient(), proxy).body()).isEqualTo("pastafarian");
+    HttpClient guarded = MeshHttpClient.newBuilder(ads).outside("banner", proxy).build();
+    for (int i = 0; i < 2; i++) {
+      try (Scope scope = ads.enter("entry")) {
+        assertThatThrownBy(() -> Web.get(guarded, proxy))
+            .isInstanceOf(RefusedException.class)
+            .hasMessageContaining("proxy");
+      }
+    }
+    assertThat(delivered).hasValue(2);
   }
 
   @Test

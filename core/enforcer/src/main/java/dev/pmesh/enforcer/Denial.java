@@ -14,6 +14,11 @@ public final class Denial {
     this.settled = settled;
   }
 
+  /** For an adapter's own refusal, which waits for no record. */
+  public static Denial of(RefusedException refusal) {
+    return new Denial(CompletableFuture.completedFuture(refusal));
+  }
+
   /** Always completes normally, maybe on a network thread: dependents must not block. */
   public CompletableFuture<FlowException> settled() {
     return settled;
