@@ -47,3 +47,15 @@ With the sender's wait taken out, `PeerMemoryTest` failed: the reader's copy lac
 ## What it does not cover
 
 The first send blocks its thread, also an event loop's. Two entries that lead to one server have two marks. What a peer got before this release, or while it was `stateless`, has none.
+
+## Three ways in which a label lagged
+
+Each was first shown by a test that failed (`RepliesTest`, `PeerLabelsTest`).
+
+| Leak | Fix | Not chosen |
+| --- | --- | --- |
+| A command's output went to a file or the next command, and was labelled at the start. Another run then sent the command a category. | Output that no read asks about has all that the policy lets the command be sent. | A watcher that kills the child within the notice: a frozen JVM leaves it running. Pumping the bytes through the JVM: children could not outlive it. |
+| A process with no lease went by its last policy, in which the peer was `stateless` or unlisted. | It notes the peer, and its next lease raises the whole process if the peer then remembers. | Refusing the read would fail health checks on unlisted ports in every outage. |
+| A sender kept `known` marks that a restore had lost, and an `emptied` number was used again. | A copy counts only under policies with as many ids set aside, which each restore adds to. | Dropping the copy at each version would abort transfers in flight at each change. |
+
+A child that is running when its own entry is added or widened keeps the bound of its start.

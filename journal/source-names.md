@@ -19,4 +19,4 @@ The inventory only grows, because a source outlives its column. It is kept as co
 Adapters ask under the full name, and the enforcer shortens it to the policy's spelling as it reports. So the audit of a policy with no qualifiers reads as before. The search for earlier copies follows
 every spelling, and may so list a namesake's copies too.
 
-**Still passes.** A wholly wrong name of a whole table or topic, with no column, that resembles nothing: it may be a route.
+**Later.** A wholly wrong name that resembled nothing still passed for a route. So a new source now needs a kind after all, and only those in force, which a rollback reads, do not.

@@ -1,4 +1,4 @@
-# K26 (open from a rename to the next enrolment, for a table with an entry of its own)
+# K26
 
 **Found by** the developers, and listed as known. It is four ways in which the search for earlier copies missed some.
 
@@ -20,10 +20,10 @@ catches the first also holds up the second, which is every new table or column t
 
 Asking the guards at each roll call would help only while one runs, and would have every guard open a connection to its database at once, for each preview. That was not built.
 
-## Narrowed
+## Closed
 
-A new source [must now name something](../source-names.md) that enrolment has registered, and enrolment registers the renaming first. That closes it for columns, for tables under a prefix, and on a local cluster, where `apply` reads the names.
-`SourceSlipsTest` shows it on a database.
+A new source [must now name something](../source-names.md) that enrolment has registered, and enrolment registers the renaming first. That holds for a table with an entry of its own too, which at first was excused, since that was how a new table was introduced.
+`SourceSlipsTest` shows it on a database, and `SourceNamesTest.aListedTableNeedsEnrolmentTooOrElseTheSourceUnderItsOldName` failed before.
 
-A table with an entry of its own may still get its source before it exists, since that is how a new table is introduced. If it turns out to be a renamed one, the next enrolment fails until the old name has the source too
-(`SourceNamesTest`). For the time between, `CopiesTest.copyOfATableThatWasRenamedAndNotUsedSince` is expected to fail.
+A table that is still to come needs `absent: true`. If that word was wrong and it is a renamed one, the next enrolment fails until the old name has the source too.
+The roots cannot know of a table that takes over a name which they know already, until a guard uses it or it is enrolled.

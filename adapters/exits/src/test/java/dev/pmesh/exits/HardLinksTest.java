@@ -47,7 +47,7 @@ class HardLinksTest {
             "export",
             "matchmaking",
             "process:cat",
-            "matchmaking");
+            "matchmaking" + GuardedProcess.STATELESS);
   }
 
   @AfterEach

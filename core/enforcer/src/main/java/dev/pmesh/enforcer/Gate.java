@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,12 @@ public final class Gate {
    */
   public Policy lastPolicy() {
     return lease.held().policy();
+  }
+
+  /** Whether it has had a lease, and has none now. */
+  public boolean hasLostLease() {
+    LeasedPolicy held = lease.held();
+    return held.policy().version() > 0 && !held.valid();
   }
 
   public Registry registry() {
@@ -255,6 +262,18 @@ public final class Gate {
                     : judge(policy, label, target, self.name(), null, reference, denials));
   }
 
+  /**
+   * Keeps a ceiling in flight, under which a server is to keep a write. It is no flow, so nothing
+   * is counted or audited. It is refused unless the policy that allowed it is still the one held.
+   */
+  @CheckReturnValue
+  public Transfer tryBeginUpTo(Policy checked, Label ceiling, Target target) {
+    return new Transfer(this, target)
+        .begin(
+            ceiling,
+            policy -> policy.version() == checked.version() ? null : refuse(Reason.STALE_POLICY));
+  }
+
   /** Allows a whole label, and counts it as no transfer of its own. */
   private @Nullable Denial derived(Label label, Target target) {
     flows.count(self.name(), target, label, Outcome.DERIVED);
@@ -331,6 +350,14 @@ public final class Gate {
     if (!floor().covers(label)) {
       process.raise(label);
     }
+  }
+
+  /**
+   * The same for data that came with no lease, by the first policy that has one again. Equal
+   * functions are kept once.
+   */
+  public void raiseFloorOnceLeased(Function<Policy, Label> label) {
+    lease.raiseOnceLeased(label);
   }
 
   /** Whether the {@link #floor} has all that the process has held. That lasts until it ends. */

@@ -4,9 +4,12 @@ import dev.pmesh.enforcer.spi.Leaseholder;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The policy that an enforcer holds now, and the transfers in flight under it. */
@@ -17,6 +20,7 @@ final class Lease implements Leaseholder {
   private final ProcessLabel process;
   private final Runnable onRollCall;
   private final TransfersInFlight flights = new TransfersInFlight();
+  private final Set<Function<Policy, Label>> unsure = new HashSet<>();
   private volatile LeasedPolicy held = LeasedPolicy.NOTHING;
   private volatile @Nullable Policy candidate;
   private volatile long rollCall = NO_ROLL_CALL;
@@ -53,12 +57,27 @@ final class Lease implements Leaseholder {
     if (policy.version() != held.policy().version()) {
       process.follow(policy);
     }
-    held = new LeasedPolicy(policy, deadlineNanos);
+    LeasedPolicy next = new LeasedPolicy(policy, deadlineNanos);
+    labelUnsure(next);
+    held = next;
     if (deadlineNanos - longest.deadlineNanos() > 0) {
       longest = held;
     }
     self.forget(); // See PerVersion.
     notifyAll();
+  }
+
+  /** See {@link Gate#raiseFloorOnceLeased}. */
+  synchronized void raiseOnceLeased(Function<Policy, Label> label) {
+    unsure.add(label);
+    labelUnsure(held);
+  }
+
+  private void labelUnsure(LeasedPolicy under) {
+    if (!unsure.isEmpty() && under.valid()) {
+      unsure.forEach(label -> process.raise(label.apply(under.policy())));
+      unsure.clear();
+    }
   }
 
   @Override

@@ -36,7 +36,7 @@ final class PeerMemory {
   private final Denials denials;
   private final Striped<Lock> announcing = Striped.lazyWeakLock(1024);
   private final AtomicBoolean renewing = new AtomicBoolean();
-  private volatile Marks marks = new Marks(Map.of());
+  private volatile Marks marks = new Marks(Map.of(), Policy.EMPTY);
   private volatile long deadlineNanos = HolderClock.nanos();
   private volatile boolean read;
   private byte @Nullable [] change;
@@ -44,8 +44,12 @@ final class PeerMemory {
   private static final class Marks {
     final Map<String, Label> labels;
 
-    Marks(Map<String, Label> labels) {
+    /** Tells a copy from before a restore, whose marks the roots may have lost. */
+    final long idsSetAside;
+
+    Marks(Map<String, Label> labels, Policy heldBefore) {
       this.labels = labels;
+      this.idsSetAside = heldBefore.idsSetAside();
     }
   }
 
@@ -60,7 +64,10 @@ final class PeerMemory {
       Map<String, Label> labels = peer.under(policy).stateless() ? Map.of() : marks.labels;
       this.marks = marks;
       this.version = policy.version();
-      this.entrusted = PeerMarks.KNOWN.of(labels, policy, peer.name());
+      this.entrusted =
+          marks.idsSetAside == policy.idsSetAside()
+              ? PeerMarks.KNOWN.of(labels, policy, peer.name())
+              : Label.PUBLIC;
       this.givesBack =
           PeerMarks.SENT
               .of(labels, policy, peer.name())
@@ -154,7 +161,8 @@ final class PeerMemory {
   }
 
   private synchronized void load() {
-    marks = new Marks(registry().labels(PeerMarks.PREFIX));
+    Policy before = lease.held().policy();
+    marks = new Marks(registry().labels(PeerMarks.PREFIX), before);
   }
 
   private synchronized void renewPast(long nanos) {

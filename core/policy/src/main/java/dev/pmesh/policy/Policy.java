@@ -224,6 +224,11 @@ public final class Policy {
     return meaning(label) == meaning || meanings.isSetAside(label);
   }
 
+  /** How many categories' ids restores have {@linkplain #skip set aside}. Each adds some. */
+  public long idsSetAside() {
+    return rules.categories().names().stream().filter(Names::isSetAside).count();
+  }
+
   /** Just its purposes and categories, which is all that it takes to name labels. */
   public Policy namesOnly() {
     Rules names =

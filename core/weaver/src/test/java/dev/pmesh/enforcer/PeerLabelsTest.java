@@ -88,6 +88,20 @@ class PeerLabelsTest {
   }
 
   @Test
+  void aSenderTrustsNoMarkThatARestoreMayHaveLost() {
+    String emptied = POLICY + "  cache-2: {kind: sink, purposes: [matchmaking], emptied: 1}\n";
+    mesh.backUpControl();
+    mesh.apply(emptied);
+    send(religion, "cache-2");
+
+    mesh.restoreControl(POLICY);
+    mesh.apply(emptied);
+    assertThat(heldBy("cache-2")).isEqualTo(Label.PUBLIC);
+    send(religion, "cache-2");
+    assertThat(heldBy("cache-2")).isEqualTo(religion);
+  }
+
+  @Test
   void withNoControlPlaneAReplyIsRefused() {
     mesh.dropLeases();
     assertThatThrownBy(() -> heldBy("cache-2")).isInstanceOf(RefusedException.class);

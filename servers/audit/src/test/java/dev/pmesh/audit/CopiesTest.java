@@ -11,7 +11,6 @@ import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.audit.query.FlowReport;
 import dev.pmesh.audit.report.CopiesView;
 import dev.pmesh.audit.report.Replay;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.internal.review.Diff;
@@ -408,14 +407,12 @@ class CopiesTest {
   }
 
   @Test
-  void copyOfATableThatWasRenamedAndNotUsedSince() {
+  void copyOfATableThatWasRenamedAndUsedSince() {
     FlowCount read = flow("t_before", "t_copy", "");
     FlowCount usedSince =
         new FlowCount("surveys", List.of("t_before"), "surveys", Label.PUBLIC, Outcome.RENAMED, 1);
     String text = TEXT + "  surveys: [religion]\n";
     assertThat(open(copies(text, complete(List.of(read, usedSince)), POLICY))).contains("t_copy");
-    List<String> unused = open(copies(text, complete(List.of(read)), POLICY));
-    ExpectedFailure.of("K26", () -> assertThat(unused).contains("t_copy"));
   }
 
   @Test

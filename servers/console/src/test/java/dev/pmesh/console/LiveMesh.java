@@ -45,7 +45,7 @@ final class LiveMesh implements AutoCloseable {
         ads: {kind: sink, purposes: [ads]}
         "warehouse_*": {kind: table, carrier: true}
       sources:
-        home: [city]
+        route:home: [city]
       """;
 
   final String web = "127.0.0.1:" + Ports.free();

@@ -280,7 +280,9 @@ class EarlierCopiesTest {
         with().replace("categories:\n", "categories:\n  health: {owner: privacy, allow: []}\n");
     Waiver waiver =
         privacy.waive(
-            waiver(text.replace("checkup: []", "checkup: [health]")).setAll(true).build());
+            waiver(text.replace("checkup: {categories: []", "checkup: {categories: [health]"))
+                .setAll(true)
+                .build());
     plane.admin.apply(
         with().replace("categories:\n", "categories:\n  payments: {owner: finance, allow: []}\n"));
     plane.admin.apply(text);
@@ -302,7 +304,8 @@ class EarlierCopiesTest {
     var back = CommitRequest.newBuilder().setChange(Change.newBuilder().setRollbackTo(1));
     plane.admin.apply(back.build(), step -> {});
     String shown = plane.admin.stored(PolicyQuery.getDefaultInstance()).getYaml();
-    assertThat(shown).contains("survey: [religion]", "new_route: [religion]");
+    assertThat(shown)
+        .contains("survey: {categories: [religion]", "new_route: {categories: [religion]");
     plane.admin.apply(shown);
   }
 
@@ -488,7 +491,9 @@ class EarlierCopiesTest {
     Map<String, String> all = new TreeMap<>(sources);
     List.of(religious).forEach(name -> all.put(name, "religion"));
     StringBuilder text = new StringBuilder(RULES);
-    all.forEach((name, label) -> text.append("  %s: [%s]\n".formatted(name, label)));
+    all.forEach(
+        (name, label) ->
+            text.append("  %s: {categories: [%s], absent: true}\n".formatted(name, label)));
     return text.toString();
   }
 }

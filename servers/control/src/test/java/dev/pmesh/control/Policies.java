@@ -54,7 +54,7 @@ final class Policies {
           ranker: {kind: service, purposes: [matchmaking]}
           ads: {kind: service, purposes: [ads]}
         sources:
-          profile: [religion]
+          route:profile: [religion]
         """
         .formatted(purposes);
   }

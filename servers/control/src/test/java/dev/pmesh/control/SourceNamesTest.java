@@ -63,9 +63,18 @@ class SourceNamesTest {
   }
 
   @Test
-  void aListedTableThatTurnsOutToBeARenamedOneNeedsTheSourceUnderItsOldName() {
+  void aWhollyWrongNameDoesNotPassForARoute() {
+    assertThatThrownBy(() -> apply("congregation"))
+        .hasMessageContaining("write route:congregation");
+    apply("route:congregation");
+  }
+
+  @Test
+  void aListedTableNeedsEnrolmentTooOrElseTheSourceUnderItsOldName() {
     enrol("main", Map.of("t_beliefs", Set.of("id")), Map.of());
-    apply("creeds");
+    assertThatThrownBy(() -> apply("creeds")).hasMessageContaining("pmesh sql enrol");
+    text += "  creeds: {categories: [religion], absent: true}\n";
+    plane.admin.apply(text);
     Map<String, Set<String>> tables = Map.of("t_beliefs", Set.of("id"), "creeds", Set.of("id"));
     assertThatThrownBy(() -> enrol("main", tables, Map.of("t_beliefs", "creeds")))
         .hasMessageContaining("Give t_beliefs the source religion too");

@@ -32,8 +32,16 @@ public final class StoreNames {
             page -> pages.computeIfAbsent(page, key -> registry.get(key).orElseThrow()));
   }
 
-  /** A sentence for each source that names nothing, and may be meant for what was found. */
+  /** A sentence for each source that names nothing, now that all such stores should be known. */
   public List<String> problems(Policy policy) {
+    Iterable<Stock> all = Iterables.concat(List.of(found), inventory.stocks());
+    return StraySources.inForce(policy, all, found.where().kind()).stream()
+        .map(Warning::text)
+        .toList();
+  }
+
+  /** Those that may be meant for what was found. */
+  private List<String> slips(Policy policy) {
     List<Warning> here = new ArrayList<>(StraySources.among(policy, List.of(found)));
     if (!here.isEmpty()) {
       here.retainAll(
@@ -49,7 +57,7 @@ public final class StoreNames {
    * @throws IllegalArgumentException with the problems and their cure
    */
   public void admit(Policy policy, Map<String, String> renamed) {
-    List<String> problems = problems(policy);
+    List<String> problems = slips(policy);
     if (!problems.isEmpty()) {
       throw new IllegalArgumentException(String.join("\n", problems) + "\n" + StraySources.CURE);
     }

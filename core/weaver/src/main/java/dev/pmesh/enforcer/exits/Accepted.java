@@ -11,6 +11,7 @@ import java.io.Closeable;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.SocketException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,7 +41,7 @@ public final class Accepted implements Wire {
     this.port = port;
     this.exit = "port:" + port;
     this.unwaited = Outbound.ofServer(exit, CURE);
-    this.requests = new Replies(unwaited);
+    this.requests = new Replies(List.of(exit), unwaited);
   }
 
   public static Accepted at(@Nullable SocketAddress local) {

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** A child's output as this process reads it, with the label of all that the child may have. */
 final class ChildPipe extends FilterInputStream {
+  private static final String ORIGIN = "the output of a child process";
   private static final Map<Process, Holdings> CHILDREN = new MapMaker().weakKeys().makeMap();
 
   /** What this child was given, and what any run of its command was. */
@@ -40,6 +41,7 @@ final class ChildPipe extends FilterInputStream {
   static void statusRead(Process child) {
     Holdings known = CHILDREN.get(child);
     if (known != null && Exits.zone() != null) {
+      Contents.gain(known.given.get(), ORIGIN);
       known.ofCommand.toThisThread();
     }
   }
@@ -55,7 +57,7 @@ final class ChildPipe extends FilterInputStream {
   }
 
   private int gained(int result) throws IOException {
-    Contents.gain(child.given.get());
+    Contents.gain(child.given.get(), ORIGIN);
     try {
       child.ofCommand.toThisThread();
     } catch (FlowException denied) {

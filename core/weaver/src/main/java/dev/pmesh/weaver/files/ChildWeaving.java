@@ -6,6 +6,7 @@ import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.takesNoArguments;
 
 import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.policy.Label;
@@ -43,7 +44,8 @@ public final class ChildWeaving implements Weaving {
       File input = builder.redirectInput().file();
       LocalExit exit = LocalExit.process(builder, null);
       Label fed = input == null ? Label.PUBLIC : Contents.labelOf(input.getPath());
-      Zone zone = Exits.uncheckedWriter(fed.join(exit.ofEarlierRuns()));
+      exit.checkUnreadOutput();
+      Zone zone = Exits.uncheckedWriter(fed);
       // The child's output may come back to this thread.
       Contents.gain(zone == null || input == null ? null : zone.label());
       if (zone != null) {
@@ -72,12 +74,11 @@ public final class ChildWeaving implements Weaving {
   }
 
   static final class Pipeline {
-    /** Each child is fed what the commands before it remember, so each is started under that. */
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.Argument(0) List<ProcessBuilder> builders) throws IOException {
-      for (ProcessBuilder feeder : builders.subList(0, Math.max(0, builders.size() - 1))) {
-        if (!feeder.command().isEmpty()) {
-          LocalExit.process(feeder, null).gainEarlierRuns();
+      if (builders.stream().noneMatch(builder -> builder.command().isEmpty())) {
+        for (LocalExit child : LocalExit.pipeline(builders, List.of())) {
+          child.checkUnreadOutput();
         }
       }
     }
@@ -86,8 +87,20 @@ public final class ChildWeaving implements Weaving {
     static void exit(
         @Advice.Argument(0) List<ProcessBuilder> builders, @Advice.Return List<Process> children)
         throws IOException {
-      if (!children.isEmpty()) {
-        guardInput(children.get(0), LocalExit.pipeline(builders, children));
+      if (children.isEmpty()) {
+        return;
+      }
+      List<LocalExit> all = LocalExit.pipeline(builders, children);
+      guardInput(children.get(0), all.get(0));
+      try {
+        Label fed = Label.PUBLIC;
+        for (LocalExit child : all) {
+          child.give(fed);
+          fed = fed.join(child.ofUnreadOutput());
+        }
+      } catch (RefusedException refused) {
+        children.forEach(Process::destroyForcibly);
+        throw new IOException(refused.getMessage(), refused);
       }
     }
   }

@@ -20,6 +20,7 @@ import java.io.FileDescriptor;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -129,45 +130,59 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
         Stream.of(
                 builder.redirectOutput().file(),
                 builder.redirectErrorStream() ? null : builder.redirectError().file())
-            .filter(Objects::nonNull)
+            .filter(file -> file != null && !file.equals(Redirect.DISCARD.file()))
             .map(file -> ChildOutput.of(file, child))
             .toList();
     exit.sharesTheLog =
         builder.redirectOutput().equals(Redirect.INHERIT)
             || (!builder.redirectErrorStream() && builder.redirectError().equals(Redirect.INHERIT));
     if (child != null) {
-      exit.given = ChildPipe.givenTo(child, new Replies(new LocalExit(exit.name)));
+      exit.given =
+          ChildPipe.givenTo(child, new Replies(List.of(exit.name), new LocalExit(exit.name)));
       exit.child = child.toHandle();
     }
     return exit;
   }
 
-  /** The first child, which leads to all the others. */
-  static LocalExit pipeline(List<ProcessBuilder> builders, List<Process> children) {
-    LocalExit first = process(builders.get(0), children.get(0));
-    int count = children.size();
-    first.next =
-        count == 1 ? null : pipeline(builders.subList(1, count), children.subList(1, count));
-    return first;
-  }
-
-  /** What a command may remember, if this run's output goes where no read will ask for that. */
-  Label ofEarlierRuns() throws IOException {
-    Gate gate = outputs.isEmpty() && !sharesTheLog ? null : Exits.lastGate();
-    String sink = gate == null ? null : under(gate.lastPolicy()).orElse(null);
-    try {
-      return gate == null || sink == null ? Label.PUBLIC : gate.heldBy(gate.target(sink).asPeer());
-    } catch (RefusedException refused) {
-      throw failure(() -> {}, refused);
+  /** Each leads to the next. There are no children if they have yet to start. */
+  static List<LocalExit> pipeline(List<ProcessBuilder> builders, List<Process> children) {
+    List<LocalExit> all = new ArrayList<>();
+    for (int i = 0; i < builders.size(); i++) {
+      all.add(process(builders.get(i), children.isEmpty() ? null : children.get(i)));
+      if (i > 0) {
+        all.get(i - 1).next = all.get(i);
+      }
     }
+    return all;
   }
 
-  /** Gives this thread what a command may remember. */
-  void gainEarlierRuns() throws IOException {
+  /**
+   * No read asks what a command remembers if its output goes to a file, the log or another child.
+   * It may be sent more while it runs, so such output has all that the policy lets it be sent.
+   */
+  Label ofUnreadOutput() {
+    boolean unread = next != null || sharesTheLog || !outputs.isEmpty();
+    Gate gate = unread ? Exits.lastGate() : null;
+    String sink = gate == null ? null : under(gate.lastPolicy()).orElse(null);
+    return gate == null || sink == null
+        ? Label.PUBLIC
+        : gate.heldBy(gate.target(sink).asPeer())
+            .join(new Replies.Peer(List.of(name)).apply(gate.policy()));
+  }
+
+  /** Checks and labels all that {@linkplain #ofUnreadOutput such output} reaches. */
+  void checkUnreadOutput() throws IOException {
     try {
-      new Replies(this).toThisThread();
-    } catch (FlowException denied) {
-      throw failure(() -> {}, denied);
+      Label kept = ofUnreadOutput();
+      Zone zone = Exits.isPublic(kept) ? null : Exits.uncheckedWriter(kept);
+      if (zone != null) {
+        labelOutputs(zone);
+      }
+    } catch (IOException | FlowException denied) {
+      throw new IOException(
+          "%s may give out all that it may be sent, unless it is 'stateless: true': %s"
+              .formatted(name, denied.getMessage()),
+          Objects.requireNonNullElse(denied.getCause(), denied));
     }
   }
 

@@ -39,7 +39,7 @@ public final class Outbound extends PerVersion<Optional<String>, RuntimeExceptio
 
   private final String ifUnlisted;
   private final String ifUnsure;
-  private final Replies replies = new Replies(this);
+  private final Replies replies;
 
   public Outbound(SocketAddress to, boolean mustBeListed) {
     this(
@@ -52,6 +52,7 @@ public final class Outbound extends PerVersion<Optional<String>, RuntimeExceptio
 
   private Outbound(List<String> names, boolean mustBeListed, String ifUnlisted, String ifUnsure) {
     this.names = names;
+    this.replies = new Replies(names, this);
     this.mustBeListed = mustBeListed;
     this.ifUnlisted = ifUnlisted;
     this.ifUnsure = ifUnsure;

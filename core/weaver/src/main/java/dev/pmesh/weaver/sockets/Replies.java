@@ -10,10 +10,13 @@ import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.Sockets;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.link.PeerMarks;
 import dev.pmesh.weaver.files.Contents;
 import java.io.Closeable;
 import java.net.SocketException;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What comes from a listed address, port or command has the label of all that went to it. */
@@ -23,7 +26,24 @@ public final class Replies {
   /** Kept, since a peer forgets nothing when the policy stops listing it. */
   private volatile @Nullable String sink;
 
-  public Replies(PerVersion<Optional<String>, RuntimeException> listing) {
+  private final Peer unsure;
+
+  /** Gives all that a policy lets a peer of these names remember. */
+  public record Peer(List<String> names) implements Function<Policy, Label> {
+    @Override
+    public Label apply(Policy policy) {
+      return Label.joinAll(
+          names.stream()
+              .flatMap(name -> Exits.entry(policy, name).stream())
+              .limit(1)
+              .filter(entry -> !policy.destination(entry).stateless())
+              .map(entry -> PeerMarks.admitted(policy, entry))
+              .toList());
+    }
+  }
+
+  public Replies(List<String> names, PerVersion<Optional<String>, RuntimeException> listing) {
+    this.unsure = new Peer(names);
     this.listing = listing;
   }
 
@@ -59,14 +79,21 @@ public final class Replies {
   private void arrived(Receiver receiver) {
     Zone zone = Exits.zone();
     Gate gate = zone != null ? zone.gate() : Exits.lastGate();
-    String from = gate == null ? null : listing.under(gate.lastPolicy()).orElse(sink);
-    if (gate == null || from == null) {
+    if (gate == null) {
       return;
     }
-    sink = from;
-    Target peer = gate.target(from).asPeer();
+    boolean unleased = gate.hasLostLease();
     Policy policy = gate.lastPolicy();
-    if (peer.under(policy).stateless() && policy.source(from).isEmpty()) {
+    String from = listing.under(policy).orElse(sink);
+    sink = from;
+    Target peer = from == null ? null : gate.target(from).asPeer();
+    if (from == null
+        || peer == null
+        || (peer.under(policy).stateless() && policy.source(from).isEmpty())) {
+      if (unleased) {
+        // A later version may have listed it, or taken its word of stateless away.
+        gate.raiseFloorOnceLeased(unsure);
+      }
       return;
     }
     Label label = gate.heldBy(peer);

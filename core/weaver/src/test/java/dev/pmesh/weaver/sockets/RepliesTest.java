@@ -4,8 +4,11 @@ import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
 import static dev.pmesh.testkit.contract.GuardedProcess.STATELESS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.net.InetAddresses;
+import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.Sockets;
 import dev.pmesh.policy.Label;
@@ -198,29 +201,97 @@ class RepliesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"output", "status", "file", "pipeline"})
-  void andALaterRunOfACommand(String way, @TempDir Path dir) throws Exception {
-    Path file = dir.resolve("output");
-    String use = "matchmaking";
-    app = new GuardedProcess("process:echo", use, "process:cat", use, "file:" + file, use);
-    Files.writeString(file, "home");
+  @ValueSource(strings = {"output", "status"})
+  void andALaterRunOfACommand(String way) throws Exception {
+    app = new GuardedProcess("process:echo", "matchmaking");
     ProcessBuilder echo = new ProcessBuilder("echo");
     assertRemembers(
         () -> new ProcessBuilder("echo", FAITH).start().waitFor(),
-        switch (way) {
-          case "output" -> () -> echo.start().getInputStream().read();
-          case "status" -> () -> echo.start().waitFor();
-          case "pipeline" ->
-              () -> {
-                var both = List.of(new ProcessBuilder("echo"), new ProcessBuilder("cat"));
-                ProcessBuilder.startPipeline(both).get(1).getInputStream().read();
-              };
-          default ->
-              () -> {
-                echo.redirectOutput(ProcessBuilder.Redirect.appendTo(file.toFile())).start();
-                Files.readString(file);
-              };
-        });
+        way.equals("output")
+            ? () -> echo.start().getInputStream().read()
+            : () -> echo.start().waitFor());
+  }
+
+  /** The first run waits at a named pipe, which is its memory, for what the second is given. */
+  @ParameterizedTest
+  @ValueSource(strings = {"pipeline", "file", "pipeline to a file"})
+  void andARunThatBeganBeforeItsCommandWasSentAnything(String way, @TempDir Path dir)
+      throws Exception {
+    String memory = dir.resolve("memory").toString();
+    assertThat(new ProcessBuilder("mkfifo", memory).start().waitFor()).isZero();
+    Path file = dir.resolve("output");
+    String use = "matchmaking";
+    app =
+        new GuardedProcess("process:sh", use, "process:cat", use + STATELESS, "file:" + file, use);
+    Step[] read = new Step[1];
+    assertThat(app.labelAfter(() -> read[0] = start(way, file, "cat " + memory)))
+        .isEqualTo(Label.PUBLIC);
+
+    app.withFaith(
+        () -> new ProcessBuilder("sh", "-c", "echo " + FAITH + " > " + memory).start().waitFor());
+    assertThat(app.mesh.policy().categories(app.labelAfter(read[0]))).contains("religion");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pipeline", "file", "pipeline to a file"})
+  void aStatelessCommandPassesOnOnlyWhatItWasGiven(String way, @TempDir Path dir) throws Exception {
+    Path file = dir.resolve("output");
+    String use = "matchmaking" + STATELESS;
+    app = new GuardedProcess("process:sh", use, "file:" + file, "ads");
+    Files.writeString(file, "home");
+    assertThat(app.labelAfter(() -> start(way, file, "echo " + FAITH).run()))
+        .isEqualTo(Label.PUBLIC);
+
+    app.mesh.apply(GuardedProcess.policy("process:sh", "matchmaking", "file:" + file, "ads"));
+    assertThatThrownBy(() -> app.inPublic(() -> start(way, file, "echo")))
+        .hasMessageContainingAll("process:sh", "stateless: true")
+        .hasCauseInstanceOf(BlockedException.class);
+  }
+
+  /** Gives the step that reads the script's output. */
+  private static Step start(String way, Path file, String script) throws IOException {
+    var first = new ProcessBuilder("sh", "-c", script);
+    var all =
+        way.startsWith("pipeline") ? List.of(first, new ProcessBuilder("cat")) : List.of(first);
+    if (way.endsWith("file")) {
+      Iterables.getLast(all).redirectOutput(ProcessBuilder.Redirect.appendTo(file.toFile()));
+    }
+    Process last = Iterables.getLast(ProcessBuilder.startPipeline(all));
+    return () -> {
+      // Not by its status, which has a label of its own.
+      last.toHandle().onExit().get();
+      byte[] output =
+          way.endsWith("file") ? Files.readAllBytes(file) : last.getInputStream().readAllBytes();
+      assertThat(output).asString().contains(FAITH);
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"process:echo", "process:other"})
+  void whatIsReadWithNoLeaseGetsItsLabelWithTheNext(String stateless) throws Exception {
+    app = new GuardedProcess(stateless, "matchmaking" + STATELESS);
+    Process echo = new ProcessBuilder("echo", "home").start();
+    Step cutOff =
+        () -> {
+          app.mesh.dropLeases();
+          assertThat(echo.getInputStream().read()).isPositive();
+        };
+    Label unchanged =
+        app.labelAfter(
+            () -> {
+              cutOff.run();
+              app.mesh.restoreLeases();
+            });
+    assertThat(unchanged).isEqualTo(Label.PUBLIC);
+
+    Label changed =
+        app.labelAfter(
+            () -> {
+              cutOff.run();
+              app.mesh.apply(GuardedProcess.policy("process:echo", "matchmaking"));
+              app.mesh.restoreLeases();
+            });
+    assertThat(app.mesh.policy().categories(changed)).contains("religion");
   }
 
   private void assertRemembers(Step send, Step read) throws Exception {

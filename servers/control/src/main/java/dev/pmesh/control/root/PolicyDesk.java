@@ -77,7 +77,7 @@ final class PolicyDesk {
     List<String> approvers = ledger.approvers(digest);
     // A restore may have lost names, and enrolment has to wait for the resume.
     if (!view.suspended()) {
-      proposal.requireSourcesExist(ledger.inventory());
+      proposal.requireSourcesExist(ledger.inventory(), request.getBareRoutes());
     }
     proposal.requireApproval(approvers);
     // With no leases nobody can answer for the flows, and the look after the fence still follows.

@@ -95,9 +95,11 @@ record Proposal(Policy current, Policy next, String yaml) {
   }
 
   /** Rejects a new source that names nothing of what the registry lists. */
-  void requireSourcesExist(Inventory inventory) {
+  void requireSourcesExist(Inventory inventory, boolean bareRoutes) {
     List<Warning> stray =
-        StraySources.ofChange(current, next, inventory.stocks(), inventory.hasTables());
+        bareRoutes && current.version() == 0
+            ? StraySources.among(next, inventory.stocks())
+            : StraySources.ofChange(current, next, inventory.stocks(), inventory.kinds());
     if (!stray.isEmpty()) {
       String all =
           stray.stream()

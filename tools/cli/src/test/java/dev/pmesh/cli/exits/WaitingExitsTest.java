@@ -74,7 +74,7 @@ class WaitingExitsTest {
         legacy: {kind: sink, purposes: [analytics]}
         "log:waiter": {kind: sink, purposes: [%s]}
       sources:
-        entry: [religion]
+        route:entry: [religion]
         site: []
         legacy: []
       """;

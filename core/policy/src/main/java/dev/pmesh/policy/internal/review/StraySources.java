@@ -20,15 +20,15 @@ import java.util.regex.Pattern;
 /**
  * Finds sources that name nothing, and so leave what they were meant for without its label.
  *
- * <p>A column of a known table must exist. Any other name may be a route's, or that of a store
- * still to be made, so it is a problem only if it looks like a slip for something that lacks its
- * label.
+ * <p>A source must be of a known kind, by its qualifier or by an entry in the destinations, and
+ * must exist once stores of that kind are registered. While more may be to come, a name is a
+ * problem only if it looks like a slip for something that lacks its label.
  */
 public final class StraySources {
   /** What to tell whoever has such problems. */
   public static final String CURE =
-      "Correct the name. If it exists by now, run 'pmesh sql enrol'. If it is to come later, is no"
-          + " store's, or is a slip that is in force already, write it as {categories: [...], absent: true}.";
+      "Correct the name. If it exists by now, run 'pmesh sql enrol' or 'pmesh kafka acls'. If it is to come later,"
+          + " or is a route or a slip that is in force already under that name, write it as {categories: [...], absent: true}.";
 
   /** A qualifier, spelt well or badly, and the default schema. */
   private static final Pattern BEFORE_THE_NAME =
@@ -67,12 +67,23 @@ public final class StraySources {
     return new StraySources(policy, policy.rules().sources().names(), stocks).problems();
   }
 
+  /** The same, once all stores of a kind are registered. */
+  public static List<Warning> inForce(Policy policy, Iterable<Stock> stocks, Kind kind) {
+    var stray = new StraySources(policy, policy.rules().sources().names(), stocks);
+    stray.missing.stream()
+        .filter(source -> stray.kindOf(source) == kind && !stray.hasOwnEntry(source))
+        .forEach(stray::lacks);
+    return stray.problems();
+  }
+
   /**
-   * The problems of the sources that a change adds or edits. Once a database is enrolled, a table
-   * must exist too, unless the policy confirms its name by an entry of its own.
+   * The problems of the sources that a change adds or edits. An entry of its own excuses a topic,
+   * which needs one to be created. It excuses no table, which may be a renamed one.
+   *
+   * @param registered the kinds of which any store is registered
    */
   public static List<Warning> ofChange(
-      Policy before, Policy after, Iterable<Stock> stocks, boolean enrolled) {
+      Policy before, Policy after, Iterable<Stock> stocks, Set<Kind> registered) {
     var was = before.rules().sources();
     var is = after.rules().sources();
     if (was.saysTheSameAs(is)) {
@@ -83,14 +94,38 @@ public final class StraySources {
             after,
             is.names().stream().filter(name -> !was.find(name).equals(is.find(name))).toList(),
             stocks);
-    for (String source : enrolled ? stray.missing : Set.<String>of()) {
-      if (stray.isOfTable(source)
-          && !stray.isListed(source)
-          && tableOf(source).filter(stray::isListed).isEmpty()) {
-        stray.causes.putIfAbsent(source, "no enrolled database has that table");
+    for (String source : stray.missing) {
+      Kind kind = stray.kindOf(source);
+      if (kind == Kind.UNKNOWN && was.find(source).filter(StraySources::restricts).isEmpty()) {
+        stray.causes.putIfAbsent(
+            source, "no table, topic or peer is called so. For a route, write route:" + source);
+      } else if (registered.contains(kind) && (kind == Kind.TABLE || !stray.hasOwnEntry(source))) {
+        stray.lacks(source);
       }
     }
     return stray.problems();
+  }
+
+  private void lacks(String source) {
+    causes.putIfAbsent(
+        source,
+        kindOf(source) == Kind.TABLE
+            ? "no enrolled database has it"
+            : "the brokers have no such topic");
+  }
+
+  private Kind kindOf(String source) {
+    if (isOfTable(source)) {
+      return Kind.TABLE;
+    }
+    return Qualifier.of(source).kind() == Kind.TOPIC
+            || Growth.kinds(policy, source).anyMatch(Kind.TOPIC::equals)
+        ? Kind.TOPIC
+        : Kind.UNKNOWN;
+  }
+
+  private boolean hasOwnEntry(String source) {
+    return isListed(source) || tableOf(source).filter(this::isListed).isPresent();
   }
 
   private List<Warning> problems() {
@@ -111,9 +146,13 @@ public final class StraySources {
     boolean peer =
         Qualifier.of(source).equals(Qualifier.NONE) && kind != Kind.UNKNOWN && !kind.isStore();
     return !rule.absent()
-        && (!rule.categories().isEmpty() || rule.purposes() != null)
+        && restricts(rule)
         && !Qualifier.of(source).equals(Qualifier.ROUTE)
         && !peer;
+  }
+
+  private static boolean restricts(Rule.Source rule) {
+    return !rule.categories().isEmpty() || rule.purposes() != null;
   }
 
   private void index(String source) {

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -75,10 +76,12 @@ public final class Inventory {
     }
   }
 
-  public boolean hasTables() {
+  /** The kinds of which it has any store. */
+  public Set<Kind> kinds() {
     return places.values().stream()
         .flatMap(List::stream)
-        .anyMatch(where -> where.kind() == Kind.TABLE);
+        .map(Qualifier::kind)
+        .collect(Collectors.toSet());
   }
 
   /** Reads one page at a time, and keeps none. */

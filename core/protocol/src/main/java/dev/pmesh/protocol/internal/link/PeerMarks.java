@@ -79,7 +79,8 @@ public enum PeerMarks {
     return raises;
   }
 
-  private static Label admitted(Policy policy, String entry) {
+  /** All that a policy lets a peer be sent. */
+  public static Label admitted(Policy policy, String entry) {
     Destination peer = policy.destination(entry);
     return policy.label(
         policy.rules().categories().names().stream()

@@ -2,6 +2,7 @@ package dev.pmesh.protocol.internal.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.internal.review.Stock;
 import java.util.HexFormat;
@@ -20,7 +21,7 @@ class InventoryTest {
 
     Inventory inventory = new Inventory(List.of("inventory/0a/table:app/"), values::get);
 
-    assertThat(inventory.hasTables()).isTrue();
+    assertThat(inventory.kinds()).contains(Kind.TABLE);
     assertThat(inventory.stocks())
         .containsExactly(
             new Stock(new Qualifier("table:app/"), Map.of("members", Set.of("faith", "id"))));
