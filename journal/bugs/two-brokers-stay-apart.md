@@ -1,11 +1,20 @@
-# two-brokers-stay-apart
+# Two brokers seemed to stay apart, as another process had stopped one
 
 **Found by** a full run of the tests. It had passed in the six before.
 
-**How it showed.** In `BrokerFailoverTest`, node 1 of three was dead and node 2 was frozen for about 8 s. After its thaw, a new client that began at node 0 got no metadata for three minutes.
+**How it showed.** In `BrokerFailoverTest`, node 1 of three was dead and node 0 was frozen. After the thaw, a client of node 2 got no metadata for three minutes.
 
-**What the logs show.** Node 0 turned clients away, and "serves again" 0.2 s later. Node 2 refused heartbeats with "The active controller appears to be node 2" for four seconds,
-then with "No controller appears to be active", and then turned clients away for good. Node 0 never turned them away again.
+**A wrong guess.** The logs were first read as an election that node 2 won and never took up, with the two nodes' parts swapped.
 
-**Open.** The cause is not known, nor whether 0.2.0 has it. A guess: node 2 won an election but never became active, and no later election succeeded.
-Node 0 may not have noticed that.
+**What the logs show.** The brokers did no wrong. Node 0 woke 1 s after node 2 had turned clients away, where the test waits 8 s, as a passing run confirms. Both served again within 0.2 s.
+Node 0 then shut down in good order, and left `.kafka_cleanshutdown`, before the test's next write. So something outside the test sent it `SIGCONT` and a signal to stop. Node 2 was alone from then on, and rightly served nobody.
+
+**Cause.** The sender is not proved. That machine has 32,768 process ids, which threads take too, so a full run reuses them all the time. Three places could signal a stranger:
+
+| Place | How | Now |
+| --- | --- | --- |
+| `pmesh down` | It knew a node by its id and a start time to within 5 s. It sends just those two signals. | The start must be the same tick. |
+| Stopping or killing a node that had ended | The JDK lists descendants by the id alone, so those of its next owner got `SIGCONT` and `SIGKILL`. | A process that has ended has none. |
+| The shell that reloads PostgreSQL's certificates | It went on for as long as anything had the server's id, and sent it `SIGHUP`, on which a JVM shuts down. | It holds the server's folder in `/proc`. |
+
+**Tests.** `ChildTest.aNodeThatHasEndedTakesNoChildOfTheProcessThatGotItsNumber` and `TopologyTest.aListOfProcessesOfFormatOneOpens` stand in for a reused id. The third has none.

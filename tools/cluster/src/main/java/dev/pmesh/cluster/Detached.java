@@ -1,8 +1,12 @@
 package dev.pmesh.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.Splitter;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Ports;
 import dev.pmesh.local.ProcessTrees;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -16,10 +20,13 @@ import java.util.stream.Stream;
  * A node that runs on after the command that started it.
  *
  * @param startedMillis tells it from a later process with the same id
+ * @param startedTicks does so exactly within one boot, or is 0 if it is not known
  */
-public record Detached(String name, long pid, long startedMillis) {
+public record Detached(String name, long pid, long startedMillis, long startedTicks) {
   /** The kernel derives a start time from the boot time, which shifts as the clock is adjusted. */
   private static final long START_TOLERANCE_MILLIS = 5000;
+
+  private static final int START_FIELD = 19;
 
   static void record(ClusterFolder folder, Map<Place, Child> children) {
     JsonFiles.write(
@@ -93,15 +100,26 @@ public record Detached(String name, long pid, long startedMillis) {
   private Optional<ProcessHandle> process() {
     return ProcessHandle.of(pid)
         .filter(found -> Math.abs(started(found) - startedMillis) < START_TOLERANCE_MILLIS)
+        .filter(found -> startedTicks == 0 || startedTicks == ticks(found))
         .filter(ProcessTrees::running);
   }
 
   private static Detached of(String name, ProcessHandle process) {
-    return new Detached(name, process.pid(), started(process));
+    return new Detached(name, process.pid(), started(process), ticks(process));
   }
 
   private static long started(ProcessHandle process) {
     return process.info().startInstant().orElse(Instant.EPOCH).toEpochMilli();
+  }
+
+  private static long ticks(ProcessHandle process) {
+    try {
+      String stat = Files.readString(Path.of("/proc/" + process.pid() + "/stat"), ISO_8859_1);
+      String afterName = stat.substring(stat.lastIndexOf(')') + 2);
+      return Long.parseLong(Splitter.on(' ').splitToList(afterName).get(START_FIELD));
+    } catch (IOException goneOrNotLinux) {
+      return 0;
+    }
   }
 
   private static Path file(ClusterFolder folder) {

@@ -94,6 +94,7 @@ class TopologyTest {
         dir.resolve("processes.json"),
         """
         [{"name": "control-0", "pid": %1$d, "started_millis": %2$d},
+         {"name": "just-before", "pid": %1$d, "started_millis": %2$d, "started_ticks": 1},
          {"name": "earlier", "pid": %1$d, "started_millis": 1000}]
         """
             .formatted(self.pid(), self.info().startInstant().orElseThrow().toEpochMilli()));

@@ -22,7 +22,7 @@ public final class ProcessTrees {
   public static void pause(ProcessHandle root) {
     // The root first, so that it starts no new descendant.
     signal("STOP", List.of(root));
-    signal("STOP", root.descendants().toList());
+    signal("STOP", descendants(root));
   }
 
   public static void resume(ProcessHandle root) {
@@ -97,9 +97,15 @@ public final class ProcessTrees {
 
   /** Descendants come first: once the root is gone they can no longer be found. */
   private static List<ProcessHandle> tree(ProcessHandle root) {
-    List<ProcessHandle> tree = new ArrayList<>(root.descendants().toList());
+    List<ProcessHandle> tree = new ArrayList<>(descendants(root));
     tree.add(root);
     return tree;
+  }
+
+  /** The JDK goes by the number alone, which another process may have once the root has ended. */
+  private static List<ProcessHandle> descendants(ProcessHandle root) {
+    List<ProcessHandle> found = root.descendants().toList();
+    return root.isAlive() ? found : List.of();
   }
 
   private static void signal(String signal, List<ProcessHandle> processes) {

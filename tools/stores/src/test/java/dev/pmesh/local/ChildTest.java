@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.InvocationHandler;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +29,27 @@ class ChildTest {
 
       assertThat(child.alive()).isFalse();
       await().until(() -> !sleeper.isAlive() || Files.readString(status).contains("(zombie)"));
+    }
+  }
+
+  @Test
+  void aNodeThatHasEndedTakesNoChildOfTheProcessThatGotItsNumber() throws Exception {
+    try (Child stranger = shell("sleep 600 & wait $!");
+        Child ended = shell("true")) {
+      await().until(() -> stranger.handle().children().findAny().isPresent());
+      ProcessHandle sleeper = stranger.handle().children().findAny().orElseThrow();
+      assertThat(ended.exitCode()).isZero();
+      // The JDK's handle looks for these two by the number, and knows all else by its start.
+      InvocationHandler reused =
+          (proxy, method, arguments) ->
+              method.invoke(
+                  (method.getName().matches("children|descendants") ? stranger : ended).handle(),
+                  arguments);
+
+      ProcessTrees.kill(Reflection.newProxy(ProcessHandle.class, reused));
+
+      sleeper.destroy();
+      assertThat(stranger.exitCode()).as("ended by SIGTERM").isEqualTo(128 + 15);
     }
   }
 

@@ -7,10 +7,13 @@ shift 2
 
 digest() { cat "$1/ca.pem" "$1/cert.pem" "$1/key.pem" | cksum; }
 
+# Another process may get the server's number, but not its folder in /proc.
+runs() { kill -0 "$server" && { [ "$PWD" = / ] || [ -e stat ]; }; }
+
 follow() {
-  cd / && umask 077 || exit
+  { cd "/proc/$server" || cd /; } && umask 077 || exit
   loaded=$(digest "$to") seen=
-  while sleep 0.5 && kill -0 "$server"; do
+  while sleep 0.5 && runs; do
     before=$seen seen=$(digest "$from")
     # A certificate and its key are replaced one after the other, so wait until both stand still.
     if [ "$seen" != "$loaded" ] && [ "$seen" = "$before" ]; then
