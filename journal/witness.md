@@ -38,7 +38,24 @@ The [manual](../docs/operations.md#disks-that-went-back) lists it. Two choices l
 *Roots do not wait for witnesses.* Rolled-back roots grant leases until the first store or warden with a newer disk calls. Waiting would have made the control plane's start depend on stores that may be gone for good.
 
 *A server with no keeper still needs a vouch after a crash.* It has one disk and no process beside it to count. Only the guards' tokens could speak for it, and their window is the second row above.
-For three copies this is a trade too: snapshots of two disks from the last second before a crash were refused before, and are now served.
+
+## The last second
+
+Snapshots of three copies from after their last count passed for a power cut, where 0.2.0 had refused them ([unseen-rollbacks](bugs/unseen-rollbacks.md)). These were weighed on paper, and the last was built.
+
+| Option | Why not, or why |
+| --- | --- |
+| Read what may have risen since the last count under a floor | Nothing knows which rows those are, only which tables. Every busy table would be under its high-water label for good after each power cut. |
+| A guard with a recent write casts doubt | Free. But a power cut of the database alone would need an operator again. |
+| Guards note the primary's position when they renew their lease | Free. It narrows the window to 0.4 s, and closes nothing. |
+| Guards note the time of their last write | Commits' times are not in the order of the log, so a plain power cut could look like a rollback. |
+| **A write returns its position in the log, and its guard remembers the last** | No round trip, and no word to the roots unless the database stops answering within 2 s. |
+
+`LastCommit` is the guard's memory and `Reach` the comparison: keepers publish where each term begins, and the term after a commit must begin past it.
+
+**What no witness can tell.** Take a site that loses power at one instant, and one that runs a moment longer, acknowledges a write, loses power, and has the database's disks put back to that instant.
+If the writer died too, every surviving byte is the same in both, unless the write first reached some other disk. That is a second synchronous store in each write, which could be rolled back with the first.
+So either the first site needs an operator, or the second is served. It then has the rows and the labels of one instant: nothing that the lost write carried is there under a weaker label.
 
 ## What stayed
 

@@ -1,5 +1,7 @@
 package dev.pmesh.local.keeper;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,7 +16,11 @@ record History(List<Era> eras) {
    * @param start the end of the last record before its own
    * @param received how much of the earlier log it had, which may end in half a record
    */
-  record Era(long term, long start, long received) {}
+  record Era(long term, long start, long received) {
+    long fork() {
+      return Math.max(start, received);
+    }
+  }
 
   /** The term of the record that ends at a position, or 0 if that is too long ago. */
   long termAt(long position) {
@@ -27,8 +33,12 @@ record History(List<Era> eras) {
 
   /** How much of the earlier log the last primary had. */
   long lastFork() {
-    Era last = eras.get(eras.size() - 1);
-    return Math.max(last.start, last.received);
+    return eras.get(eras.size() - 1).fork();
+  }
+
+  /** Each term and its fork, by which a guard tells whether its last commit is still there. */
+  String forGuards() {
+    return eras.stream().map(era -> era.term + "@" + era.fork()).collect(joining(" "));
   }
 
   boolean isInLastEra(long position) {

@@ -179,7 +179,9 @@ final class Replica {
             "pmesh.started",
             "" + lineage.started(),
             "pmesh.seats",
-            lineage.seats()));
+            lineage.seats(),
+            "pmesh.eras",
+            ledger.history().forGuards()));
     server.promote();
     Era exact = new Era(term, server.progress().replayed(), received);
     Reign reign =

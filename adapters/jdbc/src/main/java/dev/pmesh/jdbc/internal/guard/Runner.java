@@ -119,8 +119,9 @@ final class Runner {
    * undo. So a timeout or a cancellation cuts the connection instead, and the server waits on.
    *
    * @param onCut is run if that happened
+   * @return the first value of the first statement's result, if it has one
    */
-  void commit(Sql sql, Double deadline, Runnable onCut) throws SQLException {
+  @Nullable String commit(Sql sql, Double deadline, Runnable onCut) throws SQLException {
     int usualMillis = physical.getNetworkTimeout();
     int millis = Ints.saturatedCast(1000L * timeoutSeconds);
     boolean limited = millis > 0 && (usualMillis == 0 || millis < usualMillis);
@@ -133,8 +134,11 @@ final class Runner {
       bind(statement, sql, NONE, new Object[] {deadline});
       statement.setFetchSize(0);
       statement.setQueryTimeout(0);
-      statement.execute();
+      boolean answers = statement.execute();
       Queries.requireReplicated(statement.getWarnings());
+      return answers && statement.getResultSet().next()
+          ? statement.getResultSet().getString(1)
+          : null;
     } catch (SQLException e) {
       if (!over.get() && !(limited && e.getCause() instanceof SocketTimeoutException)) {
         throw e;

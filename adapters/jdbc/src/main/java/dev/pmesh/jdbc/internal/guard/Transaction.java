@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.guard.Decision.Debt;
 import dev.pmesh.jdbc.internal.store.GuardRole;
+import dev.pmesh.jdbc.internal.store.LastCommit;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Queries.Work;
 import dev.pmesh.jdbc.internal.store.Table;
@@ -393,21 +394,27 @@ final class Transaction {
       for (Map.Entry<Table, Label> floor : floors.entrySet()) {
         session.beside().run(RAISE_FLOOR, floor.getKey().id(), StoredLabel.text(floor.getValue()));
       }
-      String confirm = unconfirmed ? CONFIRM + "; " : "";
+      LastCommit last = session.database().lastCommit();
+      boolean witnessed = hasWritten() && last.isWanted();
+      String first =
+          (witnessed ? "SELECT " + LastCommit.POSITION + "; " : "")
+              + (unconfirmed ? CONFIRM + "; " : "");
       return Deadline.within(
           session,
           labels.entrySet(),
           holdings.transfers(gate),
           deadline -> {
             holdings.checkAgain(gate);
-            session
-                .runner()
-                .commit(
-                    deadline.isInfinite()
-                        ? Sql.of(confirm + statement)
-                        : Sql.of(confirm + "SELECT pmesh.before(?); " + statement, -1),
-                    deadline,
-                    session.database()::noteAbandonedCommit);
+            String position =
+                session
+                    .runner()
+                    .commit(
+                        deadline.isInfinite()
+                            ? Sql.of(first + statement)
+                            : Sql.of(first + "SELECT pmesh.before(?); " + statement, -1),
+                        deadline,
+                        session.database()::noteAbandonedCommit);
+            last.note(witnessed ? position : null);
             return Outcome.count(0);
           });
     } catch (SQLException | RuntimeException e) {

@@ -38,6 +38,7 @@ public final class Database implements AutoCloseable {
 
   private final Control control;
   private final Takeovers takeovers;
+  private final LastCommit lastCommit;
   private final Servers servers;
   private final SpareConnection spare;
   private final SpareConnection forTokens;
@@ -80,6 +81,7 @@ public final class Database implements AutoCloseable {
     this.spare = new SpareConnection(servers);
     this.forTokens = new SpareConnection(servers);
     this.forLease = new SpareConnection(servers);
+    this.lastCommit = new LastCommit(gate.registry(), () -> requireCurrent(schema()));
     long first = ThreadLocalRandom.current().nextLong(1000L * TICK_SECONDS);
     this.ticks =
         timer.scheduleWithFixedDelay(
@@ -97,6 +99,10 @@ public final class Database implements AutoCloseable {
 
   public ChoiceLabels choices() {
     return choices;
+  }
+
+  public LastCommit lastCommit() {
+    return lastCommit;
   }
 
   public ServerClock clock() {
@@ -297,13 +303,15 @@ public final class Database implements AutoCloseable {
     try {
       if (last != null
           && (written || ticksSinceWrite <= MAX_TICKS_SKIPPED)
-          && leadsTo(last.schema)) {
-        var unused = makeToken(last.schema, -1);
+          && leadsTo(last.schema)
+          && makeToken(last.schema, -1)) {
+        lastCommit.noteToken();
       }
     } catch (SQLException | RuntimeException e) {
       log.debug("Could not make a last restore token", e);
     } finally {
       forTokens.close();
+      lastCommit.close();
     }
   }
 
@@ -318,6 +326,7 @@ public final class Database implements AutoCloseable {
     }
     int slot = Takeovers.slot(found.name());
     long number = number(slot);
+    lastCommit.meet(access, found.name());
     String run = token(found.name()).verify(access);
     new HighWater(control, found.name()).requireMeanings(access);
     clock.forget();

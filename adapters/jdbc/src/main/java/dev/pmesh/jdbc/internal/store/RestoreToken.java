@@ -72,7 +72,22 @@ public final class RestoreToken {
    */
   @CanIgnoreReturnValue
   public String verify(Access access) throws SQLException {
-    return settle(access).run();
+    String run = settle(access).run();
+    hearWriters(access, run);
+    return run;
+  }
+
+  private void hearWriters(Access access, String run) throws SQLException {
+    if (lacksCommit(access, run)) {
+      var unused = begin(access, Commits.IN_DOUBT);
+      // Other guards may have yet to tell of the same loss, which must not undo a vouch.
+      Reach.ofTerm(access).record(registry, database);
+    }
+  }
+
+  /** Whether a guard has told of a commit that three copies came back without. */
+  private boolean lacksCommit(Access access, String run) throws SQLException {
+    return Place.isKept(run) && Reach.recorded(registry, database).isLostBy(access);
   }
 
   /** Whether a run that was verified is still the primary. */
@@ -124,7 +139,8 @@ public final class RestoreToken {
     }
     boolean unwitnessed =
         last != null
-            && judge(access, place, last, () -> new Witness(standbys)) == Commits.IN_DOUBT
+            && (judge(access, place, last, () -> new Witness(standbys)) == Commits.IN_DOUBT
+                || lacksCommit(access, place.run()))
             && new HighWater(control, database).hasRowLabels(access);
     return unwitnessed || HighWater.isInDoubt(access) ? Standing.IN_DOUBT : Standing.SOUND;
   }
@@ -153,7 +169,7 @@ public final class RestoreToken {
       }
       Takeovers.announce(registry, database);
     }
-    settle(access, true);
+    hearWriters(access, settle(access, true).run());
     // The standby may be down or have diverged. If it takes over, the token shows what it missed.
     if (rolledBack && !record(access, begin(access, Commits.MAY_BE_LOST))) {
       throw contended();

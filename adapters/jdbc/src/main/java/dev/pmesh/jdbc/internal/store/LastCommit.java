@@ -1,0 +1,124 @@
+package dev.pmesh.jdbc.internal.store;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import dev.pmesh.enforcer.spi.Registry;
+import java.sql.SQLException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.replication.LogSequenceNumber;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a guard the witness of its own commits to three copies, which the keepers' counts cover
+ * only after a second. It speaks only if the database stops answering within that time, or comes
+ * back without them. See journal/witness.md.
+ */
+public final class LastCommit {
+  /** To be selected in a transaction that has written, as late as can be. */
+  public static final String POSITION =
+      "CASE WHEN pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
+          + " THEN pg_catalog.pg_current_wal_insert_lsn() END";
+
+  private static final Logger log = LoggerFactory.getLogger(LastCommit.class);
+  private static final long LOOK_MILLIS = 500;
+
+  /** Keepers that are still there after so many looks have raised their counts. */
+  private static final int COUNTED = 3;
+
+  private static final int RETRY_LOOKS = 20;
+
+  private static final ThreadFactory THREADS =
+      new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-last-commit-%d").build();
+  private static final ScheduledExecutorService TIMER =
+      Executors.newSingleThreadScheduledExecutor(THREADS);
+  private static final Executor CALLERS = Executors.newCachedThreadPool(THREADS);
+
+  interface Step {
+    void run() throws SQLException;
+  }
+
+  private final Registry registry;
+  private final Step ping;
+  private final Future<?> looks;
+  private final AtomicReference<Reach> last = new AtomicReference<>(Reach.NONE);
+  private volatile String database = "";
+  private volatile long term;
+  private volatile Reach witnessed = Reach.NONE;
+  private Reach seen = Reach.NONE;
+  private int quietLooks;
+
+  /**
+   * @param ping fails unless the primary serves
+   */
+  LastCommit(Registry registry, Step ping) {
+    this.registry = registry;
+    this.ping = ping;
+    this.looks =
+        TIMER.scheduleWithFixedDelay(this::look, LOOK_MILLIS, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Whether writes are to {@link #note} their position. */
+  public boolean isWanted() {
+    return term > 0;
+  }
+
+  /** Call once a commit is acknowledged, with what {@link #POSITION} gave. */
+  public void note(@Nullable String position) {
+    if (position != null) {
+      last.accumulateAndGet(
+          new Reach(term, LogSequenceNumber.valueOf(position).asLong()),
+          (known, next) -> next.isPast(known) ? next : known);
+    }
+  }
+
+  /** Call before a server is verified. */
+  void meet(Access primary, String name) throws SQLException {
+    database = name;
+    Reach own = last.get();
+    if (own.isLostBy(primary)) {
+      own.record(registry, name);
+    }
+    term = Math.max(term, Reach.ofTerm(primary).term());
+  }
+
+  /** Call when a recorded token follows the last commit. */
+  void noteToken() {
+    witnessed = last.get();
+  }
+
+  /** Leaves what only this guard knows with the control plane. */
+  void close() {
+    looks.cancel(false);
+    Reach own = last.get();
+    if (own.isPast(witnessed)) {
+      witness(own, () -> own.record(registry, database));
+    }
+  }
+
+  private void look() {
+    Reach own = last.get();
+    quietLooks = own.equals(seen) && own.isPast(witnessed) ? quietLooks + 1 : 0;
+    seen = own;
+    if (quietLooks == COUNTED) {
+      CALLERS.execute(() -> witness(own, ping));
+    } else if (quietLooks % RETRY_LOOKS == COUNTED + 1) {
+      CALLERS.execute(() -> witness(own, () -> own.record(registry, database)));
+    }
+  }
+
+  private void witness(Reach own, Step proof) {
+    try {
+      proof.run();
+      witnessed = own;
+    } catch (SQLException | RuntimeException e) {
+      log.debug("The last commit to {} has no other witness yet", database, e);
+    }
+  }
+}

@@ -1,0 +1,17 @@
+# Three copies that went back to their last second were served
+
+**Found by** reading: it came with the [witness](../witness.md), and 0.2.0 had refused every crash of all three.
+
+**How it showed.** Snapshots are taken, a row gains `religion`, and all three copies stop before their next count. Put back to the snapshots, they passed for a power cut, and ads read the row's earlier state as public.
+
+**Cause.** The counts rise once a second, and nothing else outside the disks knew of the commit.
+
+**Fix.** A write to three copies returns its position in the log. Its guard tells the roots if the database then stops answering, or comes back without it. The rows are then in doubt until an operator vouches.
+
+**Cost.** One more value in the round trip of a commit, for three copies only. A guard whose writes pause asks once for the primary's lease.
+
+**Left.** A commit whose writer died with the database, and a whole site that goes back together: the journal [shows](../witness.md#the-last-second) that no witness can tell those from a power cut.
+The position lies just before the commit's record, so a snapshot from between the two passes as well. Operators' loads, and the labels that a guard writes after a rollback, note no position.
+A guard needs up to 3 s to tell the roots, and copies that are back sooner serve other guards until it has, and they next verify the server.
+
+**Test.** `WitnessedCopiesTest.aWriterTellsAPowerCutFromARollbackToTheLastSecond`.
