@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import kafka.server.KafkaConfig;
@@ -75,15 +76,17 @@ public final class BrokerMain {
     MarkerHook.install();
     Withdrawal.install();
     StatusPort status = new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs));
+    Heirs heirs = new Heirs(cluster.others(index), logs, status::introduce);
     // While all its peers serve, it catches up whatever its disk is.
     await(
         "the roots",
         status,
+        heirs,
         peers ->
             witness.verdict() != Verdict.PENDING
                 || (witness.isUnanswered()
                     && QuorumGate.allServing(peers, cluster.brokers().size())));
-    if (witness.verdict() == Verdict.WENT_BACK) {
+    if (!heirs.confirm() && witness.verdict() == Verdict.WENT_BACK) {
       disks.markAsOld();
       witness.acknowledge();
     }
@@ -97,11 +100,15 @@ public final class BrokerMain {
             disks.mayVote(own.end(), peers, status::hasNewDisk, status::hasCopiedDisk)
                 && gate.mayVote(peers);
 
-    gate.election(await("its peers", status, mayVote))
-        .write(logs.resolve(StatusPort.METADATA), cluster.ids());
+    Optional<Map<Integer, Status>> answers = await("its peers", status, heirs, mayVote);
+    if (answers.isPresent()) {
+      gate.election(answers.get()).write(logs.resolve(StatusPort.METADATA), cluster.ids());
+    }
     status.reached(Stage.VOTING);
+    AtomicBoolean whole = new AtomicBoolean();
     KafkaNode node = KafkaNode.of(config, commit);
-    Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "broker-stop"));
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> stop(node, heirs, whole.get()), "broker-stop"));
     node.controller().startup();
     LocalController controller = new LocalController(node.controller());
     PeerWatch.start(cluster, index, status, controller);
@@ -112,6 +119,7 @@ public final class BrokerMain {
       await(
           "other copies to lead its partitions",
           status,
+          heirs,
           peers ->
               disks.mayServe(controller.image(), peers.keySet(), status::hasNewDisk)
                   && (QuorumGate.anyServing(peers)
@@ -127,26 +135,40 @@ public final class BrokerMain {
       Fitness.watch(node, controller);
     }
     disks.awaitCatchUp(controller::image, node.broker().lifecycleManager().brokerEpoch());
+    whole.set(true);
     node.broker().awaitShutdown();
+  }
+
+  private static void stop(KafkaNode node, Heirs heirs, boolean whole) {
+    node.stop();
+    try {
+      if (whole) {
+        heirs.appoint();
+      }
+    } catch (IOException | InterruptedException e) {
+      LOG.warn("Could not note the shutdown: {}", e.toString());
+    }
   }
 
   private interface Condition {
     boolean holds(Map<Integer, Status> peers) throws IOException, InterruptedException;
   }
 
-  /** Returns the answers that met the condition. */
-  private static Map<Integer, Status> await(String what, StatusPort status, Condition condition)
+  /** Returns the answers that met the condition, or none if this disk needs no check. */
+  private static Optional<Map<Integer, Status>> await(
+      String what, StatusPort status, Heirs heirs, Condition condition)
       throws IOException, InterruptedException {
-    for (int round = 1; ; round++) {
-      Map<Integer, Status> peers = status.askPeers();
+    for (int round = 1; !heirs.confirm(); round++) {
+      Map<Integer, Status> peers = status.askPeers(heirs::meet);
       if (condition.holds(peers)) {
-        return peers;
+        return Optional.of(peers);
       }
       if (round % 100 == 0) {
         LOG.warn("Not starting yet, because this disk may be old: the node waits for {}", what);
       }
       Thread.sleep(100);
     }
+    return Optional.empty();
   }
 
   /**

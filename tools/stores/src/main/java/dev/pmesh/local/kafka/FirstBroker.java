@@ -1,5 +1,8 @@
 package dev.pmesh.local.kafka;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
 import dev.pmesh.local.kafka.StatusPort.Stage;
 import dev.pmesh.local.kafka.StatusPort.Status;
 import java.io.IOException;
@@ -8,7 +11,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.metadata.BrokerRegistration;
@@ -31,17 +33,14 @@ record FirstBroker(KafkaCluster cluster, int self, StatusPort status, QuorumGate
     if (metadata.isEmpty() || (last != null && !last.fenced())) {
       return false; // Last leaders are known only once this node's last process is written off.
     }
-    Map<TopicIdPartition, List<Integer>> behind = new HashMap<>();
-    for (TopicIdPartition partition : awaitingThisNode(metadata)) {
-      Optional<List<Integer>> ahead =
-          status.ends(cluster.ids(), partition).map(this::aheadOfThisNode);
-      if (ahead.isEmpty()) {
-        return false;
-      }
-      if (!ahead.get().isEmpty()) {
-        behind.put(partition, ahead.get());
-      }
+    Multimap<TopicIdPartition, Integer> asked = ArrayListMultimap.create();
+    awaitingThisNode(metadata).forEach(partition -> asked.putAll(partition, cluster.ids()));
+    Map<TopicIdPartition, List<Integer>> behind =
+        new HashMap<>(Maps.transformValues(status.ends(asked), this::aheadOfThisNode));
+    if (!behind.keySet().equals(asked.keySet())) {
+      return false;
     }
+    behind.values().removeIf(List::isEmpty);
     if (behind.isEmpty()) {
       return true;
     }

@@ -59,6 +59,10 @@ public record KafkaCluster(String name, List<BrokerAddress> brokers) {
         args);
   }
 
+  List<Integer> others(int self) {
+    return ids().stream().filter(id -> id != self).toList();
+  }
+
   Set<Integer> ids() {
     return IntStream.range(0, brokers.size()).boxed().collect(toSet());
   }

@@ -1,10 +1,14 @@
 package dev.pmesh.local.kafka;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import dev.pmesh.protocol.tls.Credentials;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -61,17 +65,18 @@ final class LeaderRepair implements AutoCloseable {
       }
       Set<String> names =
           admin().listTopics(new ListTopicsOptions().listInternal(true)).names().get();
-      boolean safe = true;
+      ListMultimap<TopicIdPartition, Integer> waiting = ArrayListMultimap.create();
       for (TopicDescription topic : admin().describeTopics(names).allTopicNames().get().values()) {
         for (TopicPartitionInfo info : topic.partitions()) {
-          safe &=
-              isSafe(
-                  new TopicIdPartition(topic.topicId(), info.partition(), topic.name()),
-                  info,
-                  live);
+          boolean led = info.leader() != null && live.contains(info.leader().id());
+          if (!led && info.lastKnownElr().stream().anyMatch(last -> last.id() == self)) {
+            waiting.putAll(
+                new TopicIdPartition(topic.topicId(), info.partition(), topic.name()),
+                Lists.transform(info.replicas(), Node::id));
+          }
         }
       }
-      return safe;
+      return areSafe(waiting, live);
     } catch (ExecutionException e) {
       LOG.warn("Could not check the partitions' leaders, trying again: {}", e.getMessage());
       close(); // The next round starts from the bootstrap list, whatever this client has learnt.
@@ -79,43 +84,40 @@ final class LeaderRepair implements AutoCloseable {
     }
   }
 
-  private boolean isSafe(TopicIdPartition partition, TopicPartitionInfo info, Set<Integer> live)
+  private boolean areSafe(ListMultimap<TopicIdPartition, Integer> waiting, Set<Integer> live)
       throws InterruptedException, ExecutionException {
-    boolean led = info.leader() != null && live.contains(info.leader().id());
-    if (led || info.lastKnownElr().stream().noneMatch(lastLeader -> lastLeader.id() == self)) {
-      return true;
+    var all = status.ends(waiting);
+    boolean safe = all.keySet().equals(waiting.keySet());
+    Map<TopicPartition, Optional<NewPartitionReassignment>> moves = new HashMap<>();
+    for (var ends : all.entrySet()) {
+      List<Integer> replicas = new ArrayList<>(waiting.get(ends.getKey()));
+      // Of equal copies take a live one, or two returning nodes could wait for each other.
+      Integer newest =
+          Collections.max(
+              replicas,
+              Comparator.comparing((Integer id) -> ends.getValue().getOrDefault(id, LogEnd.EMPTY))
+                  .thenComparing(id -> id == self)
+                  .thenComparing(live::contains));
+      safe &= newest == self;
+      if (newest != self && live.contains(newest)) {
+        LOG.warn("Node {} has more of {} than this one, and takes the lead", newest, ends.getKey());
+        replicas.remove(newest);
+        replicas.add(0, newest);
+        moves.put(
+            ends.getKey().topicPartition(), Optional.of(new NewPartitionReassignment(replicas)));
+      }
     }
-    List<Integer> replicas = new ArrayList<>(info.replicas().stream().map(Node::id).toList());
-    Optional<Map<Integer, LogEnd>> ends = status.ends(replicas, partition);
-    if (ends.isEmpty()) {
-      return false;
+    if (!moves.isEmpty()) {
+      elect(moves);
     }
-    // Of equal copies take a live one, or two returning nodes could wait for each other.
-    Integer newest =
-        Collections.max(
-            replicas,
-            Comparator.comparing((Integer id) -> ends.get().getOrDefault(id, LogEnd.EMPTY))
-                .thenComparing(id -> id == self)
-                .thenComparing(live::contains));
-    if (newest == self || !live.contains(newest)) {
-      return newest == self;
-    }
-    LOG.warn("Node {} has more of {} than this one, and takes the lead", newest, partition);
-    replicas.remove(newest);
-    replicas.add(0, newest);
-    elect(partition.topicPartition(), replicas);
-    return false;
+    return safe;
   }
 
   /** Kafka calls the election unclean, since it cannot tell that the first replica has it all. */
-  private void elect(TopicPartition partition, List<Integer> replicas)
+  private void elect(Map<TopicPartition, Optional<NewPartitionReassignment>> moves)
       throws InterruptedException, ExecutionException {
-    admin()
-        .alterPartitionReassignments(
-            Map.of(partition, Optional.of(new NewPartitionReassignment(replicas))))
-        .all()
-        .get();
-    admin().electLeaders(ElectionType.UNCLEAN, Set.of(partition)).partitions().get();
+    admin().alterPartitionReassignments(moves).all().get();
+    admin().electLeaders(ElectionType.UNCLEAN, moves.keySet()).partitions().get();
   }
 
   private Admin admin() {

@@ -2,6 +2,8 @@ package dev.pmesh.local.kafka;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -101,6 +103,15 @@ record LogEnd(int epoch, long offset) implements Comparable<LogEnd> {
     } catch (CorruptRecordException tornTail) {
       return end;
     }
+  }
+
+  static LogEnd read(DataInput in) throws IOException {
+    return new LogEnd(in.readInt(), in.readLong());
+  }
+
+  void write(DataOutput out) throws IOException {
+    out.writeInt(epoch);
+    out.writeLong(offset);
   }
 
   boolean isAfter(LogEnd other) {

@@ -1,5 +1,12 @@
 package dev.pmesh.local.kafka;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Table;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import dev.pmesh.local.witness.Lives;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
 import java.io.BufferedOutputStream;
@@ -9,17 +16,26 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLServerSocket;
 import org.apache.kafka.common.TopicIdPartition;
@@ -43,9 +59,18 @@ final class StatusPort {
 
   private static final String COPIED_DISK = "__copied_disk-0";
 
+  /** With the asker, its life, and the life that left its disk. */
+  private static final Pattern LIFE = Pattern.compile("__life_(\\d{1,9})_(\\d+)_(\\d+)-0");
+
+  /** Peers are asked side by side, since one may hang. */
+  static final Executor CALLS =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("broker-asks-%d").build());
+
   private static final int ASK_STATUS = 1;
   private static final int ASK_FILES = 2;
   private static final int ASK_PULSES = 3;
+  private static final int ASK_ENDS = 4;
   private static final int TIMEOUT_MILLIS = 10_000;
 
   /** After a cut, a new connection is back sooner than the old one's retransmissions. */
@@ -56,6 +81,7 @@ final class StatusPort {
   private final SSLContext tls;
   private final Path logs;
   private final LogEnd age;
+  private final Lives lives = new Lives();
   private volatile Stage stage = Stage.WAITING;
   private volatile PulseSource pulses = out -> {};
 
@@ -81,17 +107,15 @@ final class StatusPort {
     private static Status read(DataInputStream in) throws IOException {
       return new Status(
           Stage.valueOf(in.readUTF()),
-          new LogEnd(in.readInt(), in.readLong()),
-          new LogEnd(in.readInt(), in.readLong()),
+          LogEnd.read(in),
+          LogEnd.read(in),
           new Election(in.readInt(), in.readInt()));
     }
 
     private void write(DataOutputStream out) throws IOException {
       out.writeUTF(stage.name());
-      for (LogEnd position : List.of(end, age)) {
-        out.writeInt(position.epoch());
-        out.writeLong(position.offset());
-      }
+      end.write(out);
+      age.write(out);
       out.writeInt(election.epoch());
       out.writeInt(election.leader());
     }
@@ -112,9 +136,18 @@ final class StatusPort {
           case NEW_DISK -> NewDisks.isMarked(logs) ? LogEnd.MISSING : LogEnd.EMPTY;
           case COPIED_DISK -> NewDisks.isCopy(logs) ? LogEnd.MISSING : LogEnd.EMPTY;
           case METADATA -> new MetadataLog(folder(partition)).end();
-          default -> LogEnd.of(folder(partition));
+          default -> meets(partition) ? LogEnd.MISSING : LogEnd.of(folder(partition));
         };
     return new Status(stage, end, age, Election.read(logs.resolve(METADATA)));
+  }
+
+  private boolean meets(String question) {
+    Matcher parts = LIFE.matcher(question);
+    return parts.matches()
+        && lives.meet(
+            Integer.parseInt(parts.group(1)),
+            Long.parseLong(parts.group(2)),
+            Long.parseLong(parts.group(3)));
   }
 
   void reached(Stage next) {
@@ -177,6 +210,8 @@ final class StatusPort {
         own(in.readUTF()).write(out);
       } else if (question == ASK_FILES) {
         PartitionCopy.send(folder(in.readUTF()), Uuid.fromString(in.readUTF()), out);
+      } else if (question == ASK_ENDS) {
+        sendEnds(in, out);
       } else if (question == ASK_PULSES) {
         socket.setTcpNoDelay(true);
         pulses.sendTo(out);
@@ -187,35 +222,79 @@ final class StatusPort {
     }
   }
 
-  /** What the other nodes that answer say of the KRaft log, by node id. */
-  Map<Integer, Status> askPeers() {
-    Map<Integer, Status> peers = new HashMap<>();
-    for (int id : cluster.ids()) {
-      if (id != self) {
-        statusOf(id, METADATA).ifPresent(status -> peers.put(id, status));
-      }
+  /** An empty name ends the list, which the peer sends whole before it reads. */
+  private void sendEnds(DataInputStream in, DataOutputStream out) throws IOException {
+    List<Path> partitions = new ArrayList<>();
+    for (String name; !(name = in.readUTF()).isEmpty(); ) {
+      partitions.add(folder(name));
     }
-    return peers;
+    for (Path partition : partitions) {
+      LogEnd.of(partition).write(out);
+      // The peer's patience is for each answer, and all of them may take longer.
+      out.flush();
+    }
   }
 
   /**
-   * Where each of these nodes' copies ends, or nothing unless all answer. This node's folder counts
-   * as missing if it is left from an earlier topic of the same name, since Kafka will discard it.
+   * What the other nodes that answer say of the KRaft log, by node id.
+   *
+   * @param counts is asked first, and may call that node
    */
-  Optional<Map<Integer, LogEnd>> ends(Collection<Integer> nodes, TopicIdPartition partition) {
-    String name = partition.topicPartition().toString();
-    Map<Integer, LogEnd> ends = new HashMap<>();
-    for (int id : nodes) {
-      Optional<Status> status = statusOf(id, name);
-      if (status.isEmpty()) {
-        return Optional.empty();
+  Map<Integer, Status> askPeers(IntPredicate counts) {
+    return askEach(
+        cluster.others(self), id -> counts.test(id) ? statusOf(id, METADATA) : Optional.empty());
+  }
+
+  private static <T> Map<Integer, T> askEach(
+      Collection<Integer> nodes, IntFunction<Optional<T>> question) {
+    Map<Integer, T> answers = new HashMap<>();
+    Maps.toMap(nodes, id -> CompletableFuture.supplyAsync(() -> question.apply(id), CALLS))
+        .forEach((id, call) -> call.join().ifPresent(answer -> answers.put(id, answer)));
+    return answers;
+  }
+
+  /**
+   * Where each partition ends on each of its nodes. It is left out unless all of them answer. This
+   * node's folder counts as missing if it is left from an earlier topic of the same name, since
+   * Kafka will discard it.
+   */
+  Map<TopicIdPartition, Map<Integer, LogEnd>> ends(Multimap<TopicIdPartition, Integer> nodes) {
+    var asked = ImmutableListMultimap.copyOf(nodes).inverse();
+    Table<TopicIdPartition, Integer, LogEnd> found = HashBasedTable.create();
+    askEach(asked.keySet(), id -> endsAt(id, asked.get(id)))
+        .forEach((id, ends) -> found.column(id).putAll(ends));
+    return Map.copyOf(
+        Maps.transformValues(
+            Maps.filterEntries(
+                found.rowMap(), ends -> ends.getValue().size() == nodes.get(ends.getKey()).size()),
+            LogEnd::withEpochs));
+  }
+
+  private Optional<Map<TopicIdPartition, LogEnd>> endsAt(
+      int id, List<TopicIdPartition> partitions) {
+    Map<TopicIdPartition, LogEnd> ends = new HashMap<>();
+    try (Socket socket = tls.getSocketFactory().createSocket()) {
+      Stream<String> names = partitions.stream().map(p -> p.topicPartition().toString());
+      String[] list = Stream.concat(names, Stream.of("")).toArray(String[]::new);
+      DataInputStream in = id == self ? null : ask(socket, id, ASK_ENDS, list);
+      for (TopicIdPartition partition : partitions) {
+        ends.put(partition, in == null ? ownEnd(partition) : LogEnd.read(in));
       }
-      ends.put(id, status.get().end());
+      return Optional.of(ends);
+    } catch (IOException e) {
+      LOG.debug("no answer from node {}", id, e);
+      return Optional.empty();
     }
-    if (!PartitionCopy.isOf(partition.topicId(), logs.resolve(name))) {
-      ends.put(self, LogEnd.MISSING);
-    }
-    return Optional.of(LogEnd.withEpochs(ends));
+  }
+
+  private LogEnd ownEnd(TopicIdPartition partition) throws IOException {
+    Path folder = folder(partition.topicPartition().toString());
+    return PartitionCopy.isOf(partition.topicId(), folder) ? LogEnd.of(folder) : LogEnd.MISSING;
+  }
+
+  /** See {@link Heirs.Introductions}. */
+  Optional<Boolean> introduce(int peer, long life, long left) {
+    return says(peer, "__life_" + self + "_" + life + "_" + left + "-0");
   }
 
   /** Empty if the peer does not answer. See {@link NewDisks}. */

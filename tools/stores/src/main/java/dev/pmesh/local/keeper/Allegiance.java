@@ -2,15 +2,19 @@ package dev.pmesh.local.keeper;
 
 import dev.pmesh.local.keeper.Request.Beat;
 import dev.pmesh.local.keeper.Request.Reign;
+import dev.pmesh.local.witness.Farewell;
+import dev.pmesh.local.witness.Lives;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a keeper has promised, and to whom. None of it is stored, since a disk may go back: after a
- * start, a keeper learns the term from the others before it follows anybody.
+ * What a keeper has promised, and to whom. A disk may go back, so after a start a keeper learns the
+ * term from the others before it follows anybody, unless its heir confirms a {@link Farewell}.
  */
 final class Allegiance {
   /** A primary that is silent for this long is replaced. Its lease on reads is no longer. */
@@ -41,6 +45,8 @@ final class Allegiance {
   private long patientUntil;
   private boolean ready;
   private boolean whole;
+  private @Nullable Farewell unconfirmed;
+  private boolean gone;
   private boolean news;
   private long sampleToReach = UNKNOWN;
   private long positionToReach = UNKNOWN;
@@ -60,6 +66,39 @@ final class Allegiance {
     promisedUntil = ledUntil + TIMEOUT_MILLIS;
   }
 
+  /** Call before all else. Keeping old promises is harmless whatever the disk is. */
+  synchronized void resume(Farewell left) {
+    unconfirmed = left;
+    term = Math.max(term, left.term());
+    needs = left.bound() ? left.heirs().get(0) : Standing.NOBODY;
+  }
+
+  /** The life that left this disk, for as long as a confirmation would count. */
+  synchronized long leftBy() {
+    return unconfirmed == null ? Lives.NONE : unconfirmed.life();
+  }
+
+  /** That copy has met no life of this one since the one that left. */
+  synchronized void confirmedBy(int copy) {
+    if (unconfirmed != null && unconfirmed.heirs().contains(copy)) {
+      unconfirmed = null;
+      knowsTerm = whole = true;
+    }
+  }
+
+  /**
+   * Promises nothing more, and gives what its next life can go on from.
+   *
+   * @param heir a copy that has just heard from this life
+   */
+  synchronized Optional<Farewell> leave(long life, int heir) {
+    gone = true;
+    boolean bound = needs != Standing.NOBODY;
+    return whole && knowsTerm && (!bound || heir == needs)
+        ? Optional.of(Farewell.of(life, List.of(heir), term, bound))
+        : Optional.empty();
+  }
+
   synchronized Standing standing() {
     boolean led = primary == self || clockMillis.getAsLong() < ledUntil;
     return new Standing(self, term, primary == self, led, ready, whole, needs);
@@ -77,7 +116,9 @@ final class Allegiance {
 
   /** Whether it accepts the sender as the primary, and so extends its lease. */
   synchronized boolean hear(long beatTerm, Beat beat) {
-    if (beatTerm < term || !(knowsTerm || beat.undisputed())) {
+    // The primary may be the heir of an earlier life, and so must have met this one.
+    boolean told = beat.undisputed() && heardSinceStart.contains(beat.from());
+    if (gone || beatTerm < term || !(knowsTerm || told)) {
       return false;
     }
     enter(beatTerm);
@@ -109,7 +150,7 @@ final class Allegiance {
 
   /** Whether it agrees to a new term, and from now on follows no primary of an earlier one. */
   synchronized boolean vote(long proposed) {
-    if (proposed <= term || !ready || standing().led()) {
+    if (gone || proposed <= term || !ready || standing().led()) {
       return false;
     }
     enter(proposed);
@@ -169,6 +210,7 @@ final class Allegiance {
   /** Its disk may have changed. */
   synchronized void doubtDisk() {
     whole = false;
+    unconfirmed = null;
     sampleToReach = positionToReach = UNKNOWN;
   }
 

@@ -3,6 +3,8 @@ package dev.pmesh.local.keeper;
 import dev.pmesh.local.keeper.Request.Kind;
 import dev.pmesh.local.keeper.Request.Mandate;
 import dev.pmesh.local.keeper.Request.Reply;
+import dev.pmesh.local.witness.Farewell;
+import dev.pmesh.local.witness.Lives;
 import dev.pmesh.protocol.tls.Credentials;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,7 +27,9 @@ final class Campaign {
   private static final Logger log = LoggerFactory.getLogger(Campaign.class);
   private static final long FIRST_ASK_MILLIS = 10;
   private static final long COMPLAIN_MILLIS = 10_000;
+  private static final long LEAVE_MILLIS = 2000;
 
+  private final long life = Lives.begin();
   private final int self;
   private final Shard shard;
   private final Allegiance allegiance;
@@ -54,7 +58,28 @@ final class Campaign {
       askMillis = FIRST_ASK_MILLIS;
       complainAt = Keeper.millis() + COMPLAIN_MILLIS;
     }
-    var unused = send(shard.others(self), Request.ASK);
+    var unused = send(shard.others(self), question());
+  }
+
+  private Request question() {
+    return Request.ask(self, life, allegiance.leftBy());
+  }
+
+  /** Call once the server has stopped. A peer that has restarted lately must first hear of it. */
+  Optional<Farewell> leave() throws InterruptedException {
+    BlockingQueue<Optional<Reply>> replies = new LinkedBlockingQueue<>();
+    for (Peer peer : peers.values()) {
+      peer.thread.execute(
+          () -> replies.add(call(peer.link, question()).or(() -> call(peer.link, question()))));
+    }
+    Optional<Farewell> farewell = Optional.empty();
+    for (int i = 0; i < peers.size() && farewell.isEmpty(); i++) {
+      Optional<Reply> next = replies.poll(LEAVE_MILLIS, TimeUnit.MILLISECONDS);
+      if (next != null) {
+        farewell = next.flatMap(reply -> allegiance.leave(life, reply.standing().copy()));
+      }
+    }
+    return farewell;
   }
 
   /**
@@ -66,7 +91,7 @@ final class Campaign {
   void run(Supplier<Reply> ownVote, Function<Request, Reply> own) throws InterruptedException {
     Predicate<Reply> willing = reply -> reply.standing().ready() && !reply.standing().led();
     List<Reply> asked =
-        gather(own.apply(Request.ASK), send(shard.others(self), Request.ASK), willing, askMillis);
+        gather(own.apply(Request.ASK), send(shard.others(self), question()), willing, askMillis);
     if (!Election.isQuorum(asked)) {
       askMillis = Math.min(askMillis * 5 / 4, Link.PATIENCE_MILLIS / 4);
       complain(asked);
@@ -117,6 +142,9 @@ final class Campaign {
     try {
       Reply reply = link.call(request);
       allegiance.learn(reply.standing());
+      if (reply.seat().equals(Reply.RETURNED)) {
+        allegiance.confirmedBy(reply.standing().copy());
+      }
       return Optional.of(reply);
     } catch (IOException down) {
       return Optional.empty();

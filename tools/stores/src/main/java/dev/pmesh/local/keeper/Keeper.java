@@ -5,6 +5,8 @@ import dev.pmesh.local.keeper.Request.Mandate;
 import dev.pmesh.local.keeper.Request.Reply;
 import dev.pmesh.local.postgres.PostgresNode;
 import dev.pmesh.local.witness.DiskWitness;
+import dev.pmesh.local.witness.Farewell;
+import dev.pmesh.local.witness.Lives;
 import dev.pmesh.local.witness.RootsOption;
 import dev.pmesh.local.witness.Verdict;
 import dev.pmesh.protocol.tls.Credentials;
@@ -16,6 +18,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,8 @@ public final class Keeper {
   private final Replica replica;
   private final Campaign campaign;
   private final DiskWitness witness;
+  private final Lives lives = new Lives();
+  private final Path farewell;
   private final String seat;
 
   /** Held for every use of the replica. */
@@ -68,6 +73,11 @@ public final class Keeper {
     Path count = node.data().resolve("pmesh_count_" + self);
     witness =
         DiskWitness.of("postgres/" + shard.copies().get(self), count, node.credentials(), roots);
+    farewell = node.data().resolve("pmesh_farewell");
+    Optional<Farewell> left = Farewell.take(farewell);
+    if (left.isPresent() && replica.isAsItWasLeft()) {
+      allegiance.resume(left.get());
+    }
     seat = network() + " " + shard.copies().get(self);
   }
 
@@ -202,7 +212,13 @@ public final class Keeper {
 
   private Reply answer(Request request) {
     return switch (request.kind()) {
-      case ASK -> reply(true);
+      case ASK ->
+          new Reply(
+              true,
+              allegiance.standing(),
+              null,
+              0,
+              request.introducesTo(lives) ? Reply.RETURNED : "");
       case BEAT -> hear(request);
       case VOTE -> !stopping && allegiance.vote(request.term()) ? vote() : reply(false);
       case LEAD -> reply(takeLead(request.term(), Objects.requireNonNull(request.mandate())));
@@ -222,6 +238,8 @@ public final class Keeper {
 
   /** Call once the term is agreed to. */
   private Reply vote() {
+    // In an election of all three, a life that this keeper has not met can vote.
+    lives.forget();
     if (!Uninterruptibles.tryLockUninterruptibly(lock, Duration.ofSeconds(1))) {
       return reply(false);
     }
@@ -282,9 +300,12 @@ public final class Keeper {
         if (own != null) {
           allegiance.resign(own.term);
         }
-        replica.shutDown(primary);
+        Optional<Farewell> left = replica.shutDown(primary) ? campaign.leave() : Optional.empty();
+        if (left.isPresent()) {
+          left.get().write(farewell);
+        }
       }
-    } catch (IOException e) {
+    } catch (IOException | InterruptedException e) {
       log.warn("Could not note the shutdown: {}", e.toString());
     } finally {
       ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);

@@ -210,10 +210,18 @@ final class Replica {
     halt();
   }
 
-  void shutDown(boolean asPrimary) throws IOException {
-    if (server.stop() && asPrimary) {
+  /** Whether the server ended in good order. */
+  boolean shutDown(boolean asPrimary) throws IOException {
+    boolean orderly = server.stop();
+    if (orderly && asPrimary) {
       save(ledger.in(State.CLOSED));
     }
+    return orderly;
+  }
+
+  /** False for data that has been put there, or has run with no keeper. */
+  boolean isAsItWasLeft() throws IOException {
+    return isUsable() && ledger.folder().equals(folder()) && !TermFile.ranAlone(node.data());
   }
 
   private void join(Reign reign, Holding held) throws IOException, SQLException {

@@ -1,5 +1,6 @@
 package dev.pmesh.local.keeper;
 
+import dev.pmesh.local.witness.Lives;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -7,8 +8,18 @@ import org.jspecify.annotations.Nullable;
 record Request(Kind kind, long term, @Nullable Beat beat, @Nullable Mandate mandate) {
   static final Request ASK = new Request(Kind.ASK, 0, null, null);
 
+  /** A question from a keeper. Its lives ride in a beat, where earlier releases pass over them. */
+  static Request ask(int from, long life, long left) {
+    return new Request(Kind.ASK, 0, new Beat(from, null, life, left, false, false), null);
+  }
+
+  /** Notes who asks, and says whether its disk is the one that left. */
+  boolean introducesTo(Lives lives) {
+    return beat != null && lives.meet(beat.from, beat.sample, beat.flushed);
+  }
+
   enum Kind {
-    /** Changes nothing. */
+    /** Promises nothing. */
     ASK,
     /** Stop confirming the commits of earlier terms, and say what you hold. */
     VOTE,
@@ -59,5 +70,8 @@ record Request(Kind kind, long term, @Nullable Beat beat, @Nullable Mandate mand
       Standing standing,
       @Nullable Holding holding,
       long quietMillis,
-      String seat) {}
+      String seat) {
+    /** In place of the seat, an heir's answer to a question: your disk is the one that left. */
+    static final String RETURNED = "returned";
+  }
 }

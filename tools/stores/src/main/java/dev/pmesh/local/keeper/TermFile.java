@@ -30,10 +30,14 @@ final class TermFile {
    * with no keeper has added records of no term, and nothing tells where they begin.
    */
   static void voidIfRunAlone(Path data) throws IOException {
-    Path lastStart = data.resolve("postmaster.opts");
-    if (Files.exists(lastStart) && !Files.readString(lastStart, ISO_8859_1).contains(KEPT)) {
+    if (ranAlone(data)) {
       write(data, 0);
     }
+  }
+
+  static boolean ranAlone(Path data) throws IOException {
+    Path lastStart = data.resolve("postmaster.opts");
+    return Files.exists(lastStart) && !Files.readString(lastStart, ISO_8859_1).contains(KEPT);
   }
 
   /** Gives 0 if it is absent or torn. */

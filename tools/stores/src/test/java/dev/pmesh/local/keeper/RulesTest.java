@@ -128,6 +128,8 @@ class RulesTest {
     assertThat(standby.hear(6, beat(1, false))).isTrue();
 
     Allegiance onlyStandby = new Allegiance(1, 0, () -> now);
+    assertThat(onlyStandby.hear(5, beat(0, true))).isFalse();
+    onlyStandby.learn(new Standing(0, 5, true, true, true, true, NOBODY));
     assertThat(onlyStandby.hear(5, beat(0, true))).isTrue();
     assertThat(onlyStandby.standing().needs()).isZero();
   }
@@ -149,6 +151,7 @@ class RulesTest {
 
   @Test
   void operatorsWordEndsTheWaitForAPrimaryThatWasAlone() {
+    meetBoth(5);
     assertThat(standby.hear(5, beat(0, true))).isTrue();
     standby.takeOperatorsWord();
     assertThat(standby.standing()).returns(true, Standing::whole).returns(NOBODY, Standing::needs);
