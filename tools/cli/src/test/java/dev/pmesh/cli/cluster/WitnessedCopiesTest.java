@@ -13,13 +13,19 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.Postgres;
+import dev.pmesh.local.Child;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +42,7 @@ class WitnessedCopiesTest extends WholeSite {
         "enrol",
         "members",
         "--schema",
-        file("a.sql", "CREATE TABLE notes (id int PRIMARY KEY)"));
+        file("a.sql", "CREATE TABLE notes (id int PRIMARY KEY, text text)"));
     run("app", "browse", "INSERT INTO notes VALUES (1)");
     run("app", "edit-faith", "INSERT INTO notes VALUES (2)");
     awaitWitnessed(copies);
@@ -75,20 +81,112 @@ class WitnessedCopiesTest extends WholeSite {
     assertThatThrownBy(() -> read(1)).isInstanceOf(BlockedException.class);
   }
 
+  @Test
+  void aWriterTellsAPowerCutFromARollbackToTheLastSecond() throws Exception {
+    List<Place> copies = cluster.places(Kind.DATABASE);
+    try (Client writer = new Client("app")) {
+      cutPowerAfter(writer, "INSERT INTO notes VALUES (3)");
+      start(copies);
+      cluster.awaitReady();
+      eventually(() -> read(1));
+      eventually(() -> writer.runApart("browse", "SELECT id FROM notes WHERE id = 3"));
+    }
+
+    try (Client writer = new Client("app")) {
+      copies.stream().map(cluster::child).forEach(Child::pause);
+      snapshot(copies);
+      copies.stream().map(cluster::child).forEach(Child::resume);
+      cutPowerAfter(writer, "UPDATE notes SET text = 'Quaker' WHERE id = 1");
+      keepCountsInSnapshots(copies);
+      rollBack(copies);
+      start(copies);
+      cluster.awaitReady();
+
+      // It is blocked if a token happened to follow the write.
+      eventually(
+          () ->
+              assertThatThrownBy(() -> read(1)).hasMessageFindingMatch("pmesh sql vouch|religion"));
+      pmesh(0, "sql", "vouch", "--rolled-back");
+      eventually(() -> writer.runApart("browse", "SELECT id FROM notes WHERE id = 1"));
+      assertThatThrownBy(() -> read(1)).isInstanceOf(BlockedException.class);
+    }
+  }
+
+  /** Returns once the writer, left alone, has told the roots of that write. */
+  private void cutPowerAfter(Client writer, String write) {
+    List<Place> copies = cluster.places(Kind.DATABASE);
+    List<ProcessHandle> processes =
+        copies.stream()
+            .map(copy -> cluster.child(copy).handle())
+            .flatMap(keeper -> Stream.concat(Stream.of(keeper), keeper.descendants()))
+            .toList();
+    byte[] before = told();
+    eventually(() -> writer.runApart("edit-faith", write));
+    processes.forEach(ProcessHandle::destroyForcibly);
+    kill(copies);
+    eventually(() -> assertThat(told()).isNotEqualTo(before));
+  }
+
+  private byte[] told() {
+    return admin.registry().get("sql/members/reach").orElse(new byte[0]);
+  }
+
+  /** As if no beat had come between the snapshots and the stop. */
+  private void keepCountsInSnapshots(List<Place> copies) throws IOException {
+    for (Place copy : copies) {
+      String count = "data/pmesh_count_" + copies.indexOf(copy);
+      Files.copy(
+          cluster.folder().nodeDir(copy).resolve(count),
+          dir.resolve(copy.name()).resolve(count),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+  }
+
   private void read(int id) throws SQLException {
     run("ads", "browse", "SELECT id FROM notes WHERE id = " + id);
   }
 
   private void run(String service, String route, String sql) throws SQLException {
-    ClusterFolder folder = cluster.folder();
-    Credentials own = folder.credentials(new Identity(Role.SERVICE, service));
-    try (Enforcer enforcer = Enforcer.connect(own.dir(), folder.controlAddresses());
-        var guard = new GuardedDataSource(enforcer, Postgres.dataSource(folder.shard(0), own));
-        Connection guarded = guard.getConnection();
-        Statement statement = guarded.createStatement();
-        Scope zone = enforcer.enter(route)) {
-      assertThat(!statement.execute(sql) || statement.getResultSet().next()).isTrue();
-    } finally {
+    try (Client client = new Client(service)) {
+      client.run(route, sql);
+    }
+  }
+
+  private final class Client implements AutoCloseable {
+    private final Enforcer enforcer;
+    private final GuardedDataSource guard;
+
+    Client(String service) {
+      ClusterFolder folder = cluster.folder();
+      Credentials own = folder.credentials(new Identity(Role.SERVICE, service));
+      enforcer = Enforcer.connect(own.dir(), folder.controlAddresses());
+      guard = new GuardedDataSource(enforcer, Postgres.dataSource(folder.shard(0), own));
+    }
+
+    /** On a thread of its own, as the test's must stay free to send signals. */
+    void runApart(String route, String sql) throws Exception {
+      FutureTask<Boolean> task =
+          new FutureTask<>(
+              () -> {
+                run(route, sql);
+                return true;
+              });
+      new Thread(task).start();
+      assertThat(task.get()).isTrue();
+    }
+
+    void run(String route, String sql) throws SQLException {
+      try (Connection guarded = guard.getConnection();
+          Statement statement = guarded.createStatement();
+          Scope zone = enforcer.enter(route)) {
+        assertThat(!statement.execute(sql) || statement.getResultSet().next()).isTrue();
+      }
+    }
+
+    @Override
+    public void close() {
+      guard.close();
+      enforcer.close();
       // This JVM is the operator's too, who holds nothing of the service's.
       Exits.forgetClosed();
     }
