@@ -50,6 +50,7 @@ A seal for each descriptor: ext4 has room for about 60 attributes, and a pool ha
 **What cannot be told.** A file has one time of change, and the kernel does not say whose. So a program that writes while a service is writing is unseen. A file of an earlier release has no seal until its next write.
 
 **Mapped files.** A writable mapping from before `connect` was an exit with no check. `connect` now looks in `/proc/self/maps`, and fails with the file's name.
+That at once stopped the stand-in, whose recorder and fault dials are mapped and hold no data. Libraries keep counters so too, and cannot be told to map later. So a property can name one folder of such files.
 
 **Test.** `ForeignFilesTest`, from `whatAProgramWritesOverAPublicFile` on, and `MappingsTest`.
 

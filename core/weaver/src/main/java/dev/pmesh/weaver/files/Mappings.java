@@ -1,6 +1,6 @@
 package dev.pmesh.weaver.files;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -16,6 +16,13 @@ import java.util.regex.Pattern;
 public final class Mappings {
   static final String CURE =
       "any request could write to a mapped file unchecked; map it READ_ONLY or PRIVATE, and write through its channel";
+
+  /**
+   * Names a folder whose mapped files never get a request's data, such as a library's counters, so
+   * that the service can start with them. Nothing checks that claim, so no folder is named by
+   * default. See journal/bugs/K18.md.
+   */
+  private static final String NO_DATA = "pmesh.mappedWithoutData";
 
   private static final Path MAPS = Path.of("/proc/self/maps");
   private static final Pattern WRITABLE = Pattern.compile("\\S+ rw.s [^/]*(/.*)");
@@ -36,18 +43,27 @@ public final class Mappings {
     Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
     List<String> files = writable();
     if (!files.isEmpty()) {
-      throw new IllegalStateException(files.get(0) + " is mapped for writing: " + CURE);
+      throw new IllegalStateException(
+          files.get(0)
+              + " is mapped for writing: "
+              + CURE
+              + ". If it never gets a request's data, name its folder in -D"
+              + NO_DATA);
     }
   }
 
   private static List<String> writable() {
+    String named = System.getProperty(NO_DATA, "");
     try {
-      return (Files.exists(MAPS) ? Files.readAllLines(MAPS, ISO_8859_1) : List.<String>of())
+      return (Files.exists(MAPS)
+              ? new String(Files.readAllBytes(MAPS), UTF_8).lines().toList()
+              : List.<String>of())
           .stream()
               .map(WRITABLE::matcher)
               .filter(Matcher::matches)
               .map(line -> line.group(1))
               .filter(file -> !HARMLESS.matcher(file).matches())
+              .filter(file -> named.isEmpty() || !Path.of(file).startsWith(Contents.key(named)))
               .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

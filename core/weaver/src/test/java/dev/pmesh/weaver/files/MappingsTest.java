@@ -37,6 +37,9 @@ class MappingsTest {
     mapAsBeforeTheGuard(file, MapMode.PRIVATE);
     mapAsBeforeTheGuard(file, MapMode.READ_WRITE);
     assertThatThrownBy(Mappings::requireNone).hasMessageContaining("a queue is mapped for writing");
+    System.setProperty("pmesh.mappedWithoutData", dir.toString());
+    Mappings.requireNone();
+    System.clearProperty("pmesh.mappedWithoutData");
     mapped.remove(2);
     Mappings.requireNone();
     assertThat(mapped).allMatch(buffer -> buffer.get(0) == 'h');

@@ -45,6 +45,8 @@ final class Shim {
     if (unavailable != null) {
       return List.of();
     }
+    // This process connects later, to judge the stores.
+    System.setProperty("pmesh.mappedWithoutData", dir.toString());
     Path file = dir.resolve(name + ".dials");
     try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
       ByteBuffer mapped = channel.map(FileChannel.MapMode.READ_WRITE, 0, 2L * Long.BYTES);
