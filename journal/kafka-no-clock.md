@@ -17,7 +17,7 @@ Time now only makes the consumer complain, or lets a closing one leave without c
 - **A dropped task** fails its call. The pool tells before the future is cancelled, or the consumer could see a finished task and commit. A call with a dropped task waits for nothing more, since the stages behind that task never end.
 - **A sealed item** is work like a task, where it used to hold back only regular commits. Its worker's failed send now brings the input back.
 - **A task's first write to keyed state,** after the consumer had gone on, was stored by itself and could count twice. It is now refused, and the input's next call waits. That replaced a queue of earlier calls with a limit of its own.
-- **A bare item in a queue** is not waited for. Pools of buffers and lists of recent events get the same `add`, and nothing tells when a taker is done. `startAsync` serves that case.
+- **A bare item in a queue** was at first not waited for, since pools of buffers get the same `add`. [That lost outputs](bugs/kafka-work-unseen.md), and it is now.
 
 **Cost.** A handler that starts a worker or a timer on first use stops its commits until it is changed to `Zones.detach`. With transactions, a worker that waits for a full batch of sealed items never gets one.
 Both are loud, and lose nothing.

@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.enforcer.Zones;
-import dev.pmesh.expected.ExpectedFailure;
-import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.kafka.internal.call.Attempt;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Jvm;
@@ -238,23 +236,51 @@ class QueuedItemsTest extends TasksScenario {
   }
 
   @Test
-  void theInputOfABareItemIsCommittedBeforeItsWorkerHasSent() {
-    var bare = new LinkedBlockingQueue<String>();
-    Attempt call = callThat(() -> bare.add("a"));
-    boolean early = call.isConfirmed();
+  void aPartlyRefusedAddAllHoldsItsInputOnlyForWhatWasAdded() {
+    var small = new LinkedBlockingDeque<Sealed<String>>(1);
+    Runnable adds = () -> small.addAll(List.of(Sealed.of("a"), Sealed.of("b")));
+    Attempt call = callThat(() -> assertThat(catchThrowable(adds::run)).isNotNull());
+    assertThat(call.isConfirmed()).isFalse();
     try (Scope job = zone("worker")) {
-      Calls.await(producer("worker").send(new ProducerRecord<>(out, bare.remove())));
+      seen.add(small.remove().open());
     }
-    until(call::isConfirmed);
-    ExpectedFailure.of("kafka-work-unseen", () -> assertThat(early).isFalse());
+    assertThat(call.isConfirmed()).isTrue();
   }
 
-  private Attempt callThat(Runnable handler) {
-    try (Scope scope = zone("worker");
-        Attempt call = callIn(scope)) {
-      handler.run();
-      return call;
+  @ParameterizedTest
+  @ValueSource(strings = {"unopened", "opened", "sealed anew"})
+  void anItemThatAnotherCallQueuesAgainHoldsBothInputs(String way) {
+    var inbox = new LinkedBlockingQueue<Sealed<String>>();
+    Attempt first = callThat(() -> inbox.add(Sealed.of("a")));
+    Attempt second =
+        callThat(
+            () -> {
+              Sealed<String> item = inbox.remove();
+              String value = way.equals("unopened") ? "" : item.open();
+              queue.add(way.equals("sealed anew") ? Sealed.of(value) : item);
+            });
+    assertThat(List.of(first, second)).noneMatch(Attempt::isConfirmed);
+    sendNext(producer("worker"));
+    until(() -> first.isConfirmed() && second.isConfirmed());
+  }
+
+  @Test
+  void anItemInTwoQueuesIsAwaitedInBoth() {
+    var other = new LinkedBlockingQueue<Sealed<String>>();
+    Attempt call =
+        callThat(
+            () -> {
+              Sealed<String> item = Sealed.of("a");
+              other.add(item);
+              queue.add(item);
+            });
+    try (Scope job = zone("worker")) {
+      Sealed<String> item = other.remove();
+      seen.add(item.open() + item.open());
     }
+    assertThat(call.isConfirmed()).isFalse();
+    sendNext(producer("worker"));
+    until(call::isConfirmed);
   }
 
   private void sendNext(GuardedProducer<String, String> producer) {

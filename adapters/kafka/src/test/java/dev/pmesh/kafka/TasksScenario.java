@@ -108,6 +108,14 @@ abstract class TasksScenario extends KafkaScenario {
     }
   }
 
+  Attempt callThat(Runnable handler) {
+    try (Scope scope = zone("worker");
+        Attempt call = callIn(scope)) {
+      handler.run();
+      return call;
+    }
+  }
+
   Attempt callIn(Scope scope) {
     var terms = new Terms(kafka("worker").clients(), Terms.PATIENCE);
     return new Attempt(scope.zone(), null, false, terms, "events-0", 7);

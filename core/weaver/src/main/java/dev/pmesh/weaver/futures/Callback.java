@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.internal.carry.Errand;
+import dev.pmesh.enforcer.internal.carry.Turn;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.marks.Mark;
 import java.util.concurrent.CompletionStage;
@@ -25,6 +26,7 @@ public abstract class Callback {
   final Object action;
   private final Custody custody;
   private final Tenure tenure;
+  private final Errand.@Nullable Sender ofTurn = Turn.sender();
 
   /** It follows the inputs, and then takes in what the action has read. */
   private final Mark outcome;
@@ -54,6 +56,9 @@ public abstract class Callback {
 
   /** Null if the thread is in the right zone already, as it is for most stages. */
   final @Nullable Scope enter() {
+    if (ofTurn != null) {
+      Turn.beginTask(ofTurn);
+    }
     // An errand of its own, since a timeout can end the stage while this runs.
     Scope scope =
         tenure == Tenure.CALLBACK && custody.isBound()
@@ -71,6 +76,9 @@ public abstract class Callback {
     outcome.join(Custody.ofResults());
     if (scope != null) {
       scope.close();
+    }
+    if (ofTurn != null) {
+      Turn.endTask();
     }
     Errand.end(inPlace);
     Errand.end(untilCalled);

@@ -21,6 +21,7 @@ import dev.pmesh.weaver.authors.Family;
 import dev.pmesh.weaver.authors.Profile;
 import dev.pmesh.weaver.futures.Futures;
 import dev.pmesh.weaver.marks.Mark;
+import dev.pmesh.weaver.reactive.StreamTimers;
 import dev.pmesh.weaver.runtime.Kind;
 import dev.pmesh.weaver.runtime.Members;
 import dev.pmesh.weaver.runtime.Weaver;
@@ -137,7 +138,8 @@ public final class OtherExecutors implements Weaving {
       boolean periodic = period >= 0;
       Custody custody = periodic ? Custody.current().withoutZone() : Custody.current();
       Ticket ticket = new Ticket(custody, periodic, 1);
-      Mark.enqueue(task, periodic ? ticket : ticket.handedTo(executor, task));
+      boolean awaited = !periodic || StreamTimers.isSetByAwaitedWork();
+      Mark.enqueue(task, awaited ? ticket.handedTo(executor, task) : ticket);
     }
   }
 

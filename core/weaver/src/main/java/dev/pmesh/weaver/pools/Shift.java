@@ -1,6 +1,7 @@
 package dev.pmesh.weaver.pools;
 
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.internal.carry.Turn;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,5 +26,6 @@ final class Shift {
       OPEN.set(null);
       scope.close();
     }
+    Turn.end();
   }
 }

@@ -10,6 +10,7 @@ import dev.pmesh.weaver.authors.Family;
 import dev.pmesh.weaver.authors.Profile;
 import dev.pmesh.weaver.futures.Stages;
 import dev.pmesh.weaver.marks.Mark;
+import dev.pmesh.weaver.reactive.StreamTimers;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +44,12 @@ public record Ticket(Custody custody, boolean periodic, int waiting, @Nullable T
     }
   }
 
-  /** As {@link #attach}. Nobody waits for what a library puts off, which is its housekeeping. */
+  /** As {@link #attach}. Nobody waits for a library's own housekeeping. */
   static void attachForLater(Object pool, @Nullable Object task, boolean periodic) {
     Ticket ticket = task == null ? null : issue(task, periodic);
     if (task != null && ticket != null) {
-      boolean awaited = Profile.authorOfTask(task) == Author.APPLICATION;
+      boolean awaited =
+          Profile.authorOfTask(task) == Author.APPLICATION || StreamTimers.isAwaited(task);
       Mark.enqueue(task, awaited ? ticket.handedTo(pool, task) : ticket);
     }
   }

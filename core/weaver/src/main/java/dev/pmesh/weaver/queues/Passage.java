@@ -53,8 +53,10 @@ record Passage(Consumer<@Nullable Object> beforeEach) {
     };
   }
 
-  <T> Iterator<T> of(Iterator<T> items) {
+  <T> Iterator<T> of(Iterator<T> items, Consumer<@Nullable Object> afterRemoval) {
     return new Iterator<>() {
+      private @Nullable T last;
+
       @Override
       public boolean hasNext() {
         return items.hasNext();
@@ -64,12 +66,14 @@ record Passage(Consumer<@Nullable Object> beforeEach) {
       public T next() {
         T item = items.next();
         beforeEach.accept(item);
+        last = item;
         return item;
       }
 
       @Override
       public void remove() {
         items.remove();
+        afterRemoval.accept(last);
       }
 
       @Override

@@ -1,5 +1,6 @@
 package dev.pmesh.weaver.queues;
 
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
 import dev.pmesh.weaver.authors.Family;
@@ -22,6 +23,17 @@ public final class QueueUsers {
     return Callers.walk(frames -> frames.dropWhile(QueueUsers::passesOn).findFirst())
         .<Class<?>>map(StackFrame::getDeclaringClass)
         .orElse(Thread.class);
+  }
+
+  static boolean mayBeForTheApplication(Class<?> caller, boolean wasGivenAQueue) {
+    return Author.of(caller) == Author.APPLICATION || passesOn(caller, wasGivenAQueue);
+  }
+
+  /** Application code that takes from a queue is a worker, and what it takes may be anybody's. */
+  public static void takesWork(Object queue) {
+    if (Custody.isInherited() && Author.of(of(queue, Call.TAKE)) == Author.APPLICATION) {
+      Custody.disinherit();
+    }
   }
 
   private static boolean passesOn(StackFrame frame) {

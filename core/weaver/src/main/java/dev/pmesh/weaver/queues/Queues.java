@@ -17,8 +17,6 @@ import static net.bytebuddy.matcher.ElementMatchers.takesNoArguments;
 
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
-import dev.pmesh.enforcer.Sealed;
-import dev.pmesh.enforcer.internal.carry.Parcels;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
@@ -93,6 +91,7 @@ public final class Queues implements Weaving {
 
   @Override
   public void declare(Weaver weaver) {
+    Handovers.rehearse();
     for (List<String> kinds : List.of(BLOCKING, NON_BLOCKING)) {
       for (String kind : kinds) {
         String queue = "java.util.concurrent." + kind;
@@ -137,7 +136,7 @@ public final class Queues implements Weaving {
     var many = named("addAll").and(takesArguments(Collection.class));
     var takes = own.and(nameMatches(TAKES)).and(not(returns(isPrimitive())));
     var shows = own.and(looks).and(not(takes));
-    advise.accept(puts.and(not(many)), Offer.class);
+    advise.accept(puts.and(not(many)), Put.class);
     advise.accept(puts.and(many), PutAll.class);
     advise.accept(takes, Take.class);
     advise.accept(shows, Look.class);
@@ -146,6 +145,7 @@ public final class Queues implements Weaving {
         Visit.class);
     advise.accept(shows.and(named("drainTo")).and(takesArgument(0, Collection.class)), Drain.class);
     advise.accept(shows.and(returns(Iterator.class).or(returns(Spliterator.class))), Walk.class);
+    Handovers.declare(advise, own);
   }
 
   /** The concurrent queues of any other library, such as JCTools. */
@@ -210,43 +210,23 @@ public final class Queues implements Weaving {
     return Author.of(user) == Author.APPLICATION || Author.isUnlisted(user);
   }
 
-  abstract static class Announced {
-    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
-    static void exit(@Advice.Thrown @Nullable Throwable thrown) {
-      Call.ended(thrown);
-    }
-  }
-
-  static final class Put extends Announced {
-    @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.This Object queue, @Advice.Argument(0) @Nullable Object item) {
-      if (Profile.isBare(item)) {
-        give(queue);
-      } else if (item instanceof Sealed<?> sealed) {
-        Parcels.queued(sealed);
-      }
-    }
-  }
-
-  /** As {@link Put}. A sealed item that is turned down is its sender's again, as if opened. */
-  static final class Offer {
+  static final class Put {
     @Advice.OnMethodEnter(inline = false)
     static @Nullable Object enter(
         @Advice.This Object queue, @Advice.Argument(0) @Nullable Object item) {
-      if (item instanceof Sealed<?> sealed) {
-        return Parcels.queued(sealed) ? sealed : null;
+      if (Profile.isBare(item)) {
+        give(queue);
       }
-      Put.enter(queue, item);
-      return null;
+      return Deposit.begin(queue, item);
     }
 
     @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
     static void exit(
-        @Advice.Enter @Nullable Object counted,
+        @Advice.Enter @Nullable Object begun,
         @Advice.Return(typing = DYNAMIC) @Nullable Object taken,
         @Advice.Thrown @Nullable Throwable thrown) {
-      if (counted instanceof Sealed<?> item && (thrown != null || Boolean.FALSE.equals(taken))) {
-        Parcels.opened(item);
+      if (begun instanceof Deposit deposit) {
+        deposit.end(thrown == null && !Boolean.FALSE.equals(taken));
       }
       Call.ended(thrown);
     }
@@ -268,7 +248,11 @@ public final class Queues implements Weaving {
   }
 
   /** Reading the items can raise the thread, so they are read before the queue is labelled. */
-  static final class PutAll extends Announced {
+  static final class PutAll {
+    private static final class Items extends ArrayList<@Nullable Object> {
+      transient @Nullable Deposit deposit;
+    }
+
     @Advice.OnMethodEnter(inline = false)
     @Advice.AssignReturned.ToArguments(@ToArgument(0))
     static @Nullable Collection<?> enter(
@@ -276,16 +260,19 @@ public final class Queues implements Weaving {
       if (items == null || items == queue) {
         return items;
       }
-      List<?> read = new ArrayList<>(items);
+      Items read = new Items();
+      read.addAll(items);
       if (read.stream().anyMatch(Profile::isBare)) {
         give(queue);
       }
-      for (Object item : read) {
-        if (item instanceof Sealed<?> sealed) {
-          Parcels.queued(sealed);
-        }
-      }
+      read.deposit = Deposit.beginAll(queue, read);
       return read;
+    }
+
+    @Advice.OnMethodExit(inline = false, onThrowable = Throwable.class)
+    static void exit(
+        @Advice.Enter @Nullable Collection<?> items, @Advice.Thrown @Nullable Throwable thrown) {
+      Put.exit(items instanceof Items read ? read.deposit : null, true, thrown);
     }
   }
 
@@ -342,7 +329,9 @@ public final class Queues implements Weaving {
       if (items instanceof Spliterator<?> parts) {
         return passage.of(parts);
       }
-      return items == null ? null : passage.of((Iterator<?>) items);
+      return items == null
+          ? null
+          : passage.of((Iterator<?>) items, item -> Handovers.removed(queue, item));
     }
   }
 

@@ -10,13 +10,13 @@ import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.internal.carry.Turn;
 import dev.pmesh.weaver.authors.Author;
 import dev.pmesh.weaver.authors.Callers;
 import dev.pmesh.weaver.authors.Family;
 import dev.pmesh.weaver.authors.Profile;
 import dev.pmesh.weaver.queues.QueueUsers;
 import dev.pmesh.weaver.queues.Queues;
-import dev.pmesh.weaver.runtime.Call;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.lang.StackWalker.StackFrame;
@@ -61,7 +61,8 @@ public final class Threads implements Weaving {
   static final class MakeForATask {
     @Advice.OnMethodExit(inline = false)
     static void exit(@Advice.Argument(0) Runnable task, @Advice.Return Thread thread) {
-      if (Custody.peekZone() != null && Profile.authorOfTask(task) == Author.APPLICATION) {
+      if ((Custody.peekZone() != null || Turn.sender() != null)
+          && Profile.authorOfTask(task) == Author.APPLICATION) {
         FOR_A_TASK.set(thread);
       }
     }
@@ -71,7 +72,8 @@ public final class Threads implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This Thread thread) {
       Custody custody = Custody.current();
-      if (custody == Custody.NONE || thread.getState() != Thread.State.NEW) {
+      if ((custody == Custody.NONE && Turn.sender() == null)
+          || thread.getState() != Thread.State.NEW) {
         return;
       }
       boolean forATask = FOR_A_TASK.get() == thread;
@@ -178,14 +180,10 @@ public final class Threads implements Weaving {
     }
   }
 
-  /** Application code that takes from a queue is a worker, and what it takes may be anybody's. */
   static final class TakeWork {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.This Object queue) {
-      if (Custody.isInherited()
-          && Author.of(QueueUsers.of(queue, Call.TAKE)) == Author.APPLICATION) {
-        Custody.disinherit();
-      }
+      QueueUsers.takesWork(queue);
     }
   }
 }

@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Runnables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.Zones;
 import dev.pmesh.enforcer.internal.carry.Errand;
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.testkit.contract.TransferContract.Step;
 import dev.pmesh.weaver.MeshFixture;
+import io.reactivex.rxjava3.core.Observable;
 import io.vertx.core.Vertx;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -194,10 +195,22 @@ class ErrandsTest extends MeshFixture {
   }
 
   @Test
-  void aLibrarysDelayIsAwaitedAndWhatItRepeatsIsNot() throws Exception {
+  void aStreamsTimerIsAwaitedUntilTheStreamEnds() throws Exception {
     Duration day = Duration.ofDays(1);
     assertThat(errandsOf(() -> Mono.delay(day, elastic).subscribe())).isNotEmpty();
-    List<Errand> ticks = errandsOf(() -> Flux.interval(day, elastic).take(1).subscribe());
-    ExpectedFailure.of("kafka-work-unseen", () -> assertThat(ticks).isNotEmpty());
+    assertThat(errandsOf(() -> Flux.interval(day, elastic).take(1).subscribe()))
+        .isNotEmpty()
+        .noneMatch(Errand::isOver);
+    List<Long> ticks = new CopyOnWriteArrayList<>();
+    Flux<Long> three = Flux.interval(Duration.ofMillis(1), elastic).take(3);
+    assertDone(errandsOf(() -> three.subscribeOn(elastic).subscribe(ticks::add)));
+    assertDone(errandsOf(() -> Observable.interval(1, MILLISECONDS).take(3).subscribe(ticks::add)));
+    assertThat(ticks).hasSize(6);
+  }
+
+  @Test
+  void anotherLibrarysHeartbeatIsNotAwaited() throws Exception {
+    assertThat(errandsOf(() -> scheduler.scheduleAtFixedRate(Runnables.doNothing(), 1, 1, DAYS)))
+        .isEmpty();
   }
 }

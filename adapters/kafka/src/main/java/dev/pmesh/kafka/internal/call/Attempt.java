@@ -5,6 +5,8 @@ import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.carry.Errand;
+import dev.pmesh.enforcer.internal.carry.Parcel;
+import dev.pmesh.enforcer.internal.carry.Takings;
 import dev.pmesh.kafka.internal.client.Clients;
 import dev.pmesh.policy.Label;
 import dev.pmesh.weaver.futures.FutureRun;
@@ -89,8 +91,9 @@ public final class Attempt implements AutoCloseable, Errand.Sender {
   private final Wait wait;
   private Stage stage = BEGUN;
   private Floors floors = Floors.NONE;
+  private @Nullable Takings takings;
 
-  /** Set once this call has opened another's item. That one then waits for this one's tasks. */
+  /** Set once this call has received another's item. That one then waits for this one's tasks. */
   private volatile @Nullable Job job;
 
   /** Set from an abort of that kind until the call has made a transaction that commits. */
@@ -195,13 +198,25 @@ public final class Attempt implements AutoCloseable, Errand.Sender {
   }
 
   @Override
-  public synchronized Runnable queued() {
-    Item item = new Item(this);
+  public synchronized Runnable queued(Parcel parcel) {
+    Item item = new Item(this, parcel);
     if (stage != Closed.DONE) {
       errands.add(item);
     }
-    // Not its job's too: calls that each empty a queue and add an item would form an endless chain.
-    return item::opened;
+    if (job == null || !parcel.carriesOn()) {
+      return item::received;
+    }
+    Runnable ofJob = job.queued(parcel);
+    return () -> {
+      ofJob.run();
+      item.received();
+    };
+  }
+
+  @Override
+  public synchronized Takings takings() {
+    takings = takings == null ? new Takings() : takings;
+    return takings;
   }
 
   @Nullable Job job() {

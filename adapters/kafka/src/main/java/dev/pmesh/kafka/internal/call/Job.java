@@ -1,46 +1,58 @@
 package dev.pmesh.kafka.internal.call;
 
-import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Level;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.internal.carry.Errand;
+import dev.pmesh.enforcer.internal.carry.Parcel;
+import dev.pmesh.enforcer.internal.carry.Takings;
+import dev.pmesh.enforcer.internal.carry.Turn;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A zone that has opened a call's {@link Item}, with what it sends and hands on from then on. Many
- * calls may wait for one job, so it calls none of them, and no other job.
+ * The zone or {@link Turn} that has received a call's {@link Item}, with what it sends and hands on
+ * from then on. Many calls may wait for one job, so it calls none of them, and no other job.
  */
 public final class Job implements Errand.Sender {
   private static final ThreadLocal<@Nullable Job> LATEST = new ThreadLocal<>();
 
-  private final Level zone;
+  /** Until then, a send needs no look for one. */
+  private static volatile boolean any;
+
+  private final @Nullable Level zone;
+  private final BooleanSupplier ended;
 
   /** Also the lock. */
   private final Sends sends;
 
   private final Errands errands = new Errands();
+  private final Takings takings = new Takings();
 
-  /** Those that have opened the items which this one has queued. */
+  /** Those that have received the items which this one has queued. */
   private final Set<Job> successors = new HashSet<>();
 
-  private int unopened;
+  private final Set<Parcel> queued = new HashSet<>();
 
-  private Job(Level zone, Sends sends) {
+  private Job(@Nullable Level zone, BooleanSupplier ended, Sends sends) {
     this.zone = zone;
+    this.ended = ended;
     this.sends = sends;
   }
 
   /** The one that this thread has begun, or runs a task of. */
   public static @Nullable Job current() {
+    if (!any) {
+      return null;
+    }
     Job job = LATEST.get();
-    if (job != null && !job.zone.isOver()) {
+    if (job != null && !job.ended.getAsBoolean()) {
       return job;
     }
-    Object owner = Custody.owner();
+    Object owner = Errand.owner();
     if (owner instanceof Attempt call) {
       return call.job();
     }
@@ -48,15 +60,20 @@ public final class Job implements Errand.Sender {
   }
 
   static Job begin() {
-    Job job = current();
-    Zone zone = Zone.current();
-    Object owner = zone.owner();
+    any = true;
+    Object owner = Errand.owner();
     if (owner instanceof Job own) {
       return own;
     }
-    if (job == null || !Level.of(zone).isWithin(job.zone)) {
+    Zone zone = Zone.find().orElse(owner instanceof Attempt call ? call.zone : null);
+    if (zone == null) {
+      return Turn.begin(turn -> new Job(null, turn::isOver, new Sends()));
+    }
+    Job job = current();
+    Level level = Level.of(zone);
+    if (job == null || job.zone == null || !level.isWithin(job.zone)) {
       // What the thread sends from now on may still be the earlier job's too.
-      job = new Job(Level.of(zone), job == null ? new Sends() : job.sends);
+      job = new Job(level, level::isOver, job == null ? new Sends() : job.sends);
     }
     if (owner instanceof Attempt call) {
       job = call.serve(job);
@@ -75,15 +92,15 @@ public final class Job implements Errand.Sender {
   }
 
   @Override
-  public Runnable queued() {
+  public Runnable queued(Parcel parcel) {
     synchronized (sends) {
-      unopened++;
+      queued.add(parcel);
     }
     return () -> {
       Job next = begin();
       synchronized (sends) {
         successors.add(next);
-        unopened--;
+        queued.remove(parcel);
       }
     };
   }
@@ -121,8 +138,12 @@ public final class Job implements Errand.Sender {
 
   boolean isOver() {
     synchronized (sends) {
-      return zone.isOver() && !errands.remain() && unopened == 0 && sends.areAnswered();
+      return ended.getAsBoolean() && !errands.remain() && !hasQueuedWork() && sends.areAnswered();
     }
+  }
+
+  private boolean hasQueuedWork() {
+    return !queued.stream().allMatch(Parcel::isStored);
   }
 
   @Nullable Exception failure() {
@@ -139,8 +160,11 @@ public final class Job implements Errand.Sender {
 
   String describe() {
     synchronized (sends) {
-      return errands.describeOldest().orElse(unopened > 0 ? "an unopened item" : "the end")
-          + " of the zone that opened a sealed item from a queue";
+      if (zone == null && !ended.getAsBoolean()) {
+        return "the thread that took an item from a queue to enter a zone and come back for more";
+      }
+      return errands.describeOldest().orElse(hasQueuedWork() ? "a queued item" : "the end")
+          + " of the zone that received an item from a queue";
     }
   }
 }

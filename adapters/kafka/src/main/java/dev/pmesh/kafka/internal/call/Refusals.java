@@ -1,6 +1,5 @@
 package dev.pmesh.kafka.internal.call;
 
-import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
@@ -19,7 +18,7 @@ public final class Refusals {
     try {
       return gate.zone();
     } catch (RefusedException e) {
-      if (Custody.owner() instanceof Errand.Sender waiter) {
+      if (Errand.owner() instanceof Errand.Sender waiter) {
         waiter.refused(e);
       }
       throw e;

@@ -29,9 +29,13 @@ public final class Errand {
     /** The application's code on this thread has taken a failure from a future. */
     default void took(ExecutionException failure) {}
 
-    /** Its work puts a sealed item in a queue. Gives what to run in the zone that opens that. */
-    default Runnable queued() {
+    /** Its work puts an item in a queue. Gives what to run on the thread that receives that. */
+    default Runnable queued(Parcel parcel) {
       return () -> {};
+    }
+
+    default Takings takings() {
+      return new Takings();
     }
   }
 
@@ -42,6 +46,9 @@ public final class Errand {
   private volatile @Nullable Future<?> result;
   private volatile @Nullable Thread runner;
   private volatile boolean ended;
+
+  /** Whether a {@link Turn} has handed it on, so that no zone leads back to its sender. */
+  private volatile boolean ofATurn;
 
   private volatile boolean repeats;
   private volatile boolean dropped;
@@ -66,9 +73,17 @@ public final class Errand {
     return beginFor(zone == null ? null : zone.owner(), task);
   }
 
-  /** Whoever still waits for the task that this thread is running, in a zone or not. */
+  /** Whoever waits for this thread's work. */
+  public static @Nullable Object owner() {
+    Object owner = Custody.owner();
+    return owner == null ? Turn.sender() : owner;
+  }
+
+  /** For a thread that enters a zone: whoever still waits for the task that it is running. */
   public static @Nullable Sender waiter() {
-    return Custody.owner() instanceof Sender sender && sender.awaitsThisThread() ? sender : null;
+    return Custody.owner() instanceof Sender sender && sender.awaitsThisThread()
+        ? sender
+        : Turn.works();
   }
 
   /** For a stage that this thread has made, in a zone or not. It is over when it is done. */
@@ -82,17 +97,18 @@ public final class Errand {
   }
 
   private static @Nullable Errand beginFor(@Nullable Object owner, Object task) {
-    if (!(owner instanceof Sender sender)) {
+    if (!((owner == null ? Turn.works() : owner) instanceof Sender sender)) {
       return null;
     }
     Errand errand = new Errand(sender, task, resultOf(task), null);
+    errand.ofATurn = owner == null;
     sender.sentOn(errand);
     return errand;
   }
 
   /** For an executor that a future will call, and whose rejection that would swallow. */
   public static Executor heeding(Executor executor) {
-    if (!(Custody.owner() instanceof Sender sender)) {
+    if (!(owner() instanceof Sender sender)) {
       return executor;
     }
     return task -> {
@@ -117,8 +133,11 @@ public final class Errand {
 
   /** For a thread that is about to start in the zone. It is over when the thread has ended. */
   public static @Nullable Errand beginThread(@Nullable Zone zone, Thread thread) {
-    if (zone == null || !(zone.owner() instanceof Sender sender)) {
+    if (!((zone == null ? Turn.works() : zone.owner()) instanceof Sender sender)) {
       return null;
+    }
+    if (zone == null) {
+      Turn.bequeath(thread, sender);
     }
     Errand errand = new Errand(sender, thread, null, thread);
     STACK
@@ -138,11 +157,17 @@ public final class Errand {
   public static void start(@Nullable Errand errand) {
     if (errand != null) {
       errand.runner = Thread.currentThread();
+      if (errand.ofATurn) {
+        Turn.beginTask(errand.sender);
+      }
     }
   }
 
   /** A run is over. */
   public static void stop(@Nullable Errand errand) {
+    if (errand != null && errand.ofATurn) {
+      Turn.endTask();
+    }
     if (errand != null && errand.repeats) {
       errand.runner = null;
     } else {
@@ -227,8 +252,11 @@ public final class Errand {
     Future<?> known = result;
     // A task that throws can take its pool's or timer's thread with it, and nobody ends it then.
     Thread own = thread == null ? runner : thread;
+    if (own != null && own.getState() == Thread.State.TERMINATED) {
+      Turn.forget(own);
+      return true;
+    }
     return ended
-        || (own != null && own.getState() == Thread.State.TERMINATED)
         || ((dropped || calledOff.getAsBoolean() || (known != null && known.isDone()))
             && runner == null);
   }

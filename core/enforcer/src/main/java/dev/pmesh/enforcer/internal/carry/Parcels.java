@@ -1,34 +1,90 @@
 package dev.pmesh.enforcer.internal.carry;
 
 import com.google.common.collect.MapMaker;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.pmesh.enforcer.Custody;
+import dev.pmesh.enforcer.Level;
 import dev.pmesh.enforcer.Sealed;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Tells an adapter when a sealed item that its work has put in a queue is opened. */
+/** Follows each {@link Parcel} from its sender to its receiver. */
 public final class Parcels {
-  private static final Map<Sealed<?>, Runnable> WATCHED = new MapMaker().weakKeys().makeMap();
+  private static final Map<Object, Unopened> SEALED = new MapMaker().weakKeys().makeMap();
 
   private Parcels() {}
 
-  /**
-   * An item counts once until it is opened, since a queue's methods call each other. Gives whether
-   * it counts from this call.
-   */
-  @CanIgnoreReturnValue
-  public static boolean queued(Sealed<?> item) {
-    if (Custody.owner() instanceof Errand.Sender sender && !WATCHED.containsKey(item)) {
-      WATCHED.put(item, sender.queued());
-      return true;
+  /** The parcels of one sealed item, which several may have queued. */
+  private static final class Unopened {
+    private final List<Parcel> parcels = new ArrayList<>(1);
+    private @Nullable Level lastOpener;
+
+    synchronized void add(Parcel parcel) {
+      parcels.add(parcel);
     }
-    return false;
+
+    synchronized void remove(Parcel parcel) {
+      parcels.remove(parcel);
+    }
+
+    /** Those that this thread has taken. A zone that got the item another way opens the oldest. */
+    synchronized List<Parcel> open() {
+      Thread thread = Thread.currentThread();
+      List<Parcel> opened = parcels.stream().filter(one -> thread.equals(one.holder)).toList();
+      if (opened.isEmpty() && !parcels.isEmpty() && lastOpener != Level.current()) {
+        opened = List.of(parcels.get(0));
+      }
+      lastOpener = Level.current();
+      parcels.removeAll(opened);
+      return opened;
+    }
+  }
+
+  /** This thread is about to put the item in the queue. */
+  public static Parcel queued(Errand.Sender sender, Shelf shelf, Object item) {
+    Parcel parcel = Parcel.send(sender, shelf, item);
+    if (parcel.isSealed()) {
+      SEALED.computeIfAbsent(item, first -> new Unopened()).add(parcel);
+    }
+    if (!parcel.isStored()) {
+      var unused = Turn.works();
+    }
+    return parcel;
+  }
+
+  public static void turnedDown(Object item, Parcel parcel) {
+    var unused = parcel.shelf.remove(item, parcel);
+    Unopened unopened = SEALED.get(item);
+    if (unopened != null) {
+      unopened.remove(parcel);
+    }
+    parcel.giveBack();
+  }
+
+  /** This thread has had the item out of the queue. */
+  public static void taken(Shelf shelf, Object item) {
+    Parcel parcel = shelf.remove(item, null);
+    if (parcel != null && parcel.isSealed()) {
+      parcel.holder = Thread.currentThread();
+    } else if (parcel != null) {
+      parcel.receive(item);
+    }
+  }
+
+  /** This thread has asked the queue for items, and has {@linkplain #taken had} them. */
+  public static void asked(Shelf shelf) {
+    if (Errand.owner() instanceof Errand.Sender asker) {
+      asker.takings().asked(shelf);
+    }
   }
 
   public static void opened(Sealed<?> item) {
-    Runnable watcher = WATCHED.containsKey(item) ? WATCHED.remove(item) : null; // Removing locks.
-    if (watcher != null) {
-      watcher.run();
+    Unopened unopened = SEALED.get(item);
+    if (unopened != null) {
+      for (Parcel parcel : unopened.open()) {
+        var unused = parcel.shelf.remove(item, parcel);
+        parcel.receive(item);
+      }
     }
   }
 }
