@@ -117,7 +117,9 @@ public final class CallSites implements ClassFileTransformer {
   }
 
   private static boolean isAQueue(String owner) {
-    return owner.endsWith("Queue") || (owner.endsWith("Deque") && !owner.endsWith("/ArrayDeque"));
+    // Advice uses weak maps, whose own call would take the place of the announced one.
+    return (owner.endsWith("Queue") && !owner.endsWith("/ReferenceQueue"))
+        || (owner.endsWith("Deque") && !owner.endsWith("/ArrayDeque"));
   }
 
   private static @Nullable Call kindOf(String owner, String name) {
