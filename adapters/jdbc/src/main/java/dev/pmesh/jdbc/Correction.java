@@ -197,7 +197,7 @@ public final class Correction {
             .stream()
             .findFirst()
             .orElseThrow(() -> new SQLException("no enrolled table is named " + name, "42P01"));
-    return new Schema(installation.stamp(), installation.name())
+    return new Schema(installation)
         .find(Access.on(operator), found.get(0), found.get(1))
         .orElseThrow();
   }

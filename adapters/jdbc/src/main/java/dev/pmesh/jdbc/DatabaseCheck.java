@@ -5,6 +5,7 @@ import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Standing;
+import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Policy;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -112,6 +113,7 @@ public final class DatabaseCheck {
     }
     open.ifPresent(problems::add);
     Triggers.problem(operator).ifPresent(problems::add);
+    UntracedColumns.find(operator).forEach(column -> problems.add(Table.untraced(column)));
     problems.addAll(new SourceNames(operator).problems(registry, policy));
     return problems;
   }

@@ -23,6 +23,7 @@ final class Scripts {
           "bypass.sql",
           "fills.sql",
           "shapes.sql",
+          "changes.sql",
           "printing.sql",
           "migrations.sql",
           "restores.sql",
@@ -96,7 +97,7 @@ final class Scripts {
     boolean earlier = !access.run(EARLIER).isEmpty();
     // Format 1 had fewer event triggers.
     boolean unwatched = earlier ? !migrating : !access.run(UNWATCHED).isEmpty();
-    if (earlier || unwatched || !access.run(UNGRANTED).isEmpty()) {
+    if (migrating || earlier || unwatched || !access.run(UNGRANTED).isEmpty()) {
       Locks.briefly(
           operator,
           () -> {

@@ -19,10 +19,6 @@ final class Triggers {
       "SELECT 1 FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid"
           + " WHERE pronamespace = 'pmesh'::regnamespace AND evtenabled = 'O'";
 
-  /** The tables that guards refuse for this cause. */
-  private static final String CHANGED_UNSEEN =
-      "SELECT pmesh.name_of(rel) FROM pmesh.tables WHERE pmesh.changed_unseen(rel) LIMIT 1";
-
   private Triggers() {}
 
   /** Gives them to each table that lacks one. */
@@ -61,11 +57,6 @@ final class Triggers {
       return Optional.of(
           "its event triggers miss migrations under session_replication_role, so a renamed column"
               + " can lose its sources: run 'pmesh sql enrol'");
-    }
-    List<String> changed = Queries.run(operator, CHANGED_UNSEEN);
-    if (!changed.isEmpty()) {
-      return Optional.of(
-          changed.get(0) + " was changed while event triggers were off: run 'pmesh sql enrol'");
     }
     List<String> tables = Queries.run(operator, "SELECT pmesh.name_of(rel)" + UNWATCHED);
     if (tables.isEmpty()) {

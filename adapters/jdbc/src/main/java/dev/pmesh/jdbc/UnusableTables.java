@@ -52,7 +52,7 @@ public final class UnusableTables {
   private UnusableTables(Policy policy, Access access) throws SQLException {
     this.policy = policy;
     this.access = access;
-    this.schema = new Schema(access.run("SELECT pmesh.at(NULL)").get(0), "");
+    this.schema = new Schema(Installation.read(access));
   }
 
   /**

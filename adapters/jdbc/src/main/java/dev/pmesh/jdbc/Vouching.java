@@ -61,6 +61,28 @@ public final class Vouching {
     state(operator, new Control(registry, () -> policy), who, audit, true);
   }
 
+  /**
+   * Opens a column that a migration filled while nothing could trace it, as {@code ALTER COLUMN ...
+   * TYPE} does. It states that the policy's sources for the column cover all that this read.
+   *
+   * @param column as {@code table.column}
+   */
+  public static void vouchForColumn(
+      Connection operator, String column, Policy policy, String who, Consumer<AuditEvent> audit)
+      throws SQLException {
+    String database = Installation.read(Access.on(operator)).name();
+    if (!UntracedColumns.find(operator).contains(column)) {
+      throw new SQLException("no column " + column + " waits to be vouched for", "42703");
+    }
+    audit.accept(
+        decision(
+            who,
+            database,
+            "vouched that the sources of " + column + " cover what a migration filled it with",
+            policy));
+    UntracedColumns.open(operator, column);
+  }
+
   private static void state(
       Connection operator,
       Control control,
@@ -72,18 +94,18 @@ public final class Vouching {
     String database = Installation.read(access).name();
     new HighWater(control, database).requireMeanings(access);
     audit.accept(
-        new AuditEvent(
-            AuditEvent.Kind.DECISION,
-            null,
+        decision(
             who,
             database,
             rolledBack
                 ? "stated that the database may have been rolled back"
                 : "vouched that the database was not rolled back",
-            control.policy().get().version(),
-            "",
-            List.of(),
-            1));
+            control.policy().get()));
     new RestoreToken(control, database).vouch(access, rolledBack);
+  }
+
+  private static AuditEvent decision(String who, String database, String what, Policy policy) {
+    return new AuditEvent(
+        AuditEvent.Kind.DECISION, null, who, database, what, policy.version(), "", List.of(), 1);
   }
 }

@@ -8,14 +8,7 @@ BEGIN
   LOOP
     EXECUTE format('ALTER EVENT TRIGGER %I ENABLE ALWAYS', own);
   END LOOP;
-  -- From PostgreSQL 17 it may also set event_triggers, under which none does.
-  IF FOUND OR EXISTS (SELECT FROM pmesh.tables WHERE pmesh.changed_unseen(rel)
-    OR NOT EXISTS (SELECT FROM pg_class WHERE oid = rel)) THEN
-    PERFORM pmesh.new_epoch();
-    PERFORM pmesh.forget(ARRAY(
-      SELECT id FROM pmesh.tables WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = rel)));
-    PERFORM pmesh.follow(rel) FROM pmesh.tables WHERE pmesh.changed_unseen(rel);
-  END IF;
+  PERFORM pmesh.catch_up(ARRAY(SELECT rel FROM pmesh.tables WHERE pmesh.changed_unseen(rel)));
   -- As after a dump or VACUUM FULL. One that a migration has replaced meanwhile is left alone.
   WITH moved AS MATERIALIZED (
     SELECT id, shape AS past, pmesh.shape(rel) AS present FROM pmesh.tables JOIN pmesh.shapes ON tbl = id

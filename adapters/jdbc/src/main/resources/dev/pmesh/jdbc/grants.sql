@@ -4,7 +4,7 @@ REVOKE ALL ON ALL FUNCTIONS IN SCHEMA pmesh FROM PUBLIC;
 GRANT USAGE ON SCHEMA pmesh TO pmesh_guard;
 GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA pmesh TO pmesh_guard;
 GRANT SELECT ON ALL TABLES IN SCHEMA pmesh TO pmesh_guard;
-GRANT INSERT, UPDATE, DELETE ON pmesh.tombstones TO pmesh_guard;
+GRANT INSERT, UPDATE, DELETE ON pmesh.tombstones, pmesh.asking TO pmesh_guard;
 -- What tells others why they are turned away.
 GRANT USAGE ON SCHEMA pmesh TO PUBLIC;
 GRANT SELECT ON pmesh.state TO PUBLIC;

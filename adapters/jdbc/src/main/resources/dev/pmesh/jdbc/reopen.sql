@@ -7,3 +7,5 @@ DROP EVENT TRIGGER IF EXISTS pmesh_alter;
 DROP EVENT TRIGGER IF EXISTS pmesh_column_rewrite;
 DROP EVENT TRIGGER IF EXISTS pmesh_drop;
 DROP EVENT TRIGGER IF EXISTS pmesh_ddl;
+
+DROP FUNCTION IF EXISTS pmesh.unchanged(regclass[]), pmesh.require_seen;

@@ -96,46 +96,36 @@ BEGIN
     WHERE (was -> 'name', was -> 'type') IS DISTINCT FROM (now -> 'name', now -> 'type'));
 END $$;
 
--- Volatile, since a statement that has waited for a migration has a snapshot from before it.
-CREATE OR REPLACE FUNCTION pmesh.require_seen(targets regclass[]) RETURNS text LANGUAGE plpgsql AS $$
-DECLARE
-  target regclass;
-BEGIN
-  FOREACH target IN ARRAY targets LOOP
-    IF pmesh.changed_unseen(target) OR NOT EXISTS (SELECT FROM pmesh.tables WHERE rel = target)
-      AND EXISTS (SELECT FROM pg_class WHERE oid = target) THEN
-      RAISE object_not_in_prerequisite_state USING MESSAGE = format(
-        '%s was changed while event triggers were off: run pmesh sql enrol', target);
-    END IF;
-  END LOOP;
-  RETURN NULL;
-END $$;
-
--- Gives null, or stops a statement. It claims to be immutable, so it runs only when the server plans
--- that statement, which it does again after any change to one of its tables.
-CREATE OR REPLACE FUNCTION pmesh.unchanged(VARIADIC targets regclass[]) RETURNS text
-LANGUAGE plpgsql IMMUTABLE AS $$
-BEGIN
-  RETURN pmesh.require_seen(targets);
-END $$;
-
 -- Tombstones are filed under the key's values, so those of another key can no longer be found.
 CREATE OR REPLACE FUNCTION pmesh.unfile(target regclass) RETURNS void LANGUAGE sql AS $$
   UPDATE pmesh.tables t SET floor = pmesh.merge(floor,
     (SELECT string_agg(DISTINCT label, ',') FROM pmesh.tombstones WHERE tbl = t.id))
   WHERE rel = target AND EXISTS (SELECT FROM pmesh.tombstones WHERE tbl = t.id) $$;
 
--- Gives each column that was refilled unseen the past of all that it could have read.
+-- Nothing tells what was read to fill these columns, so guards refuse them until an operator vouches.
+CREATE OR REPLACE FUNCTION pmesh.mark_untraced(target regclass, cols text[]) RETURNS void LANGUAGE sql AS $$
+  UPDATE pmesh.tables t SET columns = columns || (
+    SELECT jsonb_object_agg(name, coalesce(t.columns -> name, '[]') || 'true') FROM unnest(cols) name)
+  WHERE rel = target AND CASE WHEN cols <> '{}' THEN pg_relation_size(target) > 0 END $$;
+
 CREATE OR REPLACE FUNCTION pmesh.cover_refilled(target regclass) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   refilled text[] := pmesh.refilled(target);
 BEGIN
-  UPDATE pmesh.tables t SET columns = columns || (
-    SELECT jsonb_object_agg(name, (SELECT jsonb_agg(DISTINCT entry)
-      FROM jsonb_each(t.columns) other, jsonb_array_elements(other.value || to_jsonb(other.key)) entry))
-    FROM unnest(refilled) name)
-  WHERE rel = target AND refilled <> '{}';
+  PERFORM pmesh.mark_untraced(target, refilled);
   PERFORM pmesh.unfile(target) WHERE pmesh.last_shape(target) -> 'key' ?| refilled;
+END $$;
+
+-- The new columns that may have values, and no default that would explain them.
+CREATE OR REPLACE FUNCTION pmesh.filled_unseen(target regclass) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  past jsonb := pmesh.last_shape(target);
+  present jsonb := pmesh.shape(target);
+BEGIN
+  RETURN ARRAY(SELECT now ->> 'name' FROM pmesh.column_pairs(target)
+    WHERE was IS NULL AND now ->> 'name' NOT IN (SELECT pmesh.with_defaults(target))
+      AND (now -> 'lazy' = 'true' OR past -> 'file' <> present -> 'file' AND age((now ->> 'version')::xid) > 0
+        AND (past ->> 'toast' = present ->> 'toast') IS NOT TRUE));
 END $$;
 
 -- The new columns that a default has filled.
@@ -174,6 +164,7 @@ BEGIN
       FROM pmesh.column_pairs(rel) WHERE now IS NOT NULL)
   WHERE rel = target;
   PERFORM pmesh.note_defaults(target, pmesh.added(target), false);
+  PERFORM pmesh.mark_untraced(target, pmesh.filled_unseen(target));
   SELECT jsonb_agg(was -> 'name' ORDER BY place),
     bool_or(was -> 'type' <> now -> 'type' AND concat_ws(' ', was ->> 'type', now ->> 'type') !~ alike)
   INTO new_key, retyped
@@ -185,4 +176,17 @@ BEGIN
   WHERE rel = target AND NOT old_key @> new_key;
   UPDATE pmesh.shapes SET shape = pmesh.shape(rel) FROM pmesh.tables WHERE tbl = id AND rel = target;
   PERFORM pmesh.inherit(target, true, NULL) WHERE succeeds;
+END $$;
+
+-- Follows those of these tables that have changed. A guard calls it when it meets one.
+CREATE OR REPLACE FUNCTION pmesh.catch_up(targets regclass[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+  -- A dump has the number of such a table, which on another server may be anything's.
+  dropped int[] := ARRAY(SELECT id FROM pmesh.tables
+    WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = rel AND relkind = 'r'));
+BEGIN
+  PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch')) WHERE dropped <> '{}' OR targets <> '{}';
+  PERFORM pmesh.forget(dropped);
+  PERFORM pmesh.follow(target) FROM unnest(targets) target WHERE pmesh.changed_unseen(target);
 END $$;

@@ -247,6 +247,8 @@ class SchemaChangeTest extends OnDatabase {
         Connection other = site.source("app").getConnection()) {
       Site.run(other, "SELECT count(*) FROM notes");
       Site.run(app, "SELECT count(*) FROM members");
+      assertFails("40001", () -> Site.run(app, "SELECT n FROM t_one"));
+      app.rollback();
       assertThat(Site.run(app, "SELECT n FROM t_one")).containsExactly("2");
     }
   }

@@ -111,6 +111,15 @@ final class Site extends Fixtures implements AutoCloseable {
     }
   }
 
+  /** Runs a migration for which no event trigger fires, and leaves them all as they were. */
+  void unseen(String ddl) throws SQLException {
+    String all = "UPDATE pg_event_trigger SET evtenabled = '%s';";
+    admin(
+        admin("SELECT 1 FROM pg_settings WHERE name = 'event_triggers'").isEmpty()
+            ? all.formatted("D") + ddl + ";" + all.formatted("A")
+            : "SET event_triggers = off;" + ddl);
+  }
+
   private Connection operatorFor(String sql) throws SQLException {
     Connection operator = operator();
     if (sql.matches("(?s).*(INSERT INTO|UPDATE .* SET|DELETE FROM) .*")) {

@@ -3,7 +3,10 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.pmesh.protocol.audit.AuditEvent;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -51,8 +54,8 @@ class UnseenChangesTest extends OnDatabase {
   }
 
   @Test
-  void aColumnThatWasRenamedUnseenIsRefusedUntilEnrolmentCatchesUp() throws Exception {
-    unseen("ALTER TABLE members RENAME faith TO belief");
+  void aColumnThatWasRenamedUnseenKeepsItsSources() throws Exception {
+    site.unseen("ALTER TABLE members RENAME faith TO belief");
     assertCatchesUp("SELECT belief FROM members WHERE id = 1");
     assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
   }
@@ -60,41 +63,66 @@ class UnseenChangesTest extends OnDatabase {
   @Test
   void soIsATable() throws Exception {
     site.mesh.apply(SOURCES + "  t_notes.body: [religion]\n");
-    unseen("ALTER TABLE notes RENAME TO t_notes");
+    site.unseen("ALTER TABLE notes RENAME TO t_notes");
     assertCatchesUp("SELECT body FROM t_notes WHERE id = 1");
     assertThat(site.ask("ads", "SELECT n FROM t_notes WHERE id = 1").rows()).hasSize(1);
   }
 
   @Test
   void aLaterMigrationDoesNotHideAnUnseenRenaming() throws Exception {
-    unseen("ALTER TABLE members RENAME faith TO belief");
+    site.unseen("ALTER TABLE members RENAME faith TO belief");
     site.admin("ALTER TABLE members ALTER name SET DEFAULT ''");
     assertBlocked(() -> site.ask("ads", "SELECT belief FROM members WHERE id = 1"));
     assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows()).hasSize(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
+  @Test
+  void columnsThatSwappedNamesUnseenKeepTheirSources() throws Exception {
+    site.unseen(
         """
-    ALTER TABLE members RENAME faith TO x; ALTER TABLE members RENAME city TO faith;
-    ALTER TABLE members RENAME x TO city""",
-        "ALTER TABLE members ALTER city TYPE text USING faith",
-        "ALTER TABLE members ALTER city TYPE text USING faith; ALTER TABLE members DROP faith"
-      })
-  void aColumnThatGotAnothersValuesUnseenGetsItsSources(String change) throws Exception {
-    unseen(change);
-    assertFails("55000", () -> site.admin("SELECT pmesh.unchanged('notes', 'members')"));
+        ALTER TABLE members RENAME faith TO x; ALTER TABLE members RENAME city TO faith;
+        ALTER TABLE members RENAME x TO city""");
+
     assertCatchesUp("SELECT city FROM members WHERE id = 1");
     assertThat(site.ask("ads", NAME).rows()).containsExactly("Ann");
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER city TYPE text USING faith",
+        "ALTER city TYPE text USING faith; ALTER TABLE members DROP faith",
+        "ALTER city TYPE text USING query_to_xml('TABLE notes', false, true, '')",
+        "DROP city, ADD city text; ALTER TABLE members ALTER city TYPE text USING faith",
+        "DROP city, ADD city text DEFAULT 'x'; ALTER TABLE members ALTER city DROP DEFAULT"
+      })
+  void aColumnThatWasFilledUnseenIsRefusedUntilAnOperatorVouches(String change) throws Exception {
+    String city = "SELECT city FROM members WHERE id = 1";
+    site.unseen("ALTER TABLE members " + change);
+
+    assertUntraced(city);
+    site.create("SELECT");
+    assertUntraced(city);
+    assertThat(site.ask("ads", NAME).rows()).containsExactly("Ann");
+    assertThat(site.problems()).anyMatch(problem -> problem.contains("--column members.city"));
+
+    site.mesh.apply(SOURCES.replace("city: []", "city: [religion]"));
+    List<AuditEvent> records = new ArrayList<>();
+    try (Connection operator = site.operator()) {
+      Vouching.vouchForColumn(operator, "members.city", site.mesh.policy(), "ops", records::add);
+    }
+    assertThat(records).singleElement().asString().contains("members.city");
+    assertBlocked(() -> site.ask("ads", city));
+    assertThat(site.ask("app", city).rows()).hasSize(1);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"ALTER city SET DEFAULT ''", "ADD r float DEFAULT random()"})
   void aLaterMigrationDoesNotHideAnUnseenRefill(String later) throws Exception {
-    unseen("ALTER TABLE members ALTER city TYPE text USING faith");
+    site.unseen("ALTER TABLE members ALTER city TYPE text USING faith");
     site.admin("ALTER TABLE members " + later);
-    assertBlocked(() -> site.ask("ads", "SELECT city FROM members WHERE id = 1"));
+
+    assertUntraced("SELECT city FROM members WHERE id = 1");
     assertThat(site.ask("ads", NAME).rows()).containsExactly("Ann");
   }
 
@@ -102,16 +130,17 @@ class UnseenChangesTest extends OnDatabase {
   void aRefillIsAlsoNoticedInATableOfNumbers() throws Exception {
     site.create("CREATE TABLE t_a (id int, a int, b int)");
     site.mesh.apply(SOURCES + "  t_a.a: []\n  t_a.b: [religion]\n");
-    unseen("ALTER TABLE t_a ALTER a TYPE int USING b");
-    assertCatchesUp("SELECT a FROM t_a");
-    assertThat(site.ask("ads", "SELECT id FROM t_a").rows()).isEmpty();
+    site.write("INSERT INTO t_a (id) VALUES (1)");
+    site.unseen("ALTER TABLE t_a ALTER a TYPE int USING b");
+    assertUntraced("SELECT a FROM t_a");
+    assertThat(site.ask("ads", "SELECT id FROM t_a").rows()).hasSize(1);
   }
 
   @Test
   void tombstonesOutliveAKeyThatChangedUnseen() throws Exception {
     site.write("DELETE FROM notes WHERE id = 1", "religion");
     site.closeGuard("app");
-    unseen("ALTER TABLE notes DROP CONSTRAINT notes_pkey, ADD PRIMARY KEY (n)");
+    site.unseen("ALTER TABLE notes DROP CONSTRAINT notes_pkey, ADD PRIMARY KEY (n)");
     assertCatchesUp("SELECT id FROM notes WHERE n = 7");
   }
 
@@ -130,7 +159,9 @@ class UnseenChangesTest extends OnDatabase {
               "TRUNCATE %s",
               "ALTER TABLE %s ALTER id SET DEFAULT 0")) {
         site.admin(step.formatted(table));
-        assertThat(site.admin("SELECT pmesh.unchanged('" + table + "')")).as(step).hasSize(1);
+        assertThat(site.admin("SELECT pmesh.changed_unseen('" + table + "')"))
+            .as(step)
+            .containsExactly("f");
       }
     }
     site.admin("DROP TYPE mood CASCADE");
@@ -139,20 +170,12 @@ class UnseenChangesTest extends OnDatabase {
   }
 
   private void assertCatchesUp(String forbidden) throws Exception {
-    assertThatThrownBy(() -> site.ask("ads", forbidden)).hasMessageContaining("pmesh sql enrol");
-    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
-    assertThat(site.problems()).anyMatch(problem -> problem.contains("event triggers were off"));
-    site.create("SELECT");
     assertBlocked(() -> site.ask("ads", forbidden));
-    assertThat(site.problems()).noneMatch(problem -> problem.contains("event triggers"));
+    assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
   }
 
-  /** Runs a migration for which no event trigger fires, and leaves them all as they were. */
-  private void unseen(String ddl) throws SQLException {
-    String all = "UPDATE pg_event_trigger SET evtenabled = '%s';";
-    site.admin(
-        site.admin("SELECT 1 FROM pg_settings WHERE name = 'event_triggers'").isEmpty()
-            ? all.formatted("D") + ddl + ";" + all.formatted("A")
-            : "SET event_triggers = off;" + ddl);
+  private void assertUntraced(String query) {
+    assertThatThrownBy(() -> site.ask("app", query))
+        .hasMessageContaining("pmesh sql vouch --column");
   }
 }

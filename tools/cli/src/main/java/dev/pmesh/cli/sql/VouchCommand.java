@@ -46,6 +46,13 @@ public final class VouchCommand implements Subcommand {
         names = "--not-rolled-back",
         description = "It has every commit that was confirmed. If that is false, rows can leak.")
     boolean whole;
+
+    @Option(
+        names = "--column",
+        paramLabel = "TABLE.COLUMN",
+        description =
+            "In place of either: its sources cover all that an untraced migration filled it with. Repeatable.")
+    List<String> columns = new ArrayList<>();
   }
 
   @ArgGroup private @Nullable Claim claim;
@@ -61,7 +68,7 @@ public final class VouchCommand implements Subcommand {
     try (AdminClient admin = control.client(credentials);
         Connection operator = database.connect(control)) {
       Registry registry = new RemoteRegistry(admin.registry());
-      if (claim == null || claim.rolledBack == claim.whole) {
+      if (claim == null || (claim.rolledBack == claim.whole && claim.columns.isEmpty())) {
         return withoutAClaim(Vouching.isDue(operator, registry));
       }
       List<Cell> cells = admin.cells();
@@ -71,13 +78,17 @@ public final class VouchCommand implements Subcommand {
         Consumer<AuditEvent> record = event -> recorded.add(audit.append(event).join());
         if (claim.rolledBack) {
           Vouching.admitLoss(operator, registry, admin.policy(), who, record);
-        } else {
+        } else if (claim.whole) {
           Vouching.vouch(operator, registry, admin.policy(), who, record);
+        }
+        for (String column : claim.columns) {
+          Vouching.vouchForColumn(operator, column, admin.policy(), who, record);
         }
       }
     }
     String id = recorded.get(0).toString();
-    String done = claim.rolledBack ? "Recorded a possible rollback" : "Vouched for the database";
+    String subject = claim.whole ? "the database" : String.join(", ", claim.columns);
+    String done = claim.rolledBack ? "Recorded a possible rollback" : "Vouched for " + subject;
     output.result(Map.of("auditId", id), done + " (audit id " + id + ")");
     return OK;
   }

@@ -163,7 +163,7 @@ final class Conflicts {
         (table, read) ->
             inputs.add(
                 new Input(table, gate.target(table.qualifiedName()).asStore(), read, null, true)));
-    Footprint footprint = new Footprint(inputs, List.copyOf(views), plans.schema().stamp());
+    Footprint footprint = new Footprint(inputs, List.copyOf(views), plans.schema());
     Access access = session.beside();
     RowLabels rows = new RowLabels(footprint).addList(access.run(footprint.probe().text()).get(0));
     Clearance clearance = new Clearance(session.readers(), footprint, rows);

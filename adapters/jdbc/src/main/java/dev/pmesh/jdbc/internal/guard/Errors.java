@@ -57,7 +57,8 @@ record Errors(Session session, Plans plans) {
         return new SQLException(TOO_LARGE, "54000");
       }
       if (state.equals(Table.UNCLASSIFIED) || state.equals(Table.EXTENDED)) {
-        session.requireFresh(plans);
+        plans.requireFresh(
+            session.access(), plan == null ? List.of() : plan.footprint().relations());
       }
       return error;
     }
@@ -147,7 +148,7 @@ record Errors(Session session, Plans plans) {
         inputs.add(plans.whole(access, other.orElseThrow(Stop.STALE::exception).relation()));
       }
     }
-    return new Footprint(inputs, views, plans.schema().stamp());
+    return new Footprint(inputs, views, plans.schema());
   }
 
   /** The analysis has bound every other column of a traced statement. */

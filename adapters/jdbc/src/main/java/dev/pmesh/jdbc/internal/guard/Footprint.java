@@ -3,6 +3,7 @@ package dev.pmesh.jdbc.internal.guard;
 import com.google.common.base.Suppliers;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.PerVersion;
+import dev.pmesh.jdbc.internal.store.Schema;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -25,6 +26,8 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
 
   private final List<Input> inputs;
   private final List<Table> views;
+  private final List<Table> relations;
+  private final String check;
   private final String origin;
   private final KeyRange.Parameter[] keys;
   private final Supplier<Sql> probe;
@@ -45,7 +48,18 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
    */
   record Sources(List<Label> fixed, List<Boolean> sourced, Label views, Label columns, Label all) {}
 
-  Footprint(List<Input> inputs, List<Table> views, String stamp) {
+  /** For a probe that is sent to the primary. */
+  Footprint(List<Input> inputs, List<Table> views, Schema schema) {
+    this(
+        inputs,
+        views,
+        null,
+        schema.fingerprints().check(schema.stamp(), relations(inputs, views, null)));
+  }
+
+  Footprint(List<Input> inputs, List<Table> views, @Nullable Table written, String check) {
+    this.check = check;
+    this.relations = relations(inputs, views, written);
     this.inputs = List.copyOf(inputs);
     this.views = List.copyOf(views);
     List<String> names = inputs.stream().map(input -> input.table().name()).distinct().toList();
@@ -59,8 +73,7 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
     this.probe =
         Suppliers.memoize(
             () -> {
-              Sql labels =
-                  labelList(check(stamp, inputs), inputs.stream().map(Input::label).toList());
+              Sql labels = labelList(check, inputs.stream().map(Input::label).toList());
               return Sql.builder().add("SELECT ").add(labels).build();
             });
     this.highWaterProbe =
@@ -72,7 +85,7 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
                             inputs.stream()
                                 .map(input -> "" + input.table().id())
                                 .collect(Collectors.joining(", ")),
-                            check(stamp, inputs))));
+                            check)));
   }
 
   private static String describe(List<String> tables) {
@@ -82,26 +95,24 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
     return tables.isEmpty() ? "no table" : String.join(" + ", tables);
   }
 
-  /** An expression that is null, and fails if the schema or the server is no longer that one. */
-  static String stampCheck(String stamp) {
-    return "pmesh.at('" + stamp + "')";
+  /**
+   * An expression that is null, and fails if the schema or the server has changed. Each statement,
+   * or the probe after it, must carry it.
+   */
+  String check() {
+    return check;
   }
 
-  /**
-   * The same, and if a table was changed while event triggers were off. The server evaluates it
-   * only when it plans, which it does again after a change to a table that such a constant names.
-   */
-  static String check(String stamp, List<Input> inputs) {
-    return inputs.isEmpty()
-        ? stampCheck(stamp)
-        : inputs.stream()
-            .map(input -> "'" + input.table().oid() + "'::regclass")
-            .distinct()
-            .collect(
-                Collectors.joining(
-                    ", ",
-                    "coalesce(" + stampCheck(stamp) + ", pmesh.unchanged(VARIADIC ARRAY[",
-                    "]))"));
+  /** Its tables and views, and the table that is written. */
+  List<Table> relations() {
+    return relations;
+  }
+
+  static List<Table> relations(List<Input> inputs, List<Table> views, @Nullable Table written) {
+    return Stream.concat(
+            Stream.concat(inputs.stream().map(Input::table), views.stream()),
+            Stream.ofNullable(written))
+        .toList();
   }
 
   /** An expression that lists one label for each input, as {@link RowLabels} reads it. */

@@ -9,10 +9,11 @@ import java.sql.SQLException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The analyzer's view of a database. */
-record Lookups(Schema schema, Access access) implements Catalog {
+record Lookups(Schema schema, Access access, Consumer<Table> met) implements Catalog {
   /** Carries a database's error through the analyzer. */
   static final class Failed extends RuntimeException {
     final SQLException cause;
@@ -26,9 +27,10 @@ record Lookups(Schema schema, Access access) implements Catalog {
   @Override
   public Optional<Relation> find(@Nullable String in, String name) {
     try {
-      return schema
-          .find(access, Objects.requireNonNullElse(in, Relation.DEFAULT_SCHEMA), name)
-          .map(Table::relation);
+      Optional<Table> found =
+          schema.find(access, Objects.requireNonNullElse(in, Relation.DEFAULT_SCHEMA), name);
+      found.ifPresent(met);
+      return found.map(Table::relation);
     } catch (SQLException e) {
       throw new Failed(e);
     }

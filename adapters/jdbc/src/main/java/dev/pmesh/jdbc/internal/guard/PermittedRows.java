@@ -55,7 +55,7 @@ final class PermittedRows {
     this.admitted = sources.all();
   }
 
-  Outcome run(String stamp) throws SQLException {
+  Outcome run() throws SQLException {
 
     boolean streamed = runner.streams();
     boolean oneSnapshot = session.transaction().isAbsent() && !plan.analysis().locking();
@@ -65,7 +65,7 @@ final class PermittedRows {
             () -> {
               String isolation = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; ";
               runner.run(
-                  Sql.of((oneSnapshot ? isolation : "") + "SELECT " + Footprint.stampCheck(stamp)),
+                  Sql.of((oneSnapshot ? isolation : "") + "SELECT " + plan.footprint().check()),
                   parameters);
               if (plan.analysis().locking()) {
                 session.transaction().limitIdling();

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The statements analysed under one schema. A plan holds no decision, so it outlives policies. */
@@ -89,8 +90,9 @@ final class Plans {
     return locks;
   }
 
-  String stamp() {
-    return stamp;
+  /** Call before turning a statement down unsent: only the server can tell that a plan is stale. */
+  void requireFresh(Access primary, List<Table> relations) throws SQLException {
+    primary.run("SELECT " + schema.fingerprints().check(schema.stamp(), relations));
   }
 
   /** Null also if the policy no longer allows it, in which case {@link #analyze} says why. */
@@ -126,11 +128,12 @@ final class Plans {
     }
   }
 
-  Plan analyze(String sql, Access access) throws SQLException {
+  /** Tells of each table and view that it meets, also if it then fails. */
+  Plan analyze(String sql, Access access, Consumer<Table> met) throws SQLException {
     Analysis analysis;
     try {
       analysis =
-          new Analyzer(new Lookups(schema, access), name -> gate.policy().isPure(name))
+          new Analyzer(new Lookups(schema, access, met), name -> gate.policy().isPure(name))
               .analyze(sql);
     } catch (Lookups.Failed e) {
       throw e.cause;
@@ -160,14 +163,21 @@ final class Plans {
     for (Relation view : analysis.views()) {
       views.add(table(access, view));
     }
-    Footprint footprint = new Footprint(inputs, views, stamp);
     Write write = analysis.write();
-    Plan plan =
-        write == null
-            ? new ReadPlan(analysis, footprint, stamp)
-            : new WritePlan(analysis, footprint, stamp, whole(access, write.table()), target);
-    List<Call> calls = calls(plan, access);
+    Input whole = write == null ? null : whole(access, write.table());
+    Table written = whole == null ? null : whole.table();
+    List<Call> calls = calls(analysis, inputs, views, written, access);
     requirePure(access, calls);
+    boolean ownCode = schema.runsOwnCode(calls) || (written != null && written.hasOwnTypes());
+    String check =
+        schema
+            .fingerprints()
+            .check(stamp, Footprint.relations(inputs, views, written), written, ownCode);
+    Footprint footprint = new Footprint(inputs, views, written, check);
+    Plan plan =
+        whole == null
+            ? new ReadPlan(analysis, footprint)
+            : new WritePlan(analysis, footprint, whole, target);
     Entry entry = new Entry(plan, calls);
     plans.put(sql, entry);
     return use(sql, entry);
@@ -186,17 +196,23 @@ final class Plans {
     }
   }
 
-  private List<Call> calls(Plan plan, Access access) throws SQLException {
-    if (CONTROL.contains(plan.analysis().kind())) {
+  private List<Call> calls(
+      Analysis analysis,
+      List<Input> inputs,
+      List<Table> views,
+      @Nullable Table written,
+      Access access)
+      throws SQLException {
+    if (CONTROL.contains(analysis.kind())) {
       return List.of();
     }
     Set<Call> calls = new LinkedHashSet<>(schema.dependencies().ofDatabase(access));
-    plan.footprint().inputs().forEach(input -> calls.addAll(input.table().calls(input.columns())));
-    plan.footprint().views().forEach(view -> calls.addAll(view.calls(List.of())));
-    if (plan instanceof WritePlan write) {
-      calls.addAll(write.table().calls());
+    inputs.forEach(input -> calls.addAll(input.table().calls(input.columns())));
+    views.forEach(view -> calls.addAll(view.calls(List.of())));
+    if (written != null) {
+      calls.addAll(written.calls());
     }
-    for (String function : plan.analysis().pureFunctions()) {
+    for (String function : analysis.pureFunctions()) {
       calls.add(new Call(function, "the statement", null));
       calls.addAll(schema.dependencies().ofSignature(access, function));
     }

@@ -35,12 +35,13 @@ final class ReadPlan implements Plan {
   /** A mere hint: the last version of the policy that did not cover the high-water labels. */
   private volatile long uncovered = -1;
 
-  ReadPlan(Analysis analysis, Footprint footprint, String stamp) {
+  ReadPlan(Analysis analysis, Footprint footprint) {
     this.analysis = analysis;
     this.footprint = footprint;
     this.bare = Suppliers.memoize(() -> analysis.render(Rewrite.NONE));
     this.streamed =
-        Suppliers.memoize(() -> Sql.builder().add("/* " + stamp + " */ ").add(bare()).build());
+        Suppliers.memoize(
+            () -> Sql.builder().add("/* " + footprint.check() + " */ ").add(bare()).build());
 
     this.thenHighWater =
         Suppliers.memoize(() -> Sql.concat(bare(), "; ", footprint.highWaterProbe()));

@@ -16,6 +16,7 @@ import dev.pmesh.sql.UntraceableException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -116,14 +117,9 @@ final class Session {
     return Access.on(physical);
   }
 
-  /** Call before turning a statement down unsent: only the server can tell that a plan is stale. */
-  void requireFresh(Plans plans) throws SQLException {
-    access().run("SELECT pmesh.at(?)", plans.schema().stamp());
-  }
-
-  /** The same on this connection, for a statement that carries no stamp of its own. */
-  void requireStamp(Plans plans) throws SQLException {
-    String check = "SELECT " + Footprint.stampCheck(plans.stamp());
+  /** For a statement that does not carry its footprint's check. */
+  void requireFresh(Plan plan) throws SQLException {
+    String check = "SELECT " + plan.footprint().check();
     transaction.beforeItBegins(() -> Queries.run(physical, check));
   }
 
@@ -342,7 +338,7 @@ final class Session {
     }
     Outcome outcome =
         permittedRowsOnly && plan.analysis().kind() == Kind.SELECT
-            ? new PermittedRows(this, runner, read, parameters).run(plans.stamp())
+            ? new PermittedRows(this, runner, read, parameters).run()
             : new Reads(this, runner, read, parameters).run();
     transaction.conflicts().labelHeldLocks(plans, plan);
     return outcome;
@@ -354,7 +350,7 @@ final class Session {
     Policy policy = gate.policy();
     Label least = footprint.sources(policy).all();
     if (!readers.allow(policy, least)) {
-      requireFresh(plans);
+      plans.requireFresh(access(), footprint.relations());
       new Clearance(readers, footprint, new RowLabels(footprint)).check(gate.zone());
     }
     return least;
@@ -362,10 +358,14 @@ final class Session {
 
   private Plan plan(Plans plans, String sql) throws SQLException {
     Plan cached = plans.cached(sql);
+    if (cached != null) {
+      return cached;
+    }
+    List<Table> met = new ArrayList<>();
     try {
-      return cached != null ? cached : plans.analyze(sql, forLookups());
+      return plans.analyze(sql, forLookups(), met::add);
     } catch (UntraceableException e) {
-      throw refused(plans, e);
+      throw refused(plans, met, e);
     }
   }
 
@@ -393,12 +393,13 @@ final class Session {
             access(), plans.schema().dependencies().ofTypeNamed(access(), types.get(i)));
       }
     } catch (UntraceableException e) {
-      throw refused(plans, e);
+      throw refused(plans, List.of(), e);
     }
   }
 
-  private SQLException refused(Plans plans, UntraceableException cause) throws SQLException {
-    requireFresh(plans);
+  private SQLException refused(Plans plans, List<Table> met, UntraceableException cause)
+      throws SQLException {
+    plans.requireFresh(access(), met);
     var unusedButCounted = gate.refuse(RefusedException.Reason.UNTRACEABLE);
     return new SQLException(cause.getMessage(), cause.sqlState());
   }

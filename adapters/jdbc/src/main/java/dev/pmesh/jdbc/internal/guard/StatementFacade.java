@@ -285,7 +285,7 @@ final class StatementFacade extends Facade {
               try {
                 Optional<Object> description =
                     GuardRole.during(physical, () -> describe(plan, columns));
-                session.requireStamp(plans);
+                session.requireFresh(plan);
                 return description;
               } finally {
                 runner.fetching.set(false);

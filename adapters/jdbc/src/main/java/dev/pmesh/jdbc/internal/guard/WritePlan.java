@@ -39,7 +39,6 @@ final class WritePlan implements Plan {
   private final Analysis analysis;
   private final Write write;
   private final Footprint footprint;
-  private final String stamp;
   private final Input whole;
   private final int target;
   private final boolean rowLocal;
@@ -62,11 +61,10 @@ final class WritePlan implements Plan {
    * @param whole all of the table that is written
    * @param target the input that is that table, or -1
    */
-  WritePlan(Analysis analysis, Footprint footprint, String stamp, Input whole, int target) {
+  WritePlan(Analysis analysis, Footprint footprint, Input whole, int target) {
     this.analysis = analysis;
     this.write = Objects.requireNonNull(analysis.write());
     this.footprint = footprint;
-    this.stamp = stamp;
     this.whole = whole;
     this.target = target;
     this.sources = new WrittenSources(whole, write);
@@ -273,8 +271,7 @@ final class WritePlan implements Plan {
       Sql tombstone = tombstones.labelOf(write.alias());
       label = Sql.concat(label, " || ',' || ", tombstone, " || ',' || " + whole.floor());
     }
-    Sql result =
-        Sql.concat("coalesce(" + Footprint.check(stamp, List.of(whole)) + ", ", label, ")" + cast);
+    Sql result = Sql.concat("coalesce(" + footprint.check() + ", ", label, ")" + cast);
     return analysis.render(
         new Rewrite() {
           @Override

@@ -62,7 +62,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
 
     Label held = plan.whole().held(policy, label.join(plan.writtenSources(policy)));
     if (plan.whole().store().under(policy).check(held) != Verdict.ALLOW) {
-      session.requireFresh(plans);
+      plans.requireFresh(session.access(), plan.footprint().relations());
       List<AuditEvent.Entry> parts = new ArrayList<>(gate.zone().trail());
       String origin = plan.footprint().origin();
       parts.add(new AuditEvent.Entry(origin, label));

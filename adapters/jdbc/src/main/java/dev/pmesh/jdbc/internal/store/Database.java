@@ -317,12 +317,14 @@ public final class Database implements AutoCloseable {
 
   private Known load(Access access, @Nullable Known last) throws SQLException {
     Installation found = Installation.read(access);
-    if (last != null && last.schema.stamp().equals(found.stamp())) {
+    if (last != null
+        && last.schema.stamp().equals(found.stamp())
+        && !last.schema.fingerprints().areOutdated(access)) {
       return last;
     }
     // A change of the schema alone needs no word from the control plane.
     if (last != null && server(last.schema.stamp()).equals(server(found.stamp()))) {
-      return last.with(schemaAt(found.stamp(), found.name()), last.number);
+      return last.with(schemaAt(found), last.number);
     }
     int slot = Takeovers.slot(found.name());
     long number = number(slot);
@@ -331,14 +333,14 @@ public final class Database implements AutoCloseable {
     new HighWater(control, found.name()).requireMeanings(access);
     clock.forget();
     verified = true;
-    Schema schema = schemaAt(epoch(access) + server(found.stamp()), found.name());
+    Schema schema = schemaAt(found.at(epoch(access) + server(found.stamp())));
     return new Known(schema, run, slot, number, Place.isKept(run) ? new ReadLease() : null);
   }
 
-  private Schema schemaAt(String stamp, String database) {
+  private Schema schemaAt(Installation found) {
+    String database = found.name();
     return new Schema(
-        stamp,
-        database,
+        found,
         alias -> {
           if (!registeredAliases.contains(alias)) {
             new Renamings(control.registry(), database).register(alias);

@@ -72,9 +72,10 @@ public final class Dependencies {
    * What a table or a view depends on.
    *
    * @param extended the columns whose types hold one from an extension
+   * @param typed the columns whose types are not built in
    */
-  record Reach(List<Call> calls, Set<String> extended) {
-    static final Reach NONE = new Reach(List.of(), Set.of());
+  record Reach(List<Call> calls, Set<String> extended, Set<String> typed) {
+    static final Reach NONE = new Reach(List.of(), Set.of(), Set.of());
   }
 
   Dependencies(String stamp) {
@@ -140,8 +141,12 @@ public final class Dependencies {
   private Reach reach(String relation, List<Edge> parts) {
     Set<Call> calls = new LinkedHashSet<>();
     Set<String> extended = new HashSet<>();
+    Set<String> typed = new HashSet<>();
     for (Edge edge : parts) {
       boolean column = edge.role.equals("column");
+      if (column) {
+        typed.add(edge.part);
+      }
       // A column of an extension's type cannot be used at all, so that type's code never runs.
       List<Node> nodes = reached(edge.to, node -> !column || !isExtension(node));
       if (column && nodes.stream().anyMatch(this::isExtension)) {
@@ -151,7 +156,7 @@ public final class Dependencies {
       String caller = "the " + role + " " + edge.part + " of " + relation;
       addCalls(nodes, caller, edge.role.equals("default") ? edge.part : null, calls);
     }
-    return new Reach(List.copyOf(calls), Set.copyOf(extended));
+    return new Reach(List.copyOf(calls), Set.copyOf(extended), Set.copyOf(typed));
   }
 
   private boolean isExtension(Node type) {

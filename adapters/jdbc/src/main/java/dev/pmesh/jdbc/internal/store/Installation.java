@@ -4,10 +4,14 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 
-/** What enrolment left in a database. */
-public record Installation(String name, String stamp) {
+/**
+ * What enrolment left in a database.
+ *
+ * @param code the fingerprint of its own functions, casts and operators
+ */
+public record Installation(String name, String stamp, long code) {
   /** Of the schema {@code pmesh}, and of labels as rows hold them. */
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   /**
    * The table with the format, which had another name before 3. None in the middle of a restore.
@@ -61,8 +65,8 @@ public record Installation(String name, String stamp) {
     }
     List<Installation> found =
         access.list(
-            "SELECT name, pmesh.at(NULL) FROM pmesh.installation",
-            row -> new Installation(row.getString(1), row.getString(2)));
+            "SELECT name, pmesh.at(NULL), pmesh.code_print() FROM pmesh.installation",
+            row -> new Installation(row.getString(1), row.getString(2), row.getLong(3)));
     if (found.size() != 1) {
       throw unusable("has had a dump of the schema pmesh loaded over it: run 'pmesh sql enrol'");
     }
@@ -70,6 +74,10 @@ public record Installation(String name, String stamp) {
       throw unusable("is a standby");
     }
     return found.get(0);
+  }
+
+  Installation at(String laterStamp) {
+    return new Installation(name, laterStamp, code);
   }
 
   private static SQLException unusable(String why) {

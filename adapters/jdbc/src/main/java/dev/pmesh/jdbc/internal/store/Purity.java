@@ -43,6 +43,7 @@ final class Purity {
   private final Dependencies dependencies;
   private final String stamp;
   private final Map<Subject, Optional<String>> flaws = new ConcurrentHashMap<>();
+  private final Set<Subject> withBodies = ConcurrentHashMap.newKeySet();
 
   private record Subject(String name, Call.@Nullable Past past) {
     @Nullable String functions() {
@@ -90,6 +91,11 @@ final class Purity {
     return Optional.empty();
   }
 
+  /** Whether a call that has passed leads to a body, which could come to call something else. */
+  boolean hasBody(Call call) {
+    return call.past() == null && withBodies.contains(new Subject(call.function(), null));
+  }
+
   private Optional<String> search(Access access, Subject subject) throws SQLException {
     Deque<Function> pending =
         new ArrayDeque<>(find(access, subject, List.of(subject.name), Set.of(), Set.of()));
@@ -122,6 +128,7 @@ final class Purity {
     } else if (function.text == null) {
       return "uses a table";
     }
+    withBodies.add(subject);
     FunctionBody body;
     try {
       body = new FunctionBody(function.text);

@@ -13,8 +13,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * A database's tables between two changes of its schema, on one run of one server. The stamp names
- * that span, and statements that carry it fail outside it.
+ * A database's tables between two changes of its schema, on one run of one server. Statements carry
+ * its stamp and its {@link Fingerprints}, and so fail outside that span.
  */
 public final class Schema {
   private static final String RELATION =
@@ -41,23 +41,24 @@ public final class Schema {
   private final Qualifier qualifier;
   private final Dependencies dependencies;
   private final Purity purity;
+  private final Fingerprints fingerprints;
   private final Consumer<Renamings.Alias> onAlias;
   private final Consumer<String> onView;
   private final Cache<List<String>, Table> tables =
       CacheBuilder.newBuilder().maximumSize(MAX_TABLES).build();
 
   /** For an operator's tools. */
-  public Schema(String stamp, String database) {
-    this(stamp, database, alias -> {}, view -> {});
+  public Schema(Installation found) {
+    this(found, alias -> {}, view -> {});
   }
 
   /** The last two hear of a renamed table's names, and of a view's, before a statement uses it. */
-  Schema(
-      String stamp, String database, Consumer<Renamings.Alias> onAlias, Consumer<String> onView) {
+  Schema(Installation found, Consumer<Renamings.Alias> onAlias, Consumer<String> onView) {
     this.onView = onView;
     this.onAlias = onAlias;
-    this.stamp = stamp;
-    this.database = database;
+    this.stamp = found.stamp();
+    this.database = found.name();
+    this.fingerprints = new Fingerprints(found.code());
     this.qualifier = Qualifier.database(database);
     this.dependencies = new Dependencies(stamp);
     this.purity = new Purity(dependencies, stamp);
@@ -79,6 +80,15 @@ public final class Schema {
 
   public Dependencies dependencies() {
     return dependencies;
+  }
+
+  public Fingerprints fingerprints() {
+    return fingerprints;
+  }
+
+  /** Whether one of these calls, for which there is no {@link #refusal}, runs SQL or PL/pgSQL. */
+  public boolean runsOwnCode(List<Call> calls) {
+    return calls.stream().anyMatch(purity::hasBody);
   }
 
   /** The refusal for a call that the policy does not name as pure, or that is not. */
@@ -122,6 +132,12 @@ public final class Schema {
             stamp,
             wanted,
             schema);
+    long[] changed = found.stream().filter(Table::isChanged).mapToLong(Table::oid).toArray();
+    if (changed.length > 0) {
+      access.run("SELECT pmesh.catch_up(?::int8[]::oid[]::regclass[])", (Object) changed);
+      return fetch(access, schema, names);
+    }
+    found.forEach(fingerprints::add);
     dependencies.resolve(access, found.stream().filter(table -> !table.isPlain()).toList());
     for (Table table : found) {
       table.aliases().forEach(onAlias);

@@ -39,7 +39,8 @@ public final class Table {
   private Dependencies.Reach reach = Dependencies.Reach.NONE;
 
   private final Qualifier database;
-  private final long oid;
+  private final Fingerprints.Print print;
+  private final boolean changed;
   private final boolean plain;
   private final String displayName;
   private final int id;
@@ -51,6 +52,7 @@ public final class Table {
   private final AtomicBoolean listed = new AtomicBoolean();
   private final Slot slot;
   private final List<String> enrolledColumns;
+  private final List<String> untraced;
   private final List<String> uniqueColumns;
   private final List<String> sequenced;
   private final List<List<String>> formerNames;
@@ -84,7 +86,8 @@ public final class Table {
             .toList();
     uniqueColumns = strings(row.getArray("unique_columns"));
     sequenced = strings(row.getArray("sequenced"));
-    oid = row.getLong("oid");
+    print = new Fingerprints.Print(row.getLong("oid"), row.getLong("print"));
+    changed = row.getBoolean("changed");
     plain = row.getBoolean("plain");
     List<String> primaryKey = strings(row.getArray("primary_key"));
     String definition = row.getString("definition");
@@ -119,6 +122,7 @@ public final class Table {
     int first = primaryKey.isEmpty() ? -1 : columnNames.indexOf(primaryKey.get(0));
     slot = first >= 0 && columns.get(first).exact() ? Slot.of(types.get(first)) : Slot.SHARED;
     enrolledColumns = strings(row.getArray("enrolled_columns"));
+    untraced = strings(row.getArray("untraced"));
     formerNames = pairs(row.getArray("former_names"));
     neighbours = pairs(row.getArray("neighbours"));
     fills = pairs(row.getArray("fills")).stream().flatMap(this::fill).toList();
@@ -150,7 +154,22 @@ public final class Table {
   }
 
   public long oid() {
-    return oid;
+    return print.relation();
+  }
+
+  Fingerprints.Print print() {
+    return print;
+  }
+
+  /** Whether the database's records of it are from before a migration. */
+  boolean isChanged() {
+    return changed;
+  }
+
+  /** Whether it has a column of a type that can gain a check. */
+  public boolean hasOwnTypes() {
+    return relation.columns().stream()
+        .anyMatch(column -> !column.enumerated() && reach.typed().contains(column.name()));
   }
 
   /** Whether it has only built-in types and no expression, so that it depends on nothing. */
@@ -287,6 +306,9 @@ public final class Table {
       if (reach.extended().contains(column)) {
         throw new SQLException(name() + "." + column + " has a type from an extension", EXTENDED);
       }
+      if (untraced.contains(column)) {
+        throw new SQLException(untraced(name() + "." + column), UNCLASSIFIED);
+      }
       List<Label> own = sources(policy, column);
       if (own.isEmpty() && relation.definition() == null && !enrolledColumns.contains(column)) {
         throw new SQLException(
@@ -299,6 +321,12 @@ public final class Table {
           .forEach(name -> policy.source(database, name).ifPresent(labels::add));
     }
     return Label.joinAll(labels);
+  }
+
+  /** Why a column is refused that was filled with no event trigger looking on. */
+  public static String untraced(String column) {
+    return "a migration that nothing traced has filled %1$s: if its sources in the policy cover all that this read, run 'pmesh sql vouch --column %1$s'"
+        .formatted(column);
   }
 
   /** Every name but its own under which a policy's sources would label a read of these columns. */

@@ -2,6 +2,7 @@
 -- The server itself goes by the flags relhas..., which here save most of the look-ups.
 SELECT
   c.oid::int8, relname, t.id, t.key, t.names, t.floor, t.doubt,
+  pmesh.relation_print(c.oid) AS print, pmesh.changed_unseen(c.oid) AS changed,
   -- A write under this label need not be announced.
   CASE WHEN EXISTS (SELECT FROM pmesh.brought WHERE table_key = t.key) THEN '-'
     ELSE t.high_water END AS high_water,
@@ -14,6 +15,7 @@ SELECT
   ARRAY(SELECT key FROM jsonb_each(t.columns) WHERE NOT EXISTS (
     SELECT FROM jsonb_array_elements(value) former WHERE jsonb_typeof(former) = 'string')
   ) AS enrolled_columns,
+  ARRAY(SELECT key FROM jsonb_each(t.columns) WHERE value @> 'true') AS untraced,
   ARRAY(SELECT ARRAY[key, fill ->> 'schema', fill ->> 'filled_by', fill ->> 'built_in',
       coalesce(fill ->> 'before_enrolment', 'false'), coalesce(fill ->> 'functions', '[]')]
     FROM jsonb_each(t.columns), jsonb_array_elements(value) fill
@@ -38,7 +40,6 @@ SELECT
         AND (SELECT relkind <> 'v' FROM pg_class WHERE oid = objid)))
       THEN 'its row type is in the type of a column: give that column a type of its own, and enrol again'
     WHEN t.id IS NULL THEN 'it is not enrolled: run pmesh sql enrol'
-    WHEN pmesh.changed_unseen(c.oid) THEN 'it was changed while event triggers were off: run pmesh sql enrol'
     WHEN relam >= 16384 THEN 'an extension stores its rows'
     WHEN NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'pmesh_label'
       AND attnotnull) THEN 'it has lost its label column'

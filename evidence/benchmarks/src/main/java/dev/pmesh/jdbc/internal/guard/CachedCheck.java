@@ -37,7 +37,7 @@ public final class CachedCheck {
     List<Double> millis = new ArrayList<>();
     for (String sql : statements) {
       long start = System.nanoTime();
-      ReadPlan plan = (ReadPlan) guard.plans().analyze(sql, guard.database().spare());
+      ReadPlan plan = (ReadPlan) guard.plans().analyze(sql, guard.database().spare(), table -> {});
       verify(plan.isKeyed() && plan.bare().parameters().size() == 2);
       millis.add((System.nanoTime() - start) / 1e6);
     }
@@ -51,7 +51,7 @@ public final class CachedCheck {
     try (Database database = new Database(plain, enforcer.gate())) {
       Guard guard = new Guard(enforcer.gate(), database, false);
       List<Label> labels =
-          guard.plans().analyze(sql, database.spare()).footprint().inputs().stream()
+          guard.plans().analyze(sql, database.spare(), table -> {}).footprint().inputs().stream()
               .map(input -> labelOfTable.apply(input.table().name()))
               .toList();
       String fromServer = labels.stream().map(StoredLabel::text).collect(Collectors.joining(";"));
