@@ -19,4 +19,4 @@ is unseen. So is its write to a collection that it was given, unless the method'
 
 ## Fixed
 
-An array that a getter or reflection hands out is read as a whole, a handle from `unreflectGetter` has a barrier, and a method named for filling its argument writes it. The tests are in `SharedPlacesTest`. An array inside a collection, and a filling method with another name, are still unseen.
+An array that a getter or reflection hands out is read as a whole, and a field's handle has a barrier. The tests are in `SharedPlacesTest`. An array inside a collection, and a collection that a framework fills, came later: see [unseen-places](unseen-places.md).

@@ -6,6 +6,9 @@
 
 **Cause.** A child gets its starter's past, and `ChildPipe` gives that to each reader as a label, even at the end of the stream. A past does not enter later zones, but a kept label does. It came with the fix that labels a child's output, which stays, as that was a leak.
 
-**Open. A fix was tried and undone.** It kept the starter's past a past if each word of the command was a string literal, and the child got no folder, environment, input file or pipeline. That leaked: see [constant-command-drops-label](constant-command-drops-label.md). Literal words do not show that the output is free of the past.
+**A fix was tried and undone.** It kept the starter's past a past if each word of the command was a string literal, and the child got no folder, environment, input file or pipeline. That leaked: see [constant-command-drops-label](constant-command-drops-label.md). Literal words do not show that the output is free of the past.
 
-**Test.** `AfterTheScopeTest.theOutputOfACommandThatGotOnlyThePast` is expected to fail. The empty stream has no test.
+**Why it stays.** `echo home` and `echo quaker` after the same request differ only in their word, and the second must raise. An empty stream is an answer too, as from `grep`.
+So the label is the rule at work, and no agent can tell the harmless command. In a zone of its own a command gets no past. The trail now names "the output of a child process".
+
+**Test.** `AfterTheScopeTest.theOutputOfACommandThatGotOnlyThePast` has the origin and the cure.

@@ -3,9 +3,11 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.jdbc.internal.guard.RelayedConnection;
+import dev.pmesh.policy.Label;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -228,6 +230,21 @@ class DecisionTest extends OnDatabase {
       c.rollback();
     }
     assertThat(site.labelOf("notes", 2)).isEmpty();
+  }
+
+  /** A zone that had the label could as well have left out the write, which no label shows. */
+  @Test
+  void rollbackLeavesATombstoneExactlyIfTheLabelRoseAfterTheWrite() throws SQLException {
+    Label religion = site.mesh.label("religion");
+    for (int id : List.of(1, 4)) {
+      boolean heldBefore = id == 1;
+      try (Scope thread =
+          Custody.of(heldBefore ? religion : Label.PUBLIC).resume(Custody.Tenure.CALLBACK)) {
+        decide(
+            c -> batch(c, "INSERT INTO notes (id) VALUES (?)", id, id + 1), Connection::rollback);
+      }
+      assertThat(site.labelOf("notes", id + 1).contains("religion")).isEqualTo(!heldBefore);
+    }
   }
 
   /** Writes in a public zone, reads a faith, and only then ends the transaction. */

@@ -12,15 +12,15 @@ import org.jspecify.annotations.Nullable;
  * Application code has no need of it.
  */
 public final class Custody {
-  public static final Custody NONE = new Custody(null, Label.PUBLIC);
+  public static final Custody NONE = new Custody(null, Rise.NONE);
 
   /** One task object that always waits somewhere would gather them without end. */
   private static final int MAX_SPONSORS = 256;
 
   final @Nullable Zone zone;
 
-  /** The label of what the code has been given without a zone. */
-  final Label unzoned;
+  /** What the code has been given without a zone. */
+  final Rise unzoned;
 
   final @Nullable Errand errand;
 
@@ -30,18 +30,18 @@ public final class Custody {
   /** See {@link #ofPast}. Work that such code hands on may have captured its variables. */
   final Label past;
 
-  private Custody(@Nullable Zone zone, Label unzoned) {
+  private Custody(@Nullable Zone zone, Rise unzoned) {
     this(zone, unzoned, null, List.of());
   }
 
   private Custody(
-      @Nullable Zone zone, Label unzoned, @Nullable Errand errand, List<Sponsor> sponsors) {
+      @Nullable Zone zone, Rise unzoned, @Nullable Errand errand, List<Sponsor> sponsors) {
     this(zone, unzoned, errand, sponsors, Label.PUBLIC);
   }
 
   private Custody(
       @Nullable Zone zone,
-      Label unzoned,
+      Rise unzoned,
       @Nullable Errand errand,
       List<Sponsor> sponsors,
       Label past) {
@@ -64,10 +64,10 @@ public final class Custody {
   private static Custody ofThisThread(@Nullable Zone zone) {
     Strand strand = Strand.current();
     if (zone == null) {
-      return of(Scope.unzonedLabel(strand), Scope.sponsors(strand)).after(Scope.pastLabel(strand));
+      return of(Scope.unzoned(strand), Scope.sponsors(strand)).after(Scope.pastLabel(strand));
     }
     Sponsor own = new Sponsor(zone, zone.isOver() || Scope.hasInheritedZone(strand));
-    return new Custody(zone, Label.PUBLIC, null, List.of(own));
+    return new Custody(zone, Rise.NONE, null, List.of(own));
   }
 
   /** The zone of {@link #peek}. */
@@ -79,7 +79,7 @@ public final class Custody {
   public static Label held() {
     Strand strand = Strand.current();
     Zone zone = Scope.zoneOf(strand);
-    return zone == null ? Scope.unzonedLabel(strand) : zone.label();
+    return zone == null ? Scope.unzoned(strand).label() : zone.label();
   }
 
   /** A count that changes whenever this thread's work is offered a label, even one that it has. */
@@ -94,12 +94,12 @@ public final class Custody {
     return zone.reads();
   }
 
-  /** Has this thread hold a label in no zone, until the next call. Gives the one lent before. */
-  public static Label lend(Label label) {
+  /** Has this thread hold one more label in no zone, until the result is run. */
+  public static Runnable lend(Label label, String origin) {
     Strand strand = Strand.current();
-    Label before = strand.lent;
-    strand.lent = label;
-    return before;
+    Rise before = strand.lent;
+    strand.lent = before.with(label, origin);
+    return () -> strand.lent = before;
   }
 
   Custody in(Zone next) {
@@ -107,15 +107,18 @@ public final class Custody {
   }
 
   Custody outOfZone() {
-    return zone == null
-        ? this
-        : new Custody(null, unzoned.join(zone.label()), errand, sponsors, past);
+    return zone == null ? this : new Custody(null, unzoned.and(trail()), errand, sponsors, past);
   }
 
-  Custody given(Label more) {
-    return unzoned.covers(more)
+  Custody given(Label more, String origin) {
+    return unzoned.label().covers(more)
         ? this
-        : new Custody(zone, unzoned.join(more), errand, sponsors, past);
+        : new Custody(zone, unzoned.with(more, origin), errand, sponsors, past);
+  }
+
+  /** {@link #label}, with its origins. */
+  private Rise trail() {
+    return zone == null ? unzoned : Rise.NONE.with(zone.label(), Zone.ANOTHER_REQUEST);
   }
 
   /** See {@link Zones#detach}. */
@@ -131,7 +134,7 @@ public final class Custody {
     return past.covers(more) ? this : new Custody(zone, unzoned, errand, sponsors, past.join(more));
   }
 
-  private static Custody of(Label label, List<Sponsor> sponsors) {
+  private static Custody of(Rise label, List<Sponsor> sponsors) {
     if (sponsors.isEmpty()) {
       return of(label);
     }
@@ -145,7 +148,7 @@ public final class Custody {
 
   /** For work that may go on to serve other requests. It cannot send, and raises this zone. */
   public Custody withoutZone() {
-    return of(label(), sponsors).after(past);
+    return of(trail(), sponsors).after(past);
   }
 
   /** For work that may have captured this code's variables, and must raise no zone. */
@@ -154,12 +157,16 @@ public final class Custody {
   }
 
   static Custody of(@Nullable Zone zone, @Nullable Errand errand) {
-    return new Custody(zone, Label.PUBLIC, errand, List.of());
+    return new Custody(zone, Rise.NONE, errand, List.of());
   }
 
   /** Code in no zone that holds data with this label. */
   public static Custody of(Label label) {
-    return Label.PUBLIC.covers(label) ? NONE : new Custody(null, label);
+    return of(Rise.NONE.with(label, Zone.ANOTHER_REQUEST));
+  }
+
+  static Custody of(Rise given) {
+    return given.depth() == 0 ? NONE : new Custody(null, given);
   }
 
   /** For a task. An adapter may wait until its scope has been closed. */
@@ -195,7 +202,7 @@ public final class Custody {
 
   /** The label of all that the code may hold. */
   public Label label() {
-    return zone == null ? unzoned : zone.label();
+    return zone == null ? unzoned.label() : zone.label();
   }
 
   /** Whoever waits for the task that this is {@linkplain #forTask for}. */
@@ -217,7 +224,7 @@ public final class Custody {
     }
     List<Sponsor> both = Stream.concat(sponsors.stream(), other.sponsors.stream()).toList();
     return of(
-            label().join(other.label()),
+            trail().and(other.trail()),
             both.subList(Math.max(0, both.size() - MAX_SPONSORS), both.size()))
         .after(past.join(other.past));
   }
@@ -259,7 +266,7 @@ public final class Custody {
   public static Label ofResults() {
     Zone zone = Scope.boundZone();
     Strand strand = Strand.current();
-    return (zone == null ? Scope.unzonedLabel(strand) : zone.label())
+    return (zone == null ? Scope.unzoned(strand).label() : zone.label())
         .join(Scope.visitedLabel(strand));
   }
 
@@ -307,7 +314,7 @@ public final class Custody {
   /** As {@link #gain}. A thread that has neither zone nor task keeps the label itself. */
   public static void gainOrKeep(Label label, String origin) {
     if (!Label.PUBLIC.covers(label) && !gain(label, origin)) {
-      Scope.keepOnThread(label);
+      Scope.keepOnThread(label, origin);
     }
   }
 

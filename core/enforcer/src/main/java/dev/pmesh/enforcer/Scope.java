@@ -73,7 +73,7 @@ public final class Scope implements AutoCloseable {
     this.enclosing = strand.innermost;
     Zone zone = held.zone;
     if (zone != null && opener != Opener.WRAPPER) {
-      zone.join(bare(strand), Zone.ANOTHER_REQUEST);
+      bare(strand).raise(zone);
     }
     this.held = held;
     this.tenure = tenure;
@@ -119,7 +119,7 @@ public final class Scope implements AutoCloseable {
     if (carried.isOver()) {
       return null;
     }
-    carried.join(bare(strand), Zone.ANOTHER_REQUEST);
+    bare(strand).raise(carried);
     return carried;
   }
 
@@ -143,16 +143,16 @@ public final class Scope implements AutoCloseable {
     }
   }
 
-  /** The label of what the code has been given without a zone. */
-  private static Label bare(Strand strand) {
+  /** What the code has been given without a zone. */
+  private static Rise bare(Strand strand) {
     Scope scope = strand.innermost;
-    return scope == null ? strand.lent : scope.held.unzoned.join(strand.lent);
+    return scope == null ? strand.lent : scope.held.unzoned.and(strand.lent);
   }
 
-  /** For a thread in no zone: the label of what its task has been given. */
-  static Label unzonedLabel(Strand strand) {
+  /** For a thread in no zone: what its task has been given. */
+  static Rise unzoned(Strand strand) {
     Zone stale = carriedOver(strand.innermost);
-    return stale == null ? bare(strand) : bare(strand).join(stale.label());
+    return stale == null ? bare(strand) : bare(strand).with(stale.label(), Zone.ANOTHER_REQUEST);
   }
 
   static Label visitedLabel(Strand strand) {
@@ -173,7 +173,7 @@ public final class Scope implements AutoCloseable {
         return false;
       }
     }
-    return unzonedLabel(strand).covers(label);
+    return unzoned(strand).label().covers(label);
   }
 
   static boolean gainUnzoned(Label label, String origin) {
@@ -184,7 +184,7 @@ public final class Scope implements AutoCloseable {
       strand.past = strand.past.join(label);
       return false;
     }
-    scope.held = scope.held.given(label);
+    scope.held = scope.held.given(label, origin);
     for (Sponsor sponsor : scope.held.sponsors) {
       if (sponsor.lacks(label)) {
         sponsor.zone().join(label, origin);
@@ -194,8 +194,8 @@ public final class Scope implements AutoCloseable {
   }
 
   /** Gives a thread that runs no task a scope for the rest of its life. */
-  static void keepOnThread(Label label) {
-    Custody.of(label).resume(Tenure.CALLBACK).kept = true;
+  static void keepOnThread(Label label, String origin) {
+    Custody.of(Rise.first(label, origin)).resume(Tenure.CALLBACK).kept = true;
   }
 
   static void forgetKept() {
@@ -207,7 +207,7 @@ public final class Scope implements AutoCloseable {
     Strand strand = Strand.current();
     Scope scope = strand.innermost;
     if (scope != null && scope.kept) {
-      strand.past = pastLabel(strand).join(scope.held.unzoned);
+      strand.past = pastLabel(strand).join(scope.held.unzoned.label());
       scope.close();
     }
   }

@@ -23,7 +23,7 @@ public final class Strand {
   Label past = Label.PUBLIC;
 
   /** See {@link Custody#lend}. */
-  Label lent = Label.PUBLIC;
+  Rise lent = Rise.NONE;
 
   /** How often it has been offered a label in no zone. */
   int reads;

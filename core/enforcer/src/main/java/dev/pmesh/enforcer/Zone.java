@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Zone {
   static final String ANOTHER_REQUEST = "another request";
-  private static final int MAX_TRAIL = 32;
+
   private static final Object NOBODY = new Object();
 
   private final Gate gate;
@@ -60,7 +60,7 @@ public final class Zone {
     this.gate = gate;
     this.outer = null;
     this.id = id;
-    this.last = new Rise(label, origin, label, null, 1);
+    this.last = Rise.first(label, origin);
     gate.noteHeld(label);
   }
 
@@ -96,7 +96,7 @@ public final class Zone {
     if (now != floor) {
       takeIn(now);
     }
-    return last.label;
+    return last.label();
   }
 
   /** What a declassifier around this zone was given stays released. */
@@ -119,9 +119,9 @@ public final class Zone {
     outer.catchUp();
     Rise newest = outer.last;
     // A full trail replaces its last entry, so the one seen may be gone. Its depth is not.
-    for (Rise rise = newest; rise != null && rise.depth >= seen.depth; rise = rise.before) {
-      if (!rise.label.equals(seen.label)) {
-        join(rise.joined, rise.origin);
+    for (Rise rise = newest; rise != null && rise.depth() >= seen.depth(); rise = rise.before()) {
+      if (!rise.label().equals(seen.label())) {
+        join(rise.joined(), rise.origin());
       }
     }
     followed = newest;
@@ -133,7 +133,7 @@ public final class Zone {
    * @param origin the read or call that brought the data, for the audit; never the data itself
    */
   public void join(Label label, String origin) {
-    if (!last.label.covers(label)) {
+    if (!last.label().covers(label)) {
       raise(label, origin);
     }
     offer(label);
@@ -146,10 +146,10 @@ public final class Zone {
   public void joinHeld(Label label, String origin) {
     if (outer != null) {
       join(label, origin);
-    } else if (!last.label.covers(label)) {
+    } else if (!last.label().covers(label)) {
       synchronized (this) {
         if (learnt == null) {
-          learnt = last.label;
+          learnt = last.label();
         }
         raise(label, origin);
       }
@@ -170,7 +170,7 @@ public final class Zone {
 
   /** Whether {@link #join} would change nothing. */
   boolean coversForAll(Label label) {
-    boolean covers = guest == null && last.label.covers(label);
+    boolean covers = guest == null && last.label().covers(label);
     offer(label);
     return covers;
   }
@@ -194,16 +194,11 @@ public final class Zone {
 
   private synchronized void raise(Label joined, String origin) {
     gate.noteHeld(joined);
-    Rise before = last;
-    Label label = before.label.join(joined);
-    last =
-        before.depth < MAX_TRAIL
-            ? new Rise(label, origin, joined, before, before.depth + 1)
-            : new Rise(
-                label, "several others", before.joined.join(joined), before.before, MAX_TRAIL);
+    Rise next = last.with(joined, origin);
+    last = next;
     Level shown = level;
     if (shown != null) {
-      shown.label = label;
+      shown.label = next.label();
     }
     if (opened && outer != null) {
       outer.join(joined, origin);
@@ -275,8 +270,8 @@ public final class Zone {
   /** Where the label rose, oldest first. */
   public List<AuditEvent.Entry> trail() {
     ImmutableList.Builder<AuditEvent.Entry> trail = ImmutableList.builder();
-    for (Rise rise = last; rise != null; rise = rise.before) {
-      trail.add(new AuditEvent.Entry(rise.origin, rise.joined));
+    for (Rise rise = last; rise != null; rise = rise.before()) {
+      trail.add(new AuditEvent.Entry(rise.origin(), rise.joined()));
     }
     return trail.build().reverse();
   }
@@ -387,7 +382,7 @@ public final class Zone {
 
   Zone lowered(Label given, Label label, String origin) {
     gate.noteHeld(label);
-    Zone lowered = new Zone(this, new Rise(label, origin, label, null, 1));
+    Zone lowered = new Zone(this, Rise.first(label, origin));
     lowered.released = given;
     return lowered;
   }
@@ -439,7 +434,4 @@ public final class Zone {
         ? outer != null && outer.mayNotReply(label)
         : !gate.allows(gate.lease().held().policy(), label, to);
   }
-
-  /** The label after one more input, with the inputs before it. */
-  private record Rise(Label label, String origin, Label joined, @Nullable Rise before, int depth) {}
 }

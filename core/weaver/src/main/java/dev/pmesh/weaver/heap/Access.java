@@ -40,7 +40,7 @@ record Access(Call call, Backing backing, Write write, boolean keyed, boolean em
     if (!backing.isContainer() || (write != Write.BEFORE && !keyed) || call.takesAFunction()) {
       read(receiver, key);
     }
-    return this;
+    return write == Write.NEVER ? this : Shown.duringAWrite(backing.innermost(receiver), this);
   }
 
   @Override

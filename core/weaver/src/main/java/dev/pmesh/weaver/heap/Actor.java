@@ -86,18 +86,7 @@ final class Actor {
       take(stamp);
       return null;
     }
-    if (isExempt(stamp.site())) {
-      return null;
-    }
-    Label before = lendAlso(stamp.label());
-    return () -> Custody.lend(before);
-  }
-
-  /** Gives what was lent before. */
-  static Label lendAlso(Label label) {
-    Label before = Custody.lend(label);
-    Custody.lend(before.join(label));
-    return before;
+    return isExempt(stamp.site()) ? null : Custody.lend(stamp.label(), stamp.site().origin());
   }
 
   static boolean isExempt(Site writer) {

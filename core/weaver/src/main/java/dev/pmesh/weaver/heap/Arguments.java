@@ -20,8 +20,6 @@ final class Arguments {
       Pattern.compile("read\\w*|get|nextBytes|toArray|drainTo|copyInto");
   private static final Pattern FILLED =
       Pattern.compile("\\[.*|java/nio/\\w+Buffer|java/util/Collection");
-  private static final Pattern UPDATES_ITS_FIRST =
-      Pattern.compile("\\w+(ForUpdating|ToUpdate)|updateValue");
 
   private Arguments() {}
 
@@ -31,13 +29,9 @@ final class Arguments {
         || (types.length == 4 && (name.equals("getChars") || name.equals("getBytes")))) {
       return 2;
     }
-    if (UPDATES_ITS_FIRST.matcher(name).matches() && types.length > 0) {
-      return 0;
-    }
+
     for (int i = 0; i < types.length; i++) {
-      if (i > 0 && name.contains("Into") && types[i].getInternalName().startsWith("java/util/")) {
-        return i;
-      }
+
       if (OUTPUT.matcher(types[i].getInternalName()).matches()
           && !READS_AN_OUTPUT.matcher(name).matches()) {
         return i;
@@ -64,6 +58,19 @@ final class Arguments {
     return mayHaveAStamp(type)
         && !type.getInternalName().startsWith("java/util/function/")
         && !(type.getInternalName().equals(Code.OBJECT) && owner.startsWith("java/util/"));
+  }
+
+  /** Whether a framework is given what may be one of the JDK's containers. */
+  static boolean isShown(String owner, Type type) {
+    return !owner.startsWith("java/")
+        && Treatment.of(owner) == Treatment.OPAQUE
+        && type.getInternalName().startsWith("java/")
+        && isRead(owner, type);
+  }
+
+  static boolean mayHoldArrays(Type type) {
+    return type.getDescriptor().startsWith("[[")
+        || type.getDescriptor().equals("[L" + Code.OBJECT + ";");
   }
 
   private static boolean mayHaveAStamp(Type type) {

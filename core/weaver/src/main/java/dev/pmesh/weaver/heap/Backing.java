@@ -67,6 +67,7 @@ final class Backing {
   private final boolean hashTable;
   private final boolean keepsKeys;
   private final boolean entry;
+  private final boolean reportsWrites;
   private final long link;
 
   /** That of the first object that the link led to. */
@@ -89,6 +90,7 @@ final class Backing {
             || base == WeakHashMap.class;
     this.keepsKeys = ofJdk && !type.getName().contains("EntrySet");
     this.entry = Map.Entry.class.isAssignableFrom(type);
+    this.reportsWrites = type.isArray() || JdkWeaver.isAContainer(base);
     Field field = container && !inert && !hashTable ? linkOf(base) : null;
     this.link = field == null ? NO_LINK : Memory.LINKED.offset(field);
   }
@@ -194,6 +196,22 @@ final class Backing {
       each = next;
       backing = backing.ofNext(next);
     }
+  }
+
+  /** Whether it has barriers of its own for when it is {@link Shown}. */
+  boolean reportsWrites() {
+    return reportsWrites;
+  }
+
+  Object innermost(Object holder) {
+    Backing backing = this;
+    Object each = holder;
+    Object next;
+    for (int depth = 1; depth < MAX_DEPTH && (next = backing.next(each)) != null; depth++) {
+      each = next;
+      backing = backing.ofNext(next);
+    }
+    return each;
   }
 
   /** The object that has the contents. */

@@ -134,6 +134,16 @@ final class CallWeaver {
     int written = Arguments.written(call.owner, call.name, isStatic(), types);
     boolean stamps = false;
     for (int i = 0; i < types.length; i++) {
+      if (!call.owner.startsWith("java/") && Arguments.mayHoldArrays(types[i])) {
+        code.add(
+            Code.of(
+                Code.load(slots[i]),
+                Code.number(types[i].getDimensions()),
+                Code.hook("readArraysIn")));
+      }
+      if (Arguments.isShown(call.owner, types[i])) {
+        code.add(Code.of(Code.load(slots[i]), Code.site(siteOfArgument(i)), Code.hook("show")));
+      }
       if (!Code.isReference(types[i]) || body.isPrivate(argument(i))) {
         continue;
       }
@@ -154,11 +164,7 @@ final class CallWeaver {
       }
     }
     if (stamps) {
-      Site site =
-          new Site(
-              position,
-              Origins.field(argument(written)),
-              types[written].getClassName().replace('.', '/'));
+      Site site = siteOfArgument(written);
       code.add(Code.of(Code.load(slots[written]), Code.site(site), Code.hook("writeArgument")));
       // The call may read, and so raise its zone, before it writes.
       body.after(
@@ -168,6 +174,11 @@ final class CallWeaver {
       code.add(Code.of(Code.op(DUP), Code.hook("readArgument")));
     }
     return code;
+  }
+
+  private Site siteOfArgument(int index) {
+    return new Site(
+        position, Origins.field(argument(index)), types[index].getClassName().replace('.', '/'));
   }
 
   private BasicValue argument(int index) {

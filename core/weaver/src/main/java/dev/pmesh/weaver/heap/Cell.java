@@ -27,6 +27,9 @@ final class Cell extends WeakReference<Object> {
   /** Whether the object was an empty buffer or collection when it was first stamped. */
   volatile boolean beganEmpty;
 
+  /** Where a framework was last {@link Shown} the object, if one was. */
+  volatile @Nullable Site shownAt;
+
   /** A field or a key, by hash code, in a chain. */
   private static final class Part {
     final int id;

@@ -26,10 +26,8 @@ final class ClassWeaver {
         return null;
       }
       weave(type, loader, tooLarge);
-      if (loaded && type.recordComponents != null) {
-        // The JVM corrupts a loaded record that is given these again: JDK-8376185. Its fields,
-        // accessors and parameters keep their copies.
-        type.recordComponents.forEach(component -> component.visibleTypeAnnotations = null);
+      if (loaded) {
+        Code.prepareToRedefine(type);
       }
       try {
         return Code.write(type);

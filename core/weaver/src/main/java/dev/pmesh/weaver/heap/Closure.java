@@ -5,16 +5,24 @@ import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.IRETURN;
 
+import java.io.Serializable;
+import java.lang.invoke.LambdaMetafactory;
 import java.lang.ref.WeakReference;
+import java.lang.reflect.Method;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
 
@@ -27,20 +35,50 @@ final class Closure extends Site {
   private static final String OBJECT = "Ljava/lang/Object;";
   private static final String LAMBDA = "lambda";
   private static final String STAMP = "stamp";
+  private static final String WRITE_REPLACE = "writeReplace";
 
-  private final Type face;
-  private final String method;
-  private final Type erased;
+  private final Shape shape;
   private volatile @Nullable Wrapper wrapper;
 
   /** The class lives as long as its loader, which a site must not keep. */
   private record Wrapper(WeakReference<Class<?>> type, long lambda, long stamp) {}
 
-  Closure(Position position, Type face, String method, Type erased) {
+  /**
+   * What a lambda implements: its interfaces, and each type under which it has their one method.
+   */
+  record Shape(List<Type> faces, String method, List<Type> types, boolean serialisable) {
+    /**
+     * The arguments are those of {@link LambdaMetafactory#altMetafactory}, or their first three.
+     */
+    static Shape of(InvokeDynamicInsnNode lambda) {
+      Object[] arguments = lambda.bsmArgs;
+      Set<Type> faces = new LinkedHashSet<>(List.of(Type.getReturnType(lambda.desc)));
+      Set<Type> types = new LinkedHashSet<>(List.of((Type) arguments[0]));
+      for (int i = 4; i < arguments.length; i++) {
+        if (arguments[i] instanceof Type more) {
+          (more.getSort() == Type.METHOD ? types : faces).add(more);
+        }
+      }
+      boolean serialisable =
+          arguments.length > 3 && ((int) arguments[3] & LambdaMetafactory.FLAG_SERIALIZABLE) != 0;
+      if (serialisable) {
+        faces.add(Type.getType(Serializable.class));
+      }
+      return new Shape(List.copyOf(faces), lambda.name, List.copyOf(types), serialisable);
+    }
+  }
+
+  Closure(Position position, Shape shape) {
     super(position, "a lambda's variables", position.className());
-    this.face = face;
-    this.method = method;
-    this.erased = erased;
+    this.shape = shape;
+  }
+
+  /** What is written in place of a wrapper. Libraries that look into lambdas ask for it too. */
+  static Object serialForm(Object lambda, Stamp stamp) throws ReflectiveOperationException {
+    Actor.pass(stamp);
+    Method own = lambda.getClass().getDeclaredMethod(WRITE_REPLACE);
+    own.setAccessible(true);
+    return own.invoke(lambda);
   }
 
   Object capture(Object lambda) {
@@ -63,10 +101,14 @@ final class Closure extends Site {
 
   private Wrapper define(Class<?> neighbour) throws NoSuchFieldException {
     ClassNode file = Code.companion(position().className(), "Labelled", WRAPPERS.incrementAndGet());
-    file.interfaces.add(face.getInternalName());
-    file.visitField(ACC_PRIVATE, LAMBDA, face.getDescriptor(), null, null);
+    shape.faces.forEach(face -> file.interfaces.add(face.getInternalName()));
+    file.visitField(ACC_PRIVATE, LAMBDA, OBJECT, null, null);
     file.visitField(ACC_PRIVATE | ACC_TRANSIENT, STAMP, OBJECT, null, null);
-    file.methods.add(forwarder(file, neighbour.getClassLoader()));
+    shape.types.forEach(
+        erased -> file.methods.add(forwarder(file, erased, neighbour.getClassLoader())));
+    if (shape.serialisable) {
+      file.methods.add(replacer(file));
+    }
     Class<?> type = Memory.LINKED.define(neighbour, Code.write(file));
     return new Wrapper(
         new WeakReference<>(type),
@@ -74,13 +116,31 @@ final class Closure extends Site {
         Memory.LINKED.offset(type.getDeclaredField(STAMP)));
   }
 
-  private MethodNode forwarder(ClassNode file, ClassLoader loader) {
+  private static MethodNode replacer(ClassNode file) {
+    MethodNode code = new MethodNode(ACC_PRIVATE, WRITE_REPLACE, "()" + OBJECT, null, null);
+    code.instructions =
+        Code.of(
+            Code.load(0),
+            new FieldInsnNode(GETFIELD, file.name, LAMBDA, OBJECT),
+            Code.load(0),
+            new FieldInsnNode(GETFIELD, file.name, STAMP, OBJECT),
+            Code.hook("serialForm"),
+            Code.op(ARETURN));
+    return code;
+  }
+
+  private MethodNode forwarder(ClassNode file, Type erased, ClassLoader loader) {
+    String method = shape.method;
     MethodNode code = new MethodNode(ACC_PUBLIC, method, erased.getDescriptor(), null, null);
     code.visitVarInsn(ALOAD, 0);
-    code.visitFieldInsn(GETFIELD, file.name, LAMBDA, face.getDescriptor());
+    code.visitFieldInsn(GETFIELD, file.name, LAMBDA, OBJECT);
     code.instructions.add(Code.loadAll(erased.getArgumentTypes(), 1));
     code.visitMethodInsn(
-        INVOKEINTERFACE, face.getInternalName(), method, erased.getDescriptor(), true);
+        INVOKEINTERFACE,
+        shape.faces.get(0).getInternalName(),
+        method,
+        erased.getDescriptor(),
+        true);
     code.visitInsn(erased.getReturnType().getOpcode(IRETURN));
     int locals = erased.getArgumentsAndReturnSizes() >> 2;
     code.visitMaxs(locals + 2, locals);

@@ -16,6 +16,9 @@ import static org.objectweb.asm.Opcodes.SIPUSH;
 import static org.objectweb.asm.Opcodes.SWAP;
 import static org.objectweb.asm.Opcodes.V17;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Map;
@@ -47,15 +50,38 @@ final class Code {
   private Code() {}
 
   /** Code is where it always was, also in a version that the application's ASM would refuse. */
-  static ClassNode parse(byte[] file, int options) {
-    ClassNode node = new ClassNode();
-    new ClassReader(file) {
+  static ClassReader reader(byte[] file) {
+    return new ClassReader(file) {
       @Override
       public short readShort(int offset) {
         return offset == VERSION_OFFSET ? V17 : super.readShort(offset);
       }
-    }.accept(node, options);
+    };
+  }
+
+  static ClassNode parse(byte[] file, int options) {
+    ClassNode node = new ClassNode();
+    reader(file).accept(node, options);
     return node;
+  }
+
+  /** Null if the loader has no such file. */
+  static byte @Nullable [] fileOf(String name, ClassLoader loader) {
+    try (InputStream in = loader.getResourceAsStream(name + ".class")) {
+      return in == null ? null : in.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * The JVM corrupts a loaded record that is given its components' type annotations again:
+   * JDK-8376185. Its fields, accessors and parameters keep their copies.
+   */
+  static void prepareToRedefine(ClassNode type) {
+    if (type.recordComponents != null) {
+      type.recordComponents.forEach(component -> component.visibleTypeAnnotations = null);
+    }
   }
 
   /** No weaver here adds a branch, so the frames that a class came with still hold. */

@@ -4,6 +4,7 @@ import dev.pmesh.enforcer.Sealed;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
+import java.lang.reflect.Member;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,11 @@ final class Dispatch extends Hooks implements Memory {
   @Override
   public void watch(int name) {
     noteStamped(name);
+  }
+
+  @Override
+  public void watchWrites() {
+    noteShown();
   }
 
   @Override
@@ -100,8 +106,33 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
-  protected MethodHandle onGetter(MethodHandle plain, Field field) {
-    return ReflectedFields.getter(plain, field);
+  protected MethodHandle onAccessor(MethodHandle plain) {
+    return FieldHandles.withBarrier(plain);
+  }
+
+  @Override
+  protected void onShow(Object argument, int site) {
+    Shown.show(argument, Site.numbered(site));
+  }
+
+  @Override
+  protected void onReflected(Object value, Member source) {
+    ReflectedFields.handOut(value, source);
+  }
+
+  @Override
+  protected void onTakeInJdk(Object item, Object container) {
+    Shown.taken(container, item);
+  }
+
+  @Override
+  protected void onWriteInJdk(Object container) {
+    Shown.written(container);
+  }
+
+  @Override
+  protected void onWriteKeyInJdk(Object map, @Nullable Object key) {
+    Shown.written(map, key);
   }
 
   @Override
@@ -136,6 +167,11 @@ final class Dispatch extends Hooks implements Memory {
   @Override
   protected Object onCapture(Object lambda, int site) {
     return ((Closure) Site.numbered(site)).capture(lambda);
+  }
+
+  @Override
+  protected Object onSerialForm(Object lambda, Object stamp) throws ReflectiveOperationException {
+    return Closure.serialForm(lambda, (Stamp) stamp);
   }
 
   @Override

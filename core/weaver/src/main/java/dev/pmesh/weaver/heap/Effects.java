@@ -68,7 +68,10 @@ final class Effects {
       return ThreadSlot.effectOf(call);
     }
     if (Role.RAW.covers(receiver)) {
-      return new ReflectedFields.RawAccess(call, !call.isNamed(RAW_READS));
+      boolean writes = !call.isNamed(RAW_READS);
+      return receiver.getName().contains("$FieldStatic")
+          ? new FieldHandles.StaticAccess(call, writes)
+          : new ReflectedFields.RawAccess(call, writes);
     }
     if (Role.ADVISED.covers(receiver)) {
       return new DirectCall.Marker(call);

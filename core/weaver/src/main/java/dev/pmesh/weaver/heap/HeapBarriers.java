@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.auto.service.AutoService;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.weaver.authors.Treatment;
+import dev.pmesh.weaver.runtime.LoadedConstants;
 import dev.pmesh.weaver.runtime.Weaver;
 import dev.pmesh.weaver.runtime.Weaving;
 import java.lang.instrument.ClassFileTransformer;
@@ -12,7 +13,6 @@ import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.security.ProtectionDomain;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,7 +40,7 @@ public final class HeapBarriers implements Weaving {
   public void declare(Weaver weaver) {}
 
   @Override
-  public void install(Instrumentation instrumentation) {
+  public void install(Instrumentation instrumentation) throws ReflectiveOperationException {
     weave(instrumentation);
     Memory.LINKED.start();
   }
@@ -54,19 +54,13 @@ public final class HeapBarriers implements Weaving {
    * The agent's jar calls this before {@code main}, since a method that is running keeps its old
    * code. The barriers do nothing until an enforcer starts.
    */
-  public static synchronized void weave(Instrumentation instrumentation) {
+  public static synchronized void weave(Instrumentation instrumentation)
+      throws ReflectiveOperationException {
     if (weaving) {
       return;
     }
     weaving = true;
-    instrumentation.redefineModule(
-        Object.class.getModule(),
-        Set.of(),
-        Map.of(),
-        Map.of("java.lang", Set.of(Memory.class.getModule())),
-        Set.of(),
-        Map.of());
-    Transformer transformer = new Transformer();
+    Transformer transformer = new Transformer(new LoadedConstants(instrumentation));
     rehearse();
     instrumentation.addTransformer(transformer, true);
     retransform(
@@ -82,7 +76,12 @@ public final class HeapBarriers implements Weaving {
     Cells.of(holder);
     Actor.pass(Stamps.ofAll(holder));
     Actor.pass(Stamps.ofKey(holder, Treatment.of("unlisted")));
-    Code.hook("leave");
+    Shown.written(holder);
+
+    ArrayCasts.weave(
+        requireNonNull(
+            Code.fileOf(Type.getInternalName(SerialForm.class), SerialForm.class.getClassLoader())),
+        true);
   }
 
   /** The JVM refuses all of them for one that it cannot link, such as one for an absent library. */
@@ -111,15 +110,28 @@ public final class HeapBarriers implements Weaving {
     /** They are loaded now, as the JVM shows a transformer no class that loads while it runs. */
     private final Set<String> ofJdk =
         Stream.concat(
-                Stream.of(JdkWeaver.FIELD, JdkWeaver.LOOKUP, JdkWeaver.SERIALISER),
+                JdkWeaver.TOOLS.keySet().stream(),
                 IN_CONTAINERS ? JdkWeaver.containers() : Stream.of())
             .filter(name -> Class.forName(Object.class.getModule(), name.replace('/', '.')) != null)
             .collect(Collectors.toUnmodifiableSet());
 
+    private final LoadedConstants constants;
+
+    Transformer(LoadedConstants constants) {
+      this.constants = constants;
+    }
+
     boolean covers(Class<?> type) {
-      return isOfJdk(type.getClassLoader())
-          ? ofJdk.contains(Type.getInternalName(type))
-          : !type.isHidden() && Treatment.of(type.getName()) == Treatment.WOVEN;
+      String name = Type.getInternalName(type);
+      if (isOfJdk(type.getClassLoader()) || type.isHidden() || type.isArray()) {
+        return ofJdk.contains(name);
+      }
+      Treatment treatment = Treatment.of(name);
+      if (treatment != Treatment.OPAQUE || !constants.anyText(type, ArrayCasts::isASign)) {
+        return treatment == Treatment.WOVEN;
+      }
+      byte[] file = Code.fileOf(name, type.getClassLoader());
+      return file != null && ArrayCasts.weave(file, true) != null;
     }
 
     private static boolean isOfJdk(@Nullable ClassLoader loader) {
@@ -140,9 +152,11 @@ public final class HeapBarriers implements Weaving {
         if (isOfJdk(loader)) {
           return ofJdk.contains(name) ? JdkWeaver.weave(file) : null;
         }
-        return Treatment.of(name) == Treatment.WOVEN
-            ? ClassWeaver.weave(file, requireNonNull(loader), loaded != null)
-            : null;
+        return switch (Treatment.of(name)) {
+          case WOVEN -> ClassWeaver.weave(file, requireNonNull(loader), loaded != null);
+          case OPAQUE -> ArrayCasts.weave(file, loaded != null);
+          case PLUMBING -> null;
+        };
       } catch (AnalyzerException | RuntimeException | LinkageError e) {
         warn(name.replace('/', '.'), e);
         return null;

@@ -8,6 +8,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
+import java.lang.reflect.Member;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public abstract class Hooks {
   private static Hooks slow;
 
   private static boolean on;
+  private static boolean anyShown;
 
   @SuppressWarnings({"StaticAssignmentInConstructor", "this-escape"})
   protected Hooks() {
@@ -59,6 +61,10 @@ public abstract class Hooks {
   protected static void switchOn() {
     on = true;
     VarHandle.fullFence();
+  }
+
+  protected static void noteShown() {
+    anyShown = true;
   }
 
   protected static void noteStamped(int name) {
@@ -160,15 +166,57 @@ public abstract class Hooks {
     }
   }
 
-  public static void readIfAnArray(@Nullable Object value) {
-    if (value != null && value.getClass().isArray()) {
-      readInJdk(value);
+  /** A framework is given an array, and may load from those in it with no cast. */
+  public static void readArraysIn(@Nullable Object @Nullable [] items, int depth) {
+    for (int i = 0; items != null && i < items.length; i++) {
+      Object item = items[i];
+      if (item != null && item.getClass().isArray()) {
+        readArray(item);
+        if (depth > 1 && item instanceof Object[] inner) {
+          readArraysIn(inner, depth - 1);
+        }
+      }
     }
   }
 
-  /** Gives the handle to use in place of one that reads the field. */
-  public static MethodHandle getter(MethodHandle plain, Field field) {
-    return field.getDeclaringClass().getClassLoader() == null ? plain : slow.onGetter(plain, field);
+  /** A framework is given the object, and may write to it. */
+  public static void show(@Nullable Object argument, int site) {
+    if (on && argument != null && !(argument instanceof String)) {
+      slow.onShow(argument, site);
+    }
+  }
+
+  /** Reflection has got the value from a field or a method. */
+  public static void reflected(@Nullable Object value, Member source) {
+    if (on
+        && value != null
+        && !(value instanceof String)
+        && source.getDeclaringClass().getClassLoader() != null) {
+      slow.onReflected(value, source);
+    }
+  }
+
+  public static void takeInJdk(@Nullable Object item, Object container) {
+    if (anyShown && mayBeStamped(container) && item != null) {
+      slow.onTakeInJdk(item, container);
+    }
+  }
+
+  public static void writeInJdk(Object container) {
+    if (anyShown && mayBeStamped(container)) {
+      slow.onWriteInJdk(container);
+    }
+  }
+
+  public static void writeKeyInJdk(Object map, @Nullable Object key) {
+    if (anyShown && mayBeStamped(map)) {
+      slow.onWriteKeyInJdk(map, key);
+    }
+  }
+
+  /** Gives the handle to use in place of one that reads or writes a field. */
+  public static MethodHandle accessor(MethodHandle plain) {
+    return slow.onAccessor(plain);
   }
 
   public static void writeReflected(Field field, @Nullable Object holder) {
@@ -207,6 +255,10 @@ public abstract class Hooks {
   /** Gives the lambda to use in place of a new one. */
   public static Object capture(Object lambda, int site) {
     return on ? slow.onCapture(lambda, site) : lambda;
+  }
+
+  public static Object serialForm(Object lambda, Object stamp) throws ReflectiveOperationException {
+    return slow.onSerialForm(lambda, stamp);
   }
 
   public static @Nullable Object enterClosure(Object stamp) {
@@ -282,7 +334,17 @@ public abstract class Hooks {
 
   protected abstract void onReadReflected(Field field, @Nullable Object holder);
 
-  protected abstract MethodHandle onGetter(MethodHandle plain, Field field);
+  protected abstract void onShow(Object argument, int site);
+
+  protected abstract void onReflected(Object value, Member source);
+
+  protected abstract void onTakeInJdk(Object item, Object container);
+
+  protected abstract void onWriteInJdk(Object container);
+
+  protected abstract void onWriteKeyInJdk(Object map, @Nullable Object key);
+
+  protected abstract MethodHandle onAccessor(MethodHandle plain);
 
   protected abstract void onWriteReflected(Field field, @Nullable Object holder);
 
@@ -298,6 +360,9 @@ public abstract class Hooks {
   protected abstract Object onCollectInto(Object supplier, int site);
 
   protected abstract Object onCapture(Object lambda, int site);
+
+  protected abstract Object onSerialForm(Object lambda, Object stamp)
+      throws ReflectiveOperationException;
 
   protected abstract @Nullable Runnable onEnterClosure(Object stamp);
 

@@ -11,10 +11,14 @@ import static org.objectweb.asm.Opcodes.SWAP;
 
 import com.google.common.base.Splitter;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -27,9 +31,14 @@ import org.objectweb.asm.tree.MethodNode;
  * over.
  */
 final class JdkWeaver {
-  static final String FIELD = "java/lang/reflect/Field";
-  static final String LOOKUP = "java/lang/invoke/MethodHandles$Lookup";
-  static final String SERIALISER = "java/io/ObjectOutputStream";
+  /** The classes by which code reaches into others' objects, with how each method is woven. */
+  static final Map<String, Consumer<MethodNode>> TOOLS =
+      Map.of(
+          "java/lang/reflect/Field", JdkWeaver::weaveReflection,
+          "java/lang/reflect/Method", JdkWeaver::weaveInvocation,
+          "java/lang/invoke/MethodHandles$Lookup", JdkWeaver::weaveLookup,
+          "java/io/ObjectOutputStream", JdkWeaver::weaveSerialiser,
+          "java/util/Arrays", ArrayCasts::weave);
 
   private static final List<String> CONTAINERS =
       Splitter.on(' ')
@@ -53,6 +62,7 @@ final class JdkWeaver {
 
   private static final Pattern HAS_ENTRIES = Pattern.compile("java/util/(Linked)?(Hash|Tree)Map.*");
   private static final Pattern IS_A_VIEW = Pattern.compile(".*\\$\\w*(Set|Values|View)");
+  private static final Pattern HAS_KEYS = Pattern.compile(".*(?<!Identity)Hash(Map|table)");
   private static final Set<String> BY_KEY = Set.of("get", "getOrDefault", "containsKey");
 
   /** These show the contents before they return. */
@@ -63,7 +73,18 @@ final class JdkWeaver {
           "get(First|Last|OrDefault)?|containsKey|size|(list|spl)?[iI]terator|stream|(keysT|t)o(Byte|Char)?Array|toString"
               + "|(navigableK|k)eySet|values|entrySet|sum|(int|long|double)Value");
 
+  /** Iterators remove through the last four. */
+  private static final Set<String> ALSO_WRITE =
+      Set.of("sort", "removeNode", "replaceNode", "deleteEntry", "unlink");
+
   private JdkWeaver() {}
+
+  static boolean isAContainer(@Nullable Class<?> type) {
+    return type != null
+        && ((type.getName().startsWith("java.")
+                && CONTAINERS.contains(Type.getInternalName(type).substring("java/".length())))
+            || isAContainer(type.getSuperclass()));
+  }
 
   /** The internal names of the containers' classes, with some that this JDK does not have. */
   static Stream<String> containers() {
@@ -84,16 +105,9 @@ final class JdkWeaver {
   static byte[] weave(byte[] file) {
     ClassNode type = Code.parse(file, 0);
     for (MethodNode method : type.methods) {
-      if ((method.access & (ACC_STATIC | ACC_ABSTRACT | ACC_NATIVE | ACC_BRIDGE)) != 0) {
-        continue;
-      }
-      if (type.name.equals(FIELD)) {
-        weaveReflection(method);
-      } else if (type.name.equals(LOOKUP)) {
-        weaveLookup(method);
-      } else if (type.name.equals(SERIALISER)) {
-        weaveSerialiser(method);
-      } else {
+      if (TOOLS.containsKey(type.name)) {
+        TOOLS.get(type.name).accept(method);
+      } else if ((method.access & (ACC_STATIC | ACC_ABSTRACT | ACC_NATIVE | ACC_BRIDGE)) == 0) {
         weaveContainer(type.name, method);
       }
     }
@@ -102,7 +116,7 @@ final class JdkWeaver {
 
   private static void weaveReflection(MethodNode method) {
     if (method.name.equals("get")) {
-      atReturns(method, () -> Code.of(Code.op(DUP), Code.hook("readIfAnArray")));
+      atReturns(method, () -> Code.of(Code.op(DUP), Code.load(0), Code.hook("reflected")));
     }
     if (method.desc.startsWith("(Ljava/lang/Object;") && method.name.startsWith("get")) {
       atReturns(method, () -> Code.of(Code.load(0), Code.load(1), Code.hook("readReflected")));
@@ -111,9 +125,15 @@ final class JdkWeaver {
     }
   }
 
+  private static void weaveInvocation(MethodNode method) {
+    if (method.name.equals("invoke")) {
+      atReturns(method, () -> Code.of(Code.op(DUP), Code.load(0), Code.hook("reflected")));
+    }
+  }
+
   private static void weaveLookup(MethodNode method) {
-    if (method.name.equals("unreflectGetter")) {
-      atReturns(method, () -> Code.of(Code.load(1), Code.hook("getter")));
+    if (method.name.matches("(find(Static)?|unreflect)[GS]etter")) {
+      atReturns(method, () -> Code.of(Code.hook("accessor")));
     }
   }
 
@@ -132,12 +152,42 @@ final class JdkWeaver {
     if (bounds || (type.contains("Map$") && !IS_A_VIEW.matcher(type).matches())) {
       return;
     }
-    if (BY_KEY.contains(method.name) && type.matches(".*(?<!Identity)Hash(Map|table)")) {
+    weaveForShown(type, method);
+    if (BY_KEY.contains(method.name) && HAS_KEYS.matcher(type).matches()) {
       atReturns(method, () -> Code.of(Code.load(0), Code.load(1), Code.hook("readKeyInJdk")));
     } else if (WALKS.contains(method.name)) {
-      method.instructions.insert(readContents(type));
+      method.instructions.insert(onContents(type, "readInJdk"));
     } else if (READS.matcher(method.name).matches()) {
-      atReturns(method, () -> readContents(type));
+      atReturns(method, () -> onContents(type, "readInJdk"));
+    }
+  }
+
+  private static void weaveForShown(String type, MethodNode method) {
+    if (method.name.equals("get") && method.desc.endsWith(")Ljava/lang/Object;")) {
+      atReturns(method, () -> Code.of(Code.op(DUP), Code.load(0), Code.hook("takeInJdk")));
+    }
+    boolean stores =
+        (method.access & ACC_PUBLIC) != 0
+            && Effects.STORES.matcher(method.name).matches()
+            && !WALKS.contains(method.name);
+    // A set or a view leaves the work to its map.
+    if ((!stores && !ALSO_WRITE.contains(method.name))
+        || type.endsWith("/HashSet")
+        || type.contains("Map$")) {
+      return;
+    }
+    boolean keyed =
+        HAS_KEYS.matcher(type).matches() && method.desc.matches("\\(I?Ljava/lang/Object;.*");
+    Supplier<InsnList> write =
+        () ->
+            keyed
+                ? Code.of(
+                    Code.load(0), Code.load(method.desc.indexOf('L')), Code.hook("writeKeyInJdk"))
+                : onContents(type, "writeInJdk");
+    method.instructions.insert(write.get());
+    // A function or another collection may raise the zone meanwhile.
+    if (method.desc.matches(".*Ljava/util/.*\\).*")) {
+      atReturns(method, write);
     }
   }
 
@@ -154,7 +204,7 @@ final class JdkWeaver {
     }
   }
 
-  private static InsnList readContents(String type) {
+  private static InsnList onContents(String type, String hook) {
     InsnList code = Code.of(Code.load(0));
     if (type.endsWith("/HashSet")) {
       code.add(new FieldInsnNode(GETFIELD, type, "map", "Ljava/util/HashMap;"));
@@ -167,7 +217,7 @@ final class JdkWeaver {
               ? new FieldInsnNode(GETFIELD, type, "m", "Ljava/util/NavigableMap;")
               : new FieldInsnNode(GETFIELD, type, type.endsWith("View") ? "map" : "this$0", outer));
     }
-    code.add(Code.hook("readInJdk"));
+    code.add(Code.hook(hook));
     return code;
   }
 

@@ -1,6 +1,7 @@
 package dev.pmesh.weaver.heap;
 
 import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
 
 import java.util.regex.Pattern;
@@ -20,13 +21,21 @@ final class LambdaWeaver {
 
   static void weave(Body body, Body.Step step) {
     if (!(step.code() instanceof InvokeDynamicInsnNode lambda)
-        || !lambda.bsm.getName().equals("metafactory")) {
+        || !lambda.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")) {
       return;
     }
+    Closure.Shape shape = Closure.Shape.of(lambda);
     Type erased = (Type) lambda.bsmArgs[0];
     Type face = Type.getReturnType(lambda.desc);
     MethodInsnNode target = MethodReference.callOf((Handle) lambda.bsmArgs[1]);
-    if (target != null && CallWeaver.needsBarriers(target, body.loader)) {
+    boolean needsBarriers = target != null && CallWeaver.needsBarriers(target, body.loader);
+    if (needsBarriers && !lambda.bsm.getName().equals("metafactory")) {
+      // Its serial form names its target, so it can have no bridge, and is treated as a framework.
+      if (!lambda.desc.startsWith("()")) {
+        Site site = new Site(body.position(step), Origins.field(step.operand(0)), "collection");
+        body.before(step, Code.of(Code.op(DUP), Code.site(site), Code.hook("show")));
+      }
+    } else if (target != null && needsBarriers) {
       Site site = new MethodReference(body.position(step), target, lambda.desc, erased);
       MethodInsnNode bootstrap = Code.hook("reference");
       lambda.bsm =
@@ -37,7 +46,7 @@ final class LambdaWeaver {
         Code.next(lambda) instanceof MethodInsnNode taker
             && CARRIES_ITS_LABEL.matcher(taker.owner).matches();
     if (!lambda.desc.startsWith("()") && !carried) {
-      Site site = new Closure(body.position(step), face, lambda.name, erased);
+      Site site = new Closure(body.position(step), shape);
       body.after(
           step,
           Code.of(

@@ -16,6 +16,9 @@ interface Memory {
   /** Has reads of fields whose name has this hash code look for a stamp. */
   void watch(int name);
 
+  /** Has the JDK's containers report their writes. */
+  void watchWrites();
+
   long offset(Field field);
 
   int number(Object holder, long offset);

@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.MapMaker;
 import dev.pmesh.weaver.authors.Treatment;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,13 +22,15 @@ import org.objectweb.asm.tree.ClassNode;
  *
  * @param methods by name and descriptor
  * @param yields those that may return what they have worked out in a scope
+ * @param keepsAScope whether it has one in a field, so that any call to it may open or close that
  */
 record Outline(
     String name,
     List<String> supertypes,
     Set<String> fields,
     Set<String> methods,
-    Set<String> yields) {
+    Set<String> yields,
+    boolean keepsAScope) {
   private static final Map<ClassLoader, Map<String, Optional<Outline>>> BY_LOADER =
       new MapMaker().weakKeys().makeMap();
 
@@ -68,16 +67,12 @@ record Outline(
   }
 
   private static @Nullable Outline read(String name, ClassLoader loader) {
-    try (InputStream in = loader.getResourceAsStream(name + ".class")) {
-      if (in == null) {
-        return null;
-      }
-      byte[] file = in.readAllBytes();
-      boolean opensScopes = new String(file, ISO_8859_1).contains(VariableWeaver.SCOPE);
-      return of(Code.parse(file, opensScopes ? ClassReader.SKIP_DEBUG : ClassReader.SKIP_CODE));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    byte[] file = Code.fileOf(name, loader);
+    if (file == null) {
+      return null;
     }
+    boolean opensScopes = new String(file, ISO_8859_1).contains(VariableWeaver.SCOPE);
+    return of(Code.parse(file, opensScopes ? ClassReader.SKIP_DEBUG : ClassReader.SKIP_CODE));
   }
 
   private static @Nullable Outline of(ClassNode file) {
@@ -94,7 +89,8 @@ record Outline(
         file.methods.stream()
             .map(method -> method.name + method.desc)
             .collect(Collectors.toUnmodifiableSet()),
-        VariableWeaver.methodsThatYield(file));
+        VariableWeaver.methodsThatYield(file),
+        file.fields.stream().anyMatch(VariableWeaver::isAScope));
   }
 
   /** The nearest woven one of a class and its supertypes that passes the test, if any. */

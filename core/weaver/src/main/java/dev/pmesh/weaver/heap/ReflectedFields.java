@@ -3,13 +3,12 @@ package dev.pmesh.weaver.heap;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.policy.Label;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
+import java.lang.reflect.Member;
 import java.lang.reflect.Modifier;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 
@@ -33,33 +32,28 @@ final class ReflectedFields {
         }
       };
 
+  private static final ClassValue<Optional<Site>> CONTENTS =
+      new ClassValue<>() {
+        @Override
+        protected Optional<Site> computeValue(Class<?> type) {
+          return Optional.ofNullable(Outline.of(type))
+              .map(own -> new Site(REFLECTION, "a collection of " + own.name(), own.name()));
+        }
+      };
+
   private ReflectedFields() {}
 
   static void read(Field field, @Nullable Object holder) {
     Actor.pass(Stamps.ofField(holderOf(field, holder), field.getName().hashCode()));
   }
 
-  static MethodHandle getter(MethodHandle plain, Field field) {
-    if (Modifier.isStatic(field.getModifiers()) || Outline.of(field.getDeclaringClass()) == null) {
-      return plain;
-    }
-    try {
-      MethodType type =
-          MethodType.methodType(Object.class, MethodHandle.class, Field.class, Object.class);
-      MethodHandle get = MethodHandles.lookup().findStatic(ReflectedFields.class, "get", type);
-      return MethodHandles.insertArguments(get, 0, plain, field).asType(plain.type());
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot put a barrier on " + field, e);
-    }
-  }
-
-  static @Nullable Object get(MethodHandle plain, Field field, Object holder) throws Throwable {
-    Object value = plain.invoke(holder);
-    read(field, holder);
-    if (value != null && value.getClass().isArray()) {
+  /** A framework has no barriers for what it then does with an array or a collection. */
+  static void handOut(Object value, Member source) {
+    if (value.getClass().isArray()) {
       Actor.pass(Stamps.ofAll(value));
+    } else {
+      CONTENTS.get(source.getDeclaringClass()).ifPresent(site -> Shown.show(value, site));
     }
-    return value;
   }
 
   static void write(Field field, @Nullable Object holder) {

@@ -32,7 +32,7 @@ final class Scratch {
 
   /** Before a labelled write. */
   static void noteIfEmpty(Object holder) {
-    if (Cells.find(holder) == null && isEmpty(holder)) {
+    if (isEmpty(holder) && Stamps.ofAll(holder) == null) {
       Cells.of(holder).beganEmpty = true;
     }
   }

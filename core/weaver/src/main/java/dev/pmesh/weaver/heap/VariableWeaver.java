@@ -1,5 +1,6 @@
 package dev.pmesh.weaver.heap;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ASTORE;
@@ -16,6 +17,7 @@ import org.objectweb.asm.Handle;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
@@ -71,7 +73,7 @@ final class VariableWeaver {
   }
 
   static void weave(Body body) {
-    if (!calls(body.method, call -> touchesAScope(call) || yields(call, body.loader))) {
+    if (!calls(body.method, call -> touchesAScope(call) || leadsToAScope(call, body.loader))) {
       return;
     }
     Site site =
@@ -109,13 +111,18 @@ final class VariableWeaver {
     }
   }
 
-  private static boolean yields(MethodInsnNode call, ClassLoader loader) {
-    return !call.desc.endsWith("V")
-        && Outline.find(
-                call.owner,
-                loader,
-                type -> !type.yields().isEmpty() && type.yields().contains(call.name + call.desc))
-            != null;
+  static boolean isAScope(FieldNode field) {
+    return requireNonNullElse(field.signature, field.desc).contains(SCOPE + ";");
+  }
+
+  private static boolean leadsToAScope(MethodInsnNode call, ClassLoader loader) {
+    return Outline.find(
+            call.owner,
+            loader,
+            type ->
+                type.keepsAScope()
+                    || (!type.yields().isEmpty() && type.yields().contains(call.name + call.desc)))
+        != null;
   }
 
   /** A test does not, so what it has read labels the statement that it chooses. */

@@ -29,10 +29,10 @@ final class Variables implements Runnable {
   /** The zone that the method was last seen in. */
   private @Nullable Stay stay;
 
-  /** In no zone: the label of what the present statement has used, and what was lent before it. */
+  /** In no zone: the label of what the present statement has used, and what gives it back. */
   private @Nullable Stay statement;
 
-  private Label lentBefore = Label.PUBLIC;
+  private Runnable giveBack = () -> {};
 
   /** A time in one zone, or none. Its label is final once it is over. */
   private static final class Stay {
@@ -110,17 +110,17 @@ final class Variables implements Runnable {
     if (stay != null) {
       Custody.gain(label, site.origin());
     } else if (statement == null) {
-      lentBefore = Actor.lendAlso(label);
+      giveBack = Custody.lend(label, site.origin());
       statement = new Stay(null, label, null);
     } else if (!statement.label.covers(label)) {
-      Actor.lendAlso(label);
+      Runnable unused = Custody.lend(label, site.origin());
       statement = new Stay(null, statement.label.join(label), null);
     }
   }
 
   void endStatement() {
     if (statement != null) {
-      Custody.lend(lentBefore);
+      giveBack.run();
       statement = null;
     }
   }

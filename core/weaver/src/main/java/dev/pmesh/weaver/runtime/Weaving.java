@@ -14,5 +14,6 @@ public interface Weaving {
   default void woven() {}
 
   /** Called after {@link #woven}, for a part that transforms classes by itself. */
-  default void install(Instrumentation instrumentation) throws UnmodifiableClassException {}
+  default void install(Instrumentation instrumentation)
+      throws UnmodifiableClassException, ReflectiveOperationException {}
 }

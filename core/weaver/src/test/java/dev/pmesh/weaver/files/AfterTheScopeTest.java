@@ -22,7 +22,8 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zones;
 import dev.pmesh.enforcer.exits.Exits;
-import dev.pmesh.expected.ExpectedFailure;
+import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.testkit.contract.GuardedProcess;
 import java.io.ByteArrayOutputStream;
 import java.io.FileWriter;
@@ -117,13 +118,21 @@ class AfterTheScopeTest {
         };
     assertThat(raisesTheNextRequest(echo)).isFalse();
     assertThat(raisesTheNextRequest(() -> app.withFaithKept(() -> {}))).isFalse();
-    boolean raised =
-        raisesTheNextRequest(
-            () -> {
-              app.withFaithKept(() -> {});
-              echo.run();
-            });
-    ExpectedFailure.of("child-read-turns-past-into-label", () -> assertThat(raised).isFalse());
+    try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+      app.withFaithKept(() -> {});
+      try (Scope own = app.enforcer.enter("home")) {
+        echo.run();
+        assertThat(own.zone().label()).isEqualTo(Label.PUBLIC);
+      }
+      // Only the word differs from the command that repeats the past, below.
+      echo.run();
+      try (Scope next = app.enforcer.enter("home")) {
+        assertThat(next.zone().trail())
+            .contains(
+                new AuditEvent.Entry(
+                    "the output of a child process", app.enforcer.label("religion")));
+      }
+    }
   }
 
   private boolean raisesAfterAPast(GuardedProcess.Step inNoZone) throws Exception {

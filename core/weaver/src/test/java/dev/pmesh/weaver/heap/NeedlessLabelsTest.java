@@ -2,6 +2,7 @@ package dev.pmesh.weaver.heap;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.weaver.MeshFixture;
 import java.util.ArrayList;
 import java.util.List;
@@ -148,5 +149,20 @@ class NeedlessLabelsTest extends MeshFixture {
 
     mesh.apply(POLICY);
     assertRaises(() -> stats.note(1));
+  }
+
+  @Test
+  void soDoesABlockOfALabelThatItsThreadGainedInNoZone() throws Exception {
+    Stats stats = new Stats();
+    request(() -> stats.note(readReligion().length()));
+    onForeignThread(
+        () -> {
+          stats.note(1);
+          try (Scope later = enforcer.enter("home")) {
+            assertHoldsReligion();
+          }
+        });
+    assertThat(mesh.audit().get(0).trail())
+        .anyMatch(rise -> rise.origin().contains("Stats.slowest, written by "));
   }
 }

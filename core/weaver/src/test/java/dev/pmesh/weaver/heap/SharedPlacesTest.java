@@ -10,7 +10,6 @@ import com.google.common.collect.HashBasedTable;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.enforcer.Zone;
-import dev.pmesh.weaver.MeshFixture;
 import io.netty.util.AttributeKey;
 import io.netty.util.DefaultAttributeMap;
 import java.beans.PropertyChangeSupport;
@@ -52,17 +51,9 @@ import org.springframework.util.LinkedCaseInsensitiveMap;
 
 /** Places in the heap that one request writes and another reads. */
 @SuppressWarnings({"CheckReturnValue", "ReturnValueIgnored"})
-class SharedPlacesTest extends MeshFixture {
+class SharedPlacesTest extends PlacesFixture {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static String lastSeen = "";
-
-  private interface Write<T> {
-    void to(T place, String value) throws Exception;
-  }
-
-  private interface Read<T> {
-    Object from(T place) throws Exception;
-  }
 
   static class Bean implements Cloneable, Serializable {
     static final AtomicReferenceFieldUpdater<Bean, String> NOTE =
@@ -82,17 +73,6 @@ class SharedPlacesTest extends MeshFixture {
     Bean copy() throws CloneNotSupportedException {
       return (Bean) super.clone();
     }
-  }
-
-  /** A labelled read leaves no label, and a labelled write leaves one on that object alone. */
-  private <T> void assertCarries(Supplier<T> make, Write<T> write, Read<T> read) throws Exception {
-    T shared = make.get();
-    T other = make.get();
-    request(() -> List.of(readReligion(), String.valueOf(read.from(shared))));
-    assertDoesNotRaise(() -> read.from(shared));
-    request(() -> write.to(shared, readReligion()));
-    assertRaises(() -> read.from(shared));
-    assertDoesNotRaise(() -> read.from(other));
   }
 
   @Test

@@ -96,4 +96,23 @@ class VariablesTest extends MeshFixture {
     }
     assertSendsAs(true, "served " + served);
   }
+
+  private final class Job implements AutoCloseable {
+    private final Scope scope = enforcer.enter("home");
+
+    @Override
+    public void close() {
+      scope.close();
+    }
+  }
+
+  @Test
+  void theScopeMayBeAWrappers() {
+    String faith;
+    try (Job job = new Job()) {
+      faith = readReligion();
+    }
+    assertSendsAs(false, "home");
+    assertSendsAs(true, faith);
+  }
 }
