@@ -235,11 +235,11 @@ class DecisionTest extends OnDatabase {
   /** A zone that had the label could as well have left out the write, which no label shows. */
   @Test
   void rollbackLeavesATombstoneExactlyIfTheLabelRoseAfterTheWrite() throws SQLException {
-    Label religion = site.mesh.label("religion");
+    Label ofTheRead = site.mesh.label("religion", "profile");
     for (int id : List.of(1, 4)) {
       boolean heldBefore = id == 1;
       try (Scope thread =
-          Custody.of(heldBefore ? religion : Label.PUBLIC).resume(Custody.Tenure.CALLBACK)) {
+          Custody.of(heldBefore ? ofTheRead : Label.PUBLIC).resume(Custody.Tenure.CALLBACK)) {
         decide(
             c -> batch(c, "INSERT INTO notes (id) VALUES (?)", id, id + 1), Connection::rollback);
       }

@@ -12,6 +12,9 @@ public final class Level {
   volatile Label label;
   volatile boolean over;
 
+  /** See {@link #accepts}. Only a request's own has any. */
+  volatile Label accepted = Label.PUBLIC;
+
   Level(Label label, @Nullable Level outer) {
     this.label = label;
     this.outer = outer;
@@ -40,6 +43,20 @@ public final class Level {
   /** Without that of the zones around it, which a declassifier may have lowered. */
   public Label ownLabel() {
     return label;
+  }
+
+  /**
+   * Whether its zone has this label already. If so, that counts as read: see {@link Zone#learnt}.
+   */
+  public boolean accepts(Label data) {
+    if (!label.covers(data)) {
+      return false;
+    }
+    Level request = request();
+    synchronized (request) {
+      request.accepted = request.accepted.join(data);
+    }
+    return true;
   }
 
   /** Whether its zone is the other's, or an inner zone of that. */

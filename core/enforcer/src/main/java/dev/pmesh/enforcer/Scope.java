@@ -1,5 +1,7 @@
 package dev.pmesh.enforcer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.pmesh.enforcer.Custody.Tenure;
 import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
@@ -195,7 +197,19 @@ public final class Scope implements AutoCloseable {
 
   /** Gives a thread that runs no task a scope for the rest of its life. */
   static void keepOnThread(Label label, String origin) {
-    Custody.of(Rise.first(label, origin)).resume(Tenure.CALLBACK).kept = true;
+    Custody.of(Rise.NONE.with(label, origin)).resume(Tenure.CALLBACK).kept = true;
+  }
+
+  /**
+   * Puts the running task in a zone until it ends, or else the thread. For code that is in none.
+   */
+  static void adopt(Zone zone) {
+    Strand strand = Strand.current();
+    if (strand.innermost == null) {
+      keepOnThread(Label.PUBLIC, "");
+    }
+    Scope scope = requireNonNull(strand.innermost);
+    scope.held = scope.held.in(zone);
   }
 
   static void forgetKept() {
@@ -207,7 +221,7 @@ public final class Scope implements AutoCloseable {
     Strand strand = Strand.current();
     Scope scope = strand.innermost;
     if (scope != null && scope.kept) {
-      strand.past = pastLabel(strand).join(scope.held.unzoned.label());
+      strand.past = pastLabel(strand).join(scope.held.label());
       scope.close();
     }
   }

@@ -161,7 +161,8 @@ public final class Zone {
   public Label learnt() {
     Label all = label();
     Label read = learnt;
-    return read == null ? all : read;
+    Level shown = level;
+    return read == null ? all : shown == null ? read : read.join(shown.accepted);
   }
 
   private synchronized void learn(Label label) {

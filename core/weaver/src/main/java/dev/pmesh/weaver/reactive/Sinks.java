@@ -179,7 +179,7 @@ public final class Sinks implements Weaving {
       Level emitter = Level.current();
       return subscriber != null
           && (emitter == null || emitter.isWithin(subscriber))
-          && subscriber.ownLabel().covers(Custody.ofResults());
+          && subscriber.accepts(Custody.ofResults());
     }
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Queues;
 import com.lmax.disruptor.dsl.Disruptor;
 import com.lmax.disruptor.util.DaemonThreadFactory;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Sealed;
@@ -255,6 +256,24 @@ class SharedStreamsTest extends MeshFixture {
           Observable.<Object>just(Sealed.of(faith)).subscribe(subject);
         });
     assertThat(subject.getValues()).singleElement().isInstanceOf(Sealed.class);
+  }
+
+  @Test
+  void aSubscriberLearnsWhatACallbackInNoZoneEmits() throws Exception {
+    Flux<Object> faiths =
+        Flux.create(
+            sink -> {
+              try (Scope callback = Custody.of(religion).resume(Custody.Tenure.CALLBACK)) {
+                sink.next("a faith");
+              }
+            });
+    request(
+        () -> {
+          Zone.current().joinHeld(religion, "its own write");
+          assertThat(Zone.current().learnt().covers(religion)).isFalse();
+          var unused = faiths.subscribe();
+          assertThat(Zone.current().learnt().covers(religion)).isTrue();
+        });
   }
 
   @Test
