@@ -8,6 +8,7 @@ import ch.qos.logback.core.UnsynchronizedAppenderBase;
 import ch.qos.logback.core.spi.AppenderAttachable;
 import ch.qos.logback.core.spi.AppenderAttachableImpl;
 import com.google.common.collect.Iterators;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
@@ -15,6 +16,8 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.exits.LogbackEvents;
 import dev.pmesh.enforcer.exits.Pass;
+import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.audit.AuditEvent;
 import java.io.IOException;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -61,8 +64,8 @@ public final class GuardedAppender extends UnsynchronizedAppenderBase<ILoggingEv
 
   @Override
   protected void append(ILoggingEvent event) {
-    Zone zone = Zone.find().orElse(null);
     Peer log = peer();
+    Zone zone = Zone.find().orElseGet(() -> log == null ? null : observed(log.gate()));
     if (zone == null || log == null) {
       withhold(event, zone == null ? "no zone" : "request " + zone.id() + ", no enforcer");
       return;
@@ -82,6 +85,17 @@ public final class GuardedAppender extends UnsynchronizedAppenderBase<ILoggingEv
       }
     } catch (FlowException | IOException e) {
       withhold(event, "request " + zone.id() + ", " + e.getMessage());
+    }
+  }
+
+  /** Any thread may log, so this one is not left in a zone. */
+  private @Nullable Zone observed(Gate gate) {
+    try {
+      return gate.observeUntraced(Label.PUBLIC, "an event for " + sink, AuditEvent.NO_ZONE, "")
+          ? gate.open(gate.everHeld().join(Custody.ofResults()), AuditEvent.WORK_IN_NO_ZONE, null)
+          : null;
+    } catch (FlowException unaudited) {
+      return null;
     }
   }
 

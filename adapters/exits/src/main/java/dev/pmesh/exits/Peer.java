@@ -11,6 +11,7 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.LabelFormatException;
+import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
@@ -64,7 +65,7 @@ public final class Peer {
    *     refused
    */
   public static @Nullable Zone sendingZone(Zone exchange) {
-    Zone current = Zone.find().orElse(null);
+    Zone current = exchange.gate().zoneOrNull();
     if (current == null || current.within(exchange)) {
       return current;
     }
@@ -135,16 +136,20 @@ public final class Peer {
    */
   @CheckReturnValue
   public @Nullable Denial receive(Zone zone, String reference, Supplier<@Nullable Label> sealed) {
+    String lack = plain ? AuditEvent.NO_SOURCE : "missing label";
     Label label;
     try {
       label = plain ? ofPlain() : sealed.get();
+      if (label == null) {
+        label = gate.observeUnlabelled(name(), lack, reference);
+      }
     } catch (LabelFormatException e) {
       return reject("damaged label", reference);
     } catch (RefusedException e) {
       return gate.refuse(e.reason());
     }
     if (label == null) {
-      return reject(plain ? "no source" : "missing label", reference);
+      return reject(lack, reference);
     }
     Denial denial = gate.tryCheck(label, gate.self(), name(), reference);
     if (denial == null) {

@@ -68,7 +68,7 @@ final class GuardedClientCall<Q, R> extends ClientCall<Q, R> {
   @Override
   public synchronized void start(Listener<R> listener, Metadata headers) {
     Preconditions.checkState(responses == null, "already started");
-    Zone zone = Zone.find().orElse(null);
+    Zone zone = guard.peer(false).gate().zoneOrNull();
     responses = new ClientListener<>(this, attempts, method, listener, zone, options);
     if (zone == null) {
       refuseForNoZone();

@@ -34,12 +34,14 @@ final class Exchange<T> {
   /** With {@code mayBlock}, the work stays on this thread where it can, which saves a hand-off. */
   CompletableFuture<HttpResponse<T>> run(HttpRequest request, boolean mayBlock) {
     String origin = Route.origin(request.uri());
-    Route route = client.route(origin);
     Gate gate = client.gate();
-    if (route == null) {
-      return Leg.failure(gate.reject(gate.self().name(), origin, "unknown destination", zone.id()));
-    }
+    Route route;
     try {
+      route = client.route(origin, zone);
+      if (route == null) {
+        return Leg.failure(
+            gate.reject(gate.self().name(), origin, "unknown destination", zone.id()));
+      }
       client.vet(request.uri());
     } catch (RuntimeException refused) {
       return CompletableFuture.failedFuture(refused);

@@ -14,6 +14,7 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Outlet;
 import dev.pmesh.exits.Peer;
+import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
@@ -51,6 +52,7 @@ import org.jspecify.annotations.Nullable;
 public final class MeshHttpClient extends HttpClient {
   private final Gate gate;
   private final Map<String, Route> routes;
+  private final Supplier<Route> undeclared;
   private final Redirect redirects;
   private final @Nullable Duration connectTimeout;
   private final Consumer<URI> filter;
@@ -61,11 +63,13 @@ public final class MeshHttpClient extends HttpClient {
   private MeshHttpClient(
       Gate gate,
       Map<String, Route> routes,
+      Supplier<Route> undeclared,
       Redirect redirects,
       @Nullable Duration connectTimeout,
       Consumer<URI> filter) {
     this.gate = gate;
     this.routes = routes;
+    this.undeclared = undeclared;
     this.redirects = redirects;
     this.connectTimeout = connectTimeout;
     this.filter = filter;
@@ -78,7 +82,7 @@ public final class MeshHttpClient extends HttpClient {
 
   /** A client with this one's threads and connections, and another policy for redirects. */
   public MeshHttpClient withRedirects(Redirect policy) {
-    return new MeshHttpClient(gate, routes, policy, connectTimeout, filter);
+    return new MeshHttpClient(gate, routes, undeclared, policy, connectTimeout, filter);
   }
 
   /** A client with this one's threads and connections, and another connect timeout. */
@@ -87,7 +91,7 @@ public final class MeshHttpClient extends HttpClient {
         timeout.compareTo(Duration.ZERO) > 0,
         "a connect timeout must be positive, not %s",
         timeout);
-    return new MeshHttpClient(gate, routes, redirects, timeout, filter);
+    return new MeshHttpClient(gate, routes, undeclared, redirects, timeout, filter);
   }
 
   /**
@@ -95,7 +99,8 @@ public final class MeshHttpClient extends HttpClient {
    * is sent or redirected to. What the filter throws fails the request.
    */
   public MeshHttpClient withFilter(Consumer<URI> more) {
-    return new MeshHttpClient(gate, routes, redirects, connectTimeout, filter.andThen(more));
+    return new MeshHttpClient(
+        gate, routes, undeclared, redirects, connectTimeout, filter.andThen(more));
   }
 
   @Override
@@ -120,7 +125,7 @@ public final class MeshHttpClient extends HttpClient {
   @Override
   public <T> CompletableFuture<HttpResponse<T>> sendAsync(
       HttpRequest request, BodyHandler<T> handler) {
-    Zone zone = Zone.find().orElse(null);
+    Zone zone = gate.zoneOrNull();
     if (zone == null) {
       return CompletableFuture.failedFuture(gate.refuse(RefusedException.Reason.NO_ZONE).await());
     }
@@ -155,8 +160,19 @@ public final class MeshHttpClient extends HttpClient {
     return gate;
   }
 
-  @Nullable Route route(String origin) {
-    return routes.get(origin);
+  /** A service that only observes reaches any origin, as an unlisted exit. */
+  @Nullable Route route(String origin, Zone zone) {
+    Route declared = routes.get(origin);
+    if (declared != null) {
+      return declared;
+    }
+    String exit = "net:" + URI.create(origin).getAuthority();
+    String why = "the HTTP client does not declare this origin: use outside(...) or pmesh.outside";
+    if (!gate.observeUntraced(Label.PUBLIC, exit, why, zone.id())) {
+      return null;
+    }
+    Route any = undeclared.get();
+    return new Route(new Peer(gate, exit, true), any.client(), any.outlet());
   }
 
   @Override
@@ -251,7 +267,8 @@ public final class MeshHttpClient extends HttpClient {
       Preconditions.checkArgument(
           goesOutside || !hasOwnTls,
           "an sslContext or SSL bundle is used only for servers outside the mesh, and this client has none: remove it, as the mesh's peers get the service's certificate");
-      return new MeshHttpClient(enforcer.gate(), built, redirects, null, uri -> {});
+      Supplier<Route> undeclared = route(new Peer(enforcer.gate(), "", true), builder -> {});
+      return new MeshHttpClient(enforcer.gate(), built, undeclared, redirects, null, uri -> {});
     }
 
     /** Notes the settings that an inner client cannot be left with. A builder has no getters. */
@@ -283,23 +300,26 @@ public final class MeshHttpClient extends HttpClient {
           origins);
     }
 
+    private Supplier<Route> route(Peer peer, Consumer<HttpClient.Builder> tls) {
+      return Suppliers.memoize(
+          () -> {
+            HttpClient.Builder builder = HttpClient.newBuilder();
+            settings.accept(watched(builder));
+            tls.accept(builder);
+            Outlet outlet = new Outlet();
+            HttpClient client =
+                ClientSockets.build(builder.followRedirects(Redirect.NEVER), outlet);
+            Preconditions.checkArgument(
+                client.cookieHandler().isEmpty(),
+                "a cookie handler would carry values from one request to another without their"
+                    + " labels: read Set-Cookie and write the Cookie header yourself, and keep"
+                    + " the value in a Sealed between requests");
+            return new Route(peer, client, outlet);
+          });
+    }
+
     private Routes add(Peer peer, Consumer<HttpClient.Builder> tls, URI[] origins) {
-      Supplier<Route> route =
-          Suppliers.memoize(
-              () -> {
-                HttpClient.Builder builder = HttpClient.newBuilder();
-                settings.accept(watched(builder));
-                tls.accept(builder);
-                Outlet outlet = new Outlet();
-                HttpClient client =
-                    ClientSockets.build(builder.followRedirects(Redirect.NEVER), outlet);
-                Preconditions.checkArgument(
-                    client.cookieHandler().isEmpty(),
-                    "a cookie handler would carry values from one request to another without their"
-                        + " labels: read Set-Cookie and write the Cookie header yourself, and keep"
-                        + " the value in a Sealed between requests");
-                return new Route(peer, client, outlet);
-              });
+      Supplier<Route> route = route(peer, tls);
       for (URI origin : origins) {
         Preconditions.checkArgument(
             routes.putIfAbsent(Route.origin(origin), route) == null, "%s is given twice", origin);

@@ -3,12 +3,14 @@ package dev.pmesh.kafka;
 import static dev.pmesh.kafka.SharedBroker.READ;
 import static dev.pmesh.kafka.SharedBroker.WRITE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Seal;
 import dev.pmesh.kafka.admin.Calls;
 import dev.pmesh.kafka.admin.TopicAdmin;
 import dev.pmesh.kafka.internal.label.LabelHeader;
 import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.testkit.contract.HopContract;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each receiver reads a topic of its own, which is a carrier, so the consumer's check decides. */
 @ExtendWith(SharedBroker.Starter.class)
@@ -93,6 +97,15 @@ class KafkaContractTest extends HopContract {
 
   private static byte[] seal(Label label, String topic, String value) {
     return Seal.seal(label, topic.getBytes(UTF_8), null, value.getBytes(UTF_8));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MISSING", "COPIED"})
+  void anObserverTakesARecordWithNoValidLabelForAnything(Fault fault) throws Exception {
+    observe(MATCHMAKING);
+    transferWithFault(MATCHMAKING, "faith", fault);
+    assertThat(awaitArrival(MATCHMAKING, "faith")).contains(mesh.policy().anything());
+    assertThat(mesh.audit()).anyMatch(AuditEvent::isUntraced);
   }
 
   @Override

@@ -40,7 +40,7 @@ record Declassification(Gate gate, Zone zone, Label label, String name) {
     if (!policy.knows(label)) {
       return fail(gate.refuse(Reason.STALE_POLICY));
     }
-    if (!gate.self().allows(policy, label)) {
+    if (!gate.self().letsThrough(policy, label)) {
       return block(policy, Outcome.BLOCKED, service(), gate.self().under(policy).why(label).rule());
     }
     Optional<Declassifier> usable = policy.declassifier(name).filter(d -> d.usableBy(service()));
@@ -53,7 +53,8 @@ record Declassification(Gate gate, Zone zone, Label label, String name) {
       Policy policy, Outcome outcome, String destination, String rule) {
     gate.tallies().flows().count(service(), gate.target(destination), label, outcome);
     return fail(
-        gate.block(label, service(), destination, rule, policy.version(), zone.id(), zone.trail()));
+        gate.denials()
+            .block(label, service(), destination, rule, policy.version(), zone.id(), zone.trail()));
   }
 
   private AuditEvent event(Policy policy, Declassifier declassifier) {

@@ -2,9 +2,12 @@ package dev.pmesh.enforcer;
 
 import dev.pmesh.enforcer.RefusedException.Reason;
 import dev.pmesh.enforcer.spi.ControlLink;
+import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditSink;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the two outcomes that stop a transfer: a block is audited, and a refusal is counted.
@@ -29,7 +32,17 @@ record Denials(ControlLink link, AuditSink audit, Lease lease, Tallies tallies, 
     return event.namedBy(lease.held().policy());
   }
 
-  Denial block(AuditEvent event) {
+  Denial block(
+      @Nullable Label label,
+      String source,
+      String destination,
+      String rule,
+      long version,
+      String reference,
+      List<AuditEvent.Entry> trail) {
+    var event =
+        new AuditEvent(
+            AuditEvent.Kind.BLOCK, label, source, destination, rule, version, reference, trail, 1);
     return new Denial(
         (gathers ? audit.gather(named(event)) : audit.append(named(event)))
             .handle(

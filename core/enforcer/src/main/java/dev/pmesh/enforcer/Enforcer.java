@@ -9,6 +9,8 @@ import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
+import dev.pmesh.policy.Rule;
+import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditSink;
 import dev.pmesh.protocol.internal.link.Chores;
 import dev.pmesh.protocol.tls.Credentials;
@@ -36,6 +38,13 @@ public final class Enforcer implements AutoCloseable {
   private final AuditSink audit;
   private final Gate gate;
   private final Future<?> reporting;
+  private final PerVersion<Boolean, RuntimeException> anyObserves =
+      new PerVersion<>() {
+        @Override
+        protected Boolean lookUp(Policy policy) {
+          return policy.rules().destinations().rules().stream().anyMatch(Rule.Place::observe);
+        }
+      };
   private volatile @Nullable Runnable unguard;
 
   private Enforcer(Credentials credentials, ControlLink link, AuditSink audit) {
@@ -167,6 +176,7 @@ public final class Enforcer implements AutoCloseable {
   /** As above, for a request known to hold more than its route's label. */
   public Scope enter(String route, Label extra) {
     try {
+      gate.zoneless().leave();
       return Scope.enter(open(route, extra), route);
     } catch (RefusedException refusal) {
       Errand.Sender waiter = Errand.waiter();
@@ -180,13 +190,19 @@ public final class Enforcer implements AutoCloseable {
   private Zone open(String route, Label extra) {
     Policy policy = gate.policy();
     Label label =
-        policy
-            .source(Qualifier.ROUTE, route)
-            .orElseThrow(() -> gate.reject(route, service(), "no source", "").await())
-            .join(extra);
+        policy.source(Qualifier.ROUTE, route).orElseGet(() -> unsourced(route)).join(extra);
     Denial.requireNone(
         gate.tryCheck(policy, label, gate.self(), policy.shorten(Qualifier.ROUTE, route), ""));
     return gate.open(label, route, null);
+  }
+
+  private Label unsourced(String route) {
+    Label observed =
+        gate.observeUnlabelled(route, AuditEvent.NO_SOURCE, Qualifier.ROUTE.name(route));
+    if (observed == null) {
+      throw gate.reject(route, service(), AuditEvent.NO_SOURCE, "").await();
+    }
+    return observed;
   }
 
   /** Runs work whose reads do not raise the current zone, unless its result is opened. */
@@ -212,7 +228,9 @@ public final class Enforcer implements AutoCloseable {
    */
   public CompletableFuture<Zone> declassifyAsync(String name) {
     Zone zone = gate.zone();
-    return new Declassification(gate, zone, zone.label(), name).run();
+    CompletableFuture<Zone> lowered = new Declassification(gate, zone, zone.label(), name).run();
+    // A dependent's send may wait for the audit, so it must not run on the audit's thread.
+    return anyObserves.under(gate.lastPolicy()) ? lowered.thenApplyAsync(same -> same) : lowered;
   }
 
   /** The checks that adapters use. */

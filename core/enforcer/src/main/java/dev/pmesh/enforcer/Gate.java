@@ -16,25 +16,21 @@ import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.audit.AuditSink;
 import dev.pmesh.protocol.audit.FlowCount.Outcome;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The checks that adapters are built on. Application code has no need of them.
  *
- * <p>A method whose name starts with {@code try} never blocks, but {@linkplain #tryEntrust once for
- * a peer}, and gives null if the transfer is allowed. The others wait for a block's record and then
- * throw a {@link FlowException}. Error Prone fails the build of code that ignores a verdict.
+ * <p>A method whose name starts with {@code try} gives null if the transfer may go ahead. It never
+ * blocks, but {@linkplain #tryPrepare once for a peer or an observed flow}. The others wait for a
+ * block's record and then throw a {@link FlowException}. Error Prone fails the build of code that
+ * ignores a verdict.
  */
 public final class Gate {
-  private static final String NO_SOURCE = "no source";
-
-  private final LoadingCache<String, Target> targets =
-      CacheBuilder.newBuilder().weakValues().build(CacheLoader.from(Target::new));
+  private final LoadingCache<String, Target> targets;
   private final Target self;
   private final Lease lease;
   private final ProcessLabel process;
@@ -43,9 +39,14 @@ public final class Gate {
   private final FlowCounter flows;
   private final Denials denials;
   private final Denials gathered;
-  private final AtomicReference<Label> everHeld = new AtomicReference<>(Label.PUBLIC);
+  private final Judge judge;
+  private final Zoneless zoneless;
 
   Gate(String service, ProcessLabel process, ControlLink link, AuditSink audit) {
+    this.targets =
+        CacheBuilder.newBuilder()
+            .weakValues()
+            .build(CacheLoader.from(name -> new Target(service, name)));
     this.self = target(service);
     this.lease = new Lease(self, process, () -> tallies().report(false));
     this.process = process;
@@ -54,6 +55,8 @@ public final class Gate {
     this.denials = new Denials(link, audit, lease, tallies, false);
     this.gathered = new Denials(link, audit, lease, tallies, true);
     this.peers = new PeerMemory(link, lease, denials);
+    this.judge = new Judge(self, denials);
+    this.zoneless = new Zoneless(this, process);
   }
 
   /** A destination by name. Keep it, rather than ask for each transfer. */
@@ -98,11 +101,56 @@ public final class Gate {
 
   /** This thread's zone. Unlike {@link Zone#current}, a refusal is counted. */
   public Zone zone() {
-    Zone zone = Scope.boundZone();
+    Zone zone = findZone();
     if (zone == null) {
       throw denials.refusal(Reason.NO_ZONE);
     }
     return zone;
+  }
+
+  /**
+   * This thread's zone, if it has one. A service that only observes gives one to all work.
+   *
+   * @throws RefusedException if it cannot audit that
+   */
+  @Nullable Zone findZone() {
+    Zone zone = Scope.boundZone();
+    return zone == null || zoneless.isShared(zone) ? zoneless.observed(zone) : zone;
+  }
+
+  /** As {@link #zone}, for a caller that must not throw. It is to refuse if this gives null. */
+  public @Nullable Zone zoneOrNull() {
+    try {
+      return findZone();
+    } catch (RefusedException unobserved) {
+      return null;
+    }
+  }
+
+  /** Whether this service only observes, by its {@link #lastPolicy}. */
+  public boolean observes() {
+    return self.under(lastPolicy()).observesUntraced();
+  }
+
+  /**
+   * Whether something that cannot be traced may go ahead, as this service only observes. It is then
+   * in the audit, and the caller must give it the label.
+   *
+   * @param label all that it could have read
+   * @param rule why it cannot be traced, which must hold no member's data
+   * @throws RefusedException if the service observes, and has no lease or no audit
+   */
+  @CheckReturnValue
+  public boolean observeUntraced(Label label, String source, String rule, String reference) {
+    return judge.observeUntraced(label, source, rule, reference);
+  }
+
+  /**
+   * The same for data with no valid label. Gives the one to check it under, or null to reject it.
+   */
+  public @Nullable Label observeUnlabelled(String source, String rule, String reference) {
+    Label anything = lastPolicy().anything();
+    return observeUntraced(anything, source, rule, reference) ? anything : null;
   }
 
   /**
@@ -133,7 +181,7 @@ public final class Gate {
   public @Nullable Denial trySend(Zone zone, Label label, Target target) {
     LeasedPolicy held = lease.held();
     return held.valid()
-        ? leave(held.policy(), label, target, zone, "")
+        ? judge.leave(held.policy(), label, target, zone, "")
         : denials.refuse(Reason.NO_LEASE);
   }
 
@@ -143,7 +191,7 @@ public final class Gate {
    */
   @CheckReturnValue
   public @Nullable Denial trySend(Policy held, Zone zone, Label label, Target target) {
-    return leave(held, label, target, zone, "");
+    return judge.leave(held, label, target, zone, "");
   }
 
   /**
@@ -163,7 +211,8 @@ public final class Gate {
    */
   public void check(
       Label label, Target target, String source, String reference, List<AuditEvent.Entry> parts) {
-    Denial.requireNone(judge(policy(), label, target, source, null, reference, denials, parts));
+    Denial.requireNone(
+        judge.check(policy(), label, target, source, null, reference, denials, parts));
   }
 
   /** See {@link #check}. */
@@ -190,7 +239,7 @@ public final class Gate {
       Label label, Target target, String source, String reference, Denials via) {
     LeasedPolicy held = lease.held();
     return held.valid()
-        ? judge(held.policy(), label, target, source, null, reference, via)
+        ? judge.check(held.policy(), label, target, source, null, reference, via, List.of())
         : denials.refuse(Reason.NO_LEASE);
   }
 
@@ -198,12 +247,15 @@ public final class Gate {
   @CheckReturnValue
   public @Nullable Denial tryCheck(
       Policy held, Label label, Target target, String source, String reference) {
-    return judge(held, label, target, source, null, reference, denials);
+    return judge.check(held, label, target, source, null, reference, denials, List.of());
   }
 
-  /** Counts a flow that needs no check of its own, as it is part of one that was allowed. */
+  /** Counts a flow that needs no check of its own, as it is part of one that went ahead. */
   public void count(Origin origin, Target target, Label label, Outcome outcome) {
-    flows.count(origin, target, label, outcome);
+    Destination to = target.under(lastPolicy());
+    boolean observed =
+        to.observes() && outcome == Outcome.ALLOWED && to.check(label) != Verdict.ALLOW;
+    flows.count(origin, target, label, observed ? Outcome.OBSERVED : outcome);
   }
 
   /** Counts public data that goes to a sink unchecked, since its source may gain a category. */
@@ -243,7 +295,7 @@ public final class Gate {
             policy ->
                 allows(policy, label, target)
                     ? derived(label, target)
-                    : leave(policy, label, target, null, reference));
+                    : judge.leave(policy, label, target, null, reference));
   }
 
   /**
@@ -259,7 +311,7 @@ public final class Gate {
             policy ->
                 target.allows(policy, label)
                     ? derived(label, target)
-                    : judge(policy, label, target, self.name(), null, reference, denials));
+                    : tryCheck(policy, label, target, self.name(), reference));
   }
 
   /**
@@ -283,23 +335,24 @@ public final class Gate {
   /** Blocks data whose label is missing or damaged. */
   @CheckReturnValue
   public Denial reject(String source, String destination, String rule, String reference) {
-    Outcome outcome = rule.equals(NO_SOURCE) ? Outcome.UNSOURCED : Outcome.REJECTED;
+    Outcome outcome = rule.equals(AuditEvent.NO_SOURCE) ? Outcome.UNSOURCED : Outcome.REJECTED;
     flows.count(source, target(destination), Label.PUBLIC, outcome);
-    return block(null, source, destination, rule, version(), reference, List.of());
+    return denials.block(null, source, destination, rule, version(), reference, List.of());
   }
 
   /** Blocks a read of data that has no label, and that a source would give one. */
   @CheckReturnValue
   public Denial rejectUnsourced(Origin origin, String rule, String reference) {
     flows.count(origin, self, Label.PUBLIC, Outcome.UNSOURCED);
-    return block(null, origin.name(), self.name(), rule, version(), reference, List.of());
+    return denials.block(null, origin.name(), self.name(), rule, version(), reference, List.of());
   }
 
   /** Blocks a label that a zone sends, by a rule that the adapter has of its own. */
   @CheckReturnValue
   public Denial reject(Zone zone, Label label, Target target, String rule) {
     flows.count(self.name(), target, label, Outcome.BLOCKED);
-    return block(label, self.name(), target.name(), rule, version(), zone.id(), zone.trail());
+    return denials.block(
+        label, self.name(), target.name(), rule, version(), zone.id(), zone.trail());
   }
 
   /** Refuses a transfer for a cause that the adapter found, and counts that. */
@@ -314,8 +367,13 @@ public final class Gate {
     return new RefusedException(reason, detail);
   }
 
-  /** Whether a policy lets this service send a label to a target. Counts and audits nothing. */
+  /** Whether the rules let this service send a label to a target. Counts and audits nothing. */
   public boolean allows(Policy policy, Label label, Target target) {
+    return self.allows(policy, label) && target.allows(policy, label);
+  }
+
+  /** Whether a check would let it through, maybe only observed. That check must still be made. */
+  public boolean letsThrough(Policy policy, Label label, Target target) {
     return lease.allows(policy, label, target);
   }
 
@@ -328,6 +386,13 @@ public final class Gate {
   @CheckReturnValue
   public @Nullable Denial tryEntrust(Label label, Target target) {
     return peers.tryEntrust(label, target);
+  }
+
+  /** As {@link #tryEntrust}, and also waits for the record of a flow that is only observed. */
+  @CheckReturnValue
+  public @Nullable Denial tryPrepare(Zone zone, Label label, Target target) {
+    Denial untold = tryEntrust(label, target);
+    return untold != null ? untold : judge.observeAhead(zone, label, target);
   }
 
   /**
@@ -367,15 +432,11 @@ public final class Gate {
 
   /** The join of the labels that any zone of this enforcer has had. */
   public Label everHeld() {
-    return Objects.requireNonNull(everHeld.get()).join(floor());
+    return zoneless.everHeld();
   }
 
   void noteHeld(Label label) {
-    if (!Objects.requireNonNull(everHeld.get()).covers(label)) {
-      // First, as another thread that finds the label noted goes on at once.
-      process.hold(label);
-      everHeld.accumulateAndGet(label, Label::join);
-    }
+    zoneless.noteHeld(label);
   }
 
   /**
@@ -397,68 +458,16 @@ public final class Gate {
             });
   }
 
-  /** Work that began under an older policy must not leave a service that may no longer hold it. */
-  @Nullable Denial leave(
-      Policy policy, Label label, Target target, @Nullable Zone zone, String reference) {
-    Target judged = self.allows(policy, label) ? target : self;
-    return judge(policy, label, judged, self.name(), zone, reference, denials);
+  Judge judge() {
+    return judge;
   }
 
-  private @Nullable Denial judge(
-      Policy policy,
-      Label label,
-      Target to,
-      String source,
-      @Nullable Zone zone,
-      String reference,
-      Denials via) {
-    return judge(policy, label, to, source, zone, reference, via, List.of());
+  Denials denials() {
+    return denials;
   }
 
-  private @Nullable Denial judge(
-      Policy policy,
-      Label label,
-      Target to,
-      String source,
-      @Nullable Zone zone,
-      String reference,
-      Denials via,
-      List<AuditEvent.Entry> parts) {
-    Destination destination = to.under(policy);
-    Verdict verdict = destination.check(label);
-    if (verdict == Verdict.UNKNOWN_ID) {
-      return denials.refuse(Reason.STALE_POLICY);
-    }
-    flows.count(source, to, label, verdict == Verdict.ALLOW ? Outcome.ALLOWED : Outcome.BLOCKED);
-    if (verdict == Verdict.ALLOW) {
-      return null;
-    }
-    List<AuditEvent.Entry> trail =
-        parts.isEmpty() ? List.of(new AuditEvent.Entry(source, label)) : parts;
-    return via.block(
-        new AuditEvent(
-            AuditEvent.Kind.BLOCK,
-            label,
-            source,
-            to.name(),
-            destination.rule(label),
-            policy.version(),
-            zone == null ? reference : zone.id(),
-            zone == null ? trail : zone.trail(),
-            1));
-  }
-
-  Denial block(
-      @Nullable Label label,
-      String source,
-      String destination,
-      String rule,
-      long version,
-      String reference,
-      List<AuditEvent.Entry> trail) {
-    return denials.block(
-        new AuditEvent(
-            AuditEvent.Kind.BLOCK, label, source, destination, rule, version, reference, trail, 1));
+  Zoneless zoneless() {
+    return zoneless;
   }
 
   Lease lease() {

@@ -41,8 +41,9 @@ final class Lease implements Leaseholder {
     return flights;
   }
 
+  /** What is only observed counts as allowed. */
   boolean allows(Policy policy, Label label, Target target) {
-    return self.allows(policy, label) && target.allows(policy, label);
+    return self.letsThrough(policy, label) && target.letsThrough(policy, label);
   }
 
   @Nullable Policy candidate() {

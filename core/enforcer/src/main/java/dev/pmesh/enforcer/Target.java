@@ -18,6 +18,7 @@ public final class Target extends PerVersion<Destination, RuntimeException> {
     PEER
   }
 
+  private final String service;
   private final String name;
   final int nameHash;
   final Role role;
@@ -31,11 +32,12 @@ public final class Target extends PerVersion<Destination, RuntimeException> {
   /** Held so that the gate, which keeps targets weakly, goes on giving the same ones. */
   private final Target named;
 
-  Target(String name) {
-    this(name, Role.ANY, null);
+  Target(String service, String name) {
+    this(service, name, Role.ANY, null);
   }
 
-  private Target(String name, Role role, @Nullable Target named) {
+  private Target(String service, String name, Role role, @Nullable Target named) {
+    this.service = service;
     this.role = role;
     this.named = named == null ? this : named;
     this.name = name;
@@ -62,17 +64,23 @@ public final class Target extends PerVersion<Destination, RuntimeException> {
   }
 
   private Target as(Role found) {
-    return new Target(name, found, this);
+    return new Target(service, name, found, this);
   }
 
   @Override
   protected Destination lookUp(Policy policy) {
     Destination destination = policy.destination(name);
-    return role == Role.EXIT || role == Role.PEER ? destination.asExit() : destination;
+    return role == Role.EXIT || role == Role.PEER
+        ? destination.asExitOf(policy.destination(service))
+        : destination;
   }
 
   boolean allows(Policy policy, Label label) {
     return under(policy).check(label) == Verdict.ALLOW;
+  }
+
+  boolean letsThrough(Policy policy, Label label) {
+    return under(policy).letsThrough(label);
   }
 
   @Override

@@ -30,7 +30,7 @@ public final class Transfer implements AutoCloseable {
   }
 
   Transfer begin(Label next, @Nullable Zone zone, String reference) {
-    return begin(next, policy -> gate.leave(policy, next, target, zone, reference));
+    return begin(next, policy -> gate.judge().leave(policy, next, target, zone, reference));
   }
 
   Transfer begin(Label next, Function<Policy, @Nullable Denial> check) {
@@ -54,6 +54,9 @@ public final class Transfer implements AutoCloseable {
       denial = leftNanos > 0 ? check.apply(held.policy()) : gate.refuse(Reason.NO_LEASE);
       if (denial == null && !gate.peers().isEntrusted(held.policy(), next, target)) {
         denial = gate.refuse(Reason.STALE_POLICY); // A new version came in between.
+      }
+      if (denial == null && gate.judge().mayWait(held.policy(), target) && !renew()) {
+        denial = gate.refuse(Reason.NO_LEASE);
       }
       allowed = denial == null;
     } finally {

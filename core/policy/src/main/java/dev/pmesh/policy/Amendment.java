@@ -151,7 +151,7 @@ final class Amendment {
     return text.toString();
   }
 
-  private static String entry(String name, Rule rule) {
+  static String entry(String name, Rule rule) {
     if (rule instanceof Rule.Purpose
         || rule instanceof Rule.Pure
         || rule instanceof Rule.OptOut

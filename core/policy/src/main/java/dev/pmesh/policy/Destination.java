@@ -9,6 +9,9 @@ public final class Destination {
   public static final String COMPACTED_RULE =
       "a compacted topic's source label must cover every write";
 
+  /** The {@link #rule} of a send to a carrier's name {@linkplain #asExit where no enforcer is}. */
+  public static final String CARRIER_RULE = "a carrier needs an enforcer";
+
   private final String name;
   private final Rules rules;
   private final Vocabulary vocabulary;
@@ -66,8 +69,16 @@ public final class Destination {
     if (!carrier && !kind().isStore()) {
       return this;
     }
-    String why = carrier ? "a carrier needs an enforcer" : "a table or topic needs an adapter";
-    return new Destination(name, rules, vocabulary, place, null, why, null, false);
+    String why = carrier ? CARRIER_RULE : "a table or topic needs an adapter";
+    Rule.Place exit = kind().isStore() ? place.observing(false) : place;
+    return new Destination(name, rules, vocabulary, exit, null, why, null, false);
+  }
+
+  /** The same as an exit of a service. An unlisted one observes if that service does. */
+  public Destination asExitOf(Destination service) {
+    return known() || !service.observesUntraced()
+        ? asExit()
+        : new Destination(name, rules, vocabulary, place.observing(true), null, null);
   }
 
   /**
@@ -92,7 +103,7 @@ public final class Destination {
     return written && !survivesCompaction(label) && vocabulary.knows(label);
   }
 
-  /** Decides whether the label may flow here. It allocates nothing. */
+  /** Decides by the rules, whether or not it {@link #observes}. It allocates nothing. */
   public Verdict check(Label label) {
     if (!vocabulary.knows(label)) {
       return Verdict.UNKNOWN_ID;
@@ -101,6 +112,22 @@ public final class Destination {
       return Verdict.BLOCK;
     }
     return (mask == null ? carrier : mask.obstacle(label) == null) ? Verdict.ALLOW : Verdict.BLOCK;
+  }
+
+  /** Whether it only observes: what the rules forbid is audited, and then let through. */
+  public boolean observes() {
+    return place.observe();
+  }
+
+  /** Whether it is a service that only observes, and so does the same with what it cannot trace. */
+  public boolean observesUntraced() {
+    return observes() && kind() == Kind.SERVICE;
+  }
+
+  /** Whether a label gets here, allowed or observed. None does that compaction would erase. */
+  public boolean letsThrough(Label label) {
+    Verdict verdict = check(label);
+    return verdict == Verdict.ALLOW || (verdict == Verdict.BLOCK && observes() && !isErased(label));
   }
 
   /** The {@link Reason#rule} of {@link #why}, and quick enough for a storm of blocks. */

@@ -20,7 +20,7 @@ public final class Policy {
   public static final int MEANING_BITS = 23;
 
   private static final Rule.Place NOWHERE =
-      new Rule.Place(Kind.UNKNOWN, List.of(), false, false, 0, false);
+      new Rule.Place(Kind.UNKNOWN, List.of(), false, false, 0, false, false);
 
   private final long version;
   private final Rules rules;
@@ -34,6 +34,7 @@ public final class Policy {
   private final Map<String, Declassifier> declassifiers = new ConcurrentHashMap<>();
   private final Meanings meanings;
   private volatile @Nullable List<Qualifier> qualifiers;
+  private volatile @Nullable Label anything;
 
   private Policy(long version, Rules rules, long fingerprint) {
     this(version, rules, fingerprint, null);
@@ -177,6 +178,25 @@ public final class Policy {
    */
   public Label label(Collection<String> categories, Collection<String> purposes) {
     return vocabulary.label(categories, purposes);
+  }
+
+  /** The label of data that could be anything: every category, and every source's purposes. */
+  public Label anything() {
+    Label all = anything;
+    if (all == null) {
+      all =
+          rules.sources().rules().stream()
+              .filter(source -> source.purposes() != null)
+              .map(this::labelOf)
+              .reduce(
+                  label(
+                      rules.categories().names().stream()
+                          .filter(name -> !Names.isSetAside(name))
+                          .toList()),
+                  Label::join);
+      anything = all;
+    }
+    return all;
   }
 
   /** The label's categories, sorted. An id newer than this version shows as {@code #id}. */

@@ -134,7 +134,14 @@ final class PolicyParser {
         name, name.endsWith(Names.STAR) ? name.substring(0, name.length() - 1) + "_" : name, value);
     Yaml.Fields fields =
         value.fields(
-            "kind", "carrier", "purposes", "compacted", "stateless", "emptied", "one_label");
+            "kind",
+            "carrier",
+            "purposes",
+            "compacted",
+            "stateless",
+            "emptied",
+            "one_label",
+            "observe");
     var place =
         new Rule.Place(
             kind(fields.required("kind")),
@@ -142,7 +149,8 @@ final class PolicyParser {
             fields.flag("compacted"),
             fields.flag("stateless"),
             fields.optional("emptied").map(Yaml::count).orElse(0),
-            fields.flag("one_label"));
+            fields.flag("one_label"),
+            fields.flag("observe"));
     Qualifier qualifier = Qualifier.of(name);
     if (!qualifier.equals(Qualifier.NONE) && qualifier.kind() != place.kind()) {
       throw value.error(
@@ -280,7 +288,10 @@ final class PolicyParser {
   }
 
   private String passageName(Yaml item) {
-    return destinations.find(item.word()).filter(Rule.Place::stateless).isPresent()
+    return destinations
+            .find(item.word())
+            .filter(place -> place.stateless() || place.observe())
+            .isPresent()
         ? item.word()
         : known("declassifier", item, declassifiers);
   }

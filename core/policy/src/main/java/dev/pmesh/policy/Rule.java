@@ -36,6 +36,7 @@ public sealed interface Rule {
    * @param stateless the word that a peer with no enforcer gives nothing back to a later request
    * @param emptied how often such a peer has lost all that it was sent
    * @param oneLabel whether all that leaves a process of this service carries all that it has held
+   * @param observe whether what the rules forbid is audited and let through
    */
   record Place(
       Kind kind,
@@ -43,11 +44,16 @@ public sealed interface Rule {
       boolean compacted,
       boolean stateless,
       int emptied,
-      boolean oneLabel)
+      boolean oneLabel,
+      boolean observe)
       implements Rule {
     /** Whether it may hold any valid label. */
     public boolean carrier() {
       return purposes.isEmpty();
+    }
+
+    Place observing(boolean only) {
+      return new Place(kind, purposes, compacted, stateless, emptied, oneLabel, only);
     }
 
     /** Whether a peer with no enforcer can be sent anything under this entry. */

@@ -37,6 +37,7 @@ final class RuleFields {
       out.flag("stateless", place.stateless());
       out.put("emptied", place.emptied() == 0 ? null : List.of(String.valueOf(place.emptied())));
       out.flag("one_label", place.oneLabel());
+      out.flag("observe", place.observe());
     } else if (rule instanceof Rule.Source source) {
       out.put("categories", source.categories());
       out.put("purposes", source.purposes());
@@ -76,6 +77,7 @@ final class RuleFields {
             "stateless",
             "emptied",
             "one_label",
+            "observe",
             "absent");
     return of(rule).entrySet().stream()
         .map(
@@ -107,7 +109,8 @@ final class RuleFields {
         fields.containsKey("compacted"),
         fields.containsKey("stateless"),
         fields.containsKey("emptied") ? Integer.parseInt(word("emptied")) : 0,
-        fields.containsKey("one_label"));
+        fields.containsKey("one_label"),
+        fields.containsKey("observe"));
   }
 
   Rule.Source source() {

@@ -107,6 +107,13 @@ public record Rules(
     return Optional.empty();
   }
 
+  /** The entries of the destinations that only observe. */
+  public List<String> observing() {
+    return destinations.names().stream()
+        .filter(name -> destinations.find(name).orElseThrow().observe())
+        .toList();
+  }
+
   /** A category and its declared descendants. */
   public List<String> subtree(String category) {
     return categories.names().stream().filter(name -> Names.within(name, category)).toList();

@@ -12,6 +12,9 @@ import java.util.stream.Collectors;
 final class EntryJudge implements History {
   private static final int MAX_DOUBTED_BLOCKS = 20_000;
 
+  /** For how long the record of an observed flow stands. */
+  private static final long OBSERVATION_MICROS = 60_000_000;
+
   private record Block(
       List<String> parties, Provenance touched, long from, long to, String reference) {}
 
@@ -42,6 +45,16 @@ final class EntryJudge implements History {
         () ->
             "%s reached %s at %d (%s)"
                 .formatted(rules.names(payload), destination, from, reference));
+    long skew = timeline.skewMicros();
+    if (timeline.isOnlyObserved(payload, destination, from, to)
+        && !evidence.hasObservation(
+            destination, rules.names(payload), from - OBSERVATION_MICROS - skew, to + skew)) {
+      tally.flag(
+          Count.UNAUDITED,
+          () ->
+              "the audit lacks that %s observed %s at %d (%s)"
+                  .formatted(destination, rules.names(payload), from, reference));
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.pmesh.checker;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -24,6 +25,13 @@ public interface Evidence {
 
   /** How many uses of the declassifier the audit holds under this reference. */
   long declassifications(String declassifier, String reference);
+
+  /**
+   * Whether the audit has a record from that span of a flow that was observed with all of these.
+   */
+  default boolean hasObservation(String destination, List<String> categories, long from, long to) {
+    return false;
+  }
 
   /**
    * What else the requests with these references touched. A blocked read or reply hides its payload

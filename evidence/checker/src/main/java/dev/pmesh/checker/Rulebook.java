@@ -49,7 +49,7 @@ public record Rulebook(
   /** The rules once a change has been made. */
   Rulebook after(Change change) {
     Map<String, List<String>> nextAllow = new HashMap<>(allow);
-    for (List<String> rule : change.rules()) {
+    for (List<String> rule : change.isOfDestinations() ? List.<List<String>>of() : change.rules()) {
       Set<String> list = new LinkedHashSet<>(nextAllow.getOrDefault(rule.get(0), List.of()));
       if (change.op() == Change.Op.LOOSEN) {
         list.add(rule.get(1));

@@ -2,8 +2,10 @@ package dev.pmesh.checker;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -22,10 +24,19 @@ public final class Timeline {
     /** None does, though an earlier one did. */
     FENCED,
     /** No version so far has allowed it. */
-    FORBIDDEN
+    FORBIDDEN;
+
+    boolean mayPass() {
+      return this == ALLOWED || this == EITHER;
+    }
   }
 
-  private record Version(Rulebook rules, long from, long until, Map<String, Provenance> permitted) {
+  private record Version(
+      Rulebook rules,
+      Set<String> observing,
+      long from,
+      long until,
+      Map<String, Provenance> permitted) {
     boolean allows(Provenance payload, String destination) {
       String purpose = rules.purposes().get(destination);
       return purpose == null
@@ -50,18 +61,35 @@ public final class Timeline {
   public Timeline(Rulebook first, List<Change> changes, Duration skew) {
     this.skew = TimeUnit.MICROSECONDS.convert(skew);
     Rulebook rules = first;
+    Set<String> observing = new HashSet<>();
     for (int made = 0; made <= changes.size(); made++) {
       long from = made == 0 ? Long.MIN_VALUE : changes.get(made - 1).sentAt();
       rules = made == 0 ? rules : rules.after(changes.get(made - 1));
+      if (made > 0 && changes.get(made - 1).isOfDestinations()) {
+        Change change = changes.get(made - 1);
+        change
+            .rules()
+            .forEach(change.op() == Change.Op.OBSERVE ? observing::addAll : observing::removeAll);
+      }
       long until =
           changes.stream().skip(made).mapToLong(Change::acknowledgedAt).min().orElse(Change.NEVER);
-      versions.add(new Version(rules, from, until, new ConcurrentHashMap<>()));
+      versions.add(
+          new Version(rules, Set.copyOf(observing), from, until, new ConcurrentHashMap<>()));
     }
   }
 
   /** How a flow stands that was checked at some time in a span, in wall-clock microseconds. */
   public Standing flow(Provenance payload, String destination, long from, long to) {
-    return standing(version -> version.allows(payload, destination), from, to);
+    return standing(
+        version -> version.observing.contains(destination) || version.allows(payload, destination),
+        from,
+        to);
+  }
+
+  /** Whether a flow can have passed in that span only because its destination observed. */
+  boolean isOnlyObserved(Provenance payload, String destination, long from, long to) {
+    return standing(version -> version.observing.contains(destination), from, to).mayPass()
+        && !standing(version -> version.allows(payload, destination), from, to).mayPass();
   }
 
   /** How a service's use of a declassifier stands. */

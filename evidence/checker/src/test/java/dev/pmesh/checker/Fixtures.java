@@ -43,6 +43,12 @@ final class Fixtures {
         }
 
         @Override
+        public boolean hasObservation(
+            String destination, List<String> categories, long from, long to) {
+          return categories.equals(List.of("religion")) && from <= 250 && 250 <= to;
+        }
+
+        @Override
         public Map<String, Provenance> alsoTouched(Set<String> references) {
           return references.contains("hidden") ? Map.of("hidden", RELIGION) : Map.of();
         }

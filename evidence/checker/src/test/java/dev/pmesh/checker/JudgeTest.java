@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.pmesh.checker.Report.Violations;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -51,6 +52,24 @@ class JudgeTest {
             Map.of(
                 "ads", new Traffic(1, 1, Map.of("clicks", 1L)),
                 "matcher", new Traffic(1, 0, Map.of("religion", 1L))));
+  }
+
+  @Test
+  void anObserverMayGetOnlyWhatWasAuditedFirstAndOnlyUntilItEnforces(@TempDir Path other)
+      throws IOException {
+    History observed = HistoryWriter.create(other, "ads");
+    for (long at : List.of(50, 210, 300, 550, 700)) {
+      observed.delivered("ads", RELIGION, at, at + 1, "r" + at);
+    }
+    List<List<String>> ads = List.of(List.of("ads"));
+    var changes =
+        List.of(
+            new Change(Change.Op.OBSERVE, ads, "", 100, 200),
+            new Change(Change.Op.ENFORCE, ads, "", 500, 600));
+    Findings found =
+        Judge.judge(other, new Timeline(Fixtures.RULES, changes, Duration.ZERO), Fixtures.AUDIT);
+    assertThat(Report.of(found, Map.of(), false).violations())
+        .isEqualTo(new Violations(1, 1, 0, 0, 1));
   }
 
   @Test

@@ -346,6 +346,38 @@ public abstract class TransferContract {
     assertOnlyTheAllowedFlowArrives(ADS, "faith");
   }
 
+  @Test
+  protected void anObserverGetsWhatIsAuditedUntilItEnforces() throws Exception {
+    observe(ADS);
+    mesh.failAudit();
+    assertOutcome(RefusedException.class, () -> withReligion(() -> transfer(ADS, "unaudited")));
+    assertNoArrival(ADS, "unaudited");
+
+    mesh.restoreAudit();
+    withReligion(() -> transfer(ADS, "faith"));
+    assertThat(awaitArrival(ADS, "faith").orElse(religion())).isEqualTo(religion());
+    assertThat(observations()).contains(List.of(ADS, "categories/religion"));
+    assertThat(blocksAt(ADS)).isEmpty();
+
+    tighten();
+    assertOutcome(BlockedException.class, () -> withReligion(() -> transfer(ADS, "later")));
+    awaitBlockAt(ADS);
+    assertOnlyTheAllowedFlowArrives(ADS, "later");
+  }
+
+  /** Has one destination only observe, until the next change. */
+  protected final void observe(String name) {
+    mesh.apply(policy("matchmaking").replace(name + ": {kind", name + ": {observe: true, kind"));
+  }
+
+  /** The destination and rule of each record of an observed flow. */
+  protected final List<List<String>> observations() {
+    return mesh.audit().stream()
+        .filter(event -> event.kind() == AuditEvent.Kind.OBSERVED)
+        .map(event -> List.of(event.destination(), event.rule()))
+        .toList();
+  }
+
   /** Called by a receiver's application code, in its zone if it has one. */
   protected final void arrived(String at, String payload) {
     arrivals.put(List.of(at, payload), Zone.find().map(Zone::label));

@@ -3,6 +3,7 @@ package dev.pmesh.protocol.audit;
 import com.google.common.base.Strings;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,18 @@ public record AuditEvent(
     long count,
     @Nullable Integer meaning) {
 
+  /** For how long an {@linkplain Kind#OBSERVED observation} stands for its flow. */
+  public static final Duration OBSERVATION_STANDS = Duration.ofMinutes(1);
+
+  /** The origin of the label that work in no zone is observed under. */
+  public static final String WORK_IN_NO_ZONE = "work in no zone";
+
+  /** The rule of work that was observed in no zone. */
+  public static final String NO_ZONE = "no zone";
+
+  /** The rule of data that has no label, and that no source gives one. */
+  public static final String NO_SOURCE = "no source";
+
   /** An event with no fingerprint. An enforcer adds one as it records the event. */
   public AuditEvent(
       Kind kind,
@@ -51,6 +64,11 @@ public record AuditEvent(
     rule = Strings.nullToEmpty(rule);
     reference = Strings.nullToEmpty(reference);
     trail = List.copyOf(trail);
+  }
+
+  /** Whether it is the observation of something that could not be traced. That has no trail. */
+  public boolean isUntraced() {
+    return kind == Kind.OBSERVED && trail.isEmpty();
   }
 
   /** The names of what a waiver is for. Other records, and the first waivers, have only a label. */
@@ -119,7 +137,12 @@ public record AuditEvent(
     /** A wrongly stored label was corrected with its owners' approval. */
     CORRECTION,
     /** An owner let earlier copies in a store keep their labels when a source gained a category. */
-    WAIVER
+    WAIVER,
+    /**
+     * A destination that only observes let through what would be blocked or could not be traced.
+     * The record stands for all such transfers of its process in the next minute.
+     */
+    OBSERVED
   }
 
   /** A read or call, named by {@code origin}, through which {@code label} joined a zone. */

@@ -113,7 +113,9 @@ public record FlowCount(
     /** Blocked, as the source may not use a declassifier of the destination's name. */
     NOT_DECLASSIFIED,
     /** A statement ran on the policy's word that the functions in {@code through} are pure. */
-    CALLED;
+    CALLED,
+    /** Forbidden, and let through by a destination that only observes. */
+    OBSERVED;
 
     /** The outcome for a report, in which all blocks are alike. */
     public Outcome shown() {
@@ -122,12 +124,13 @@ public record FlowCount(
 
     /** Whether data was let through. */
     public boolean tookPlace() {
-      return this == ALLOWED || this == DECLASSIFIED || this == DERIVED;
+      return this == ALLOWED || this == OBSERVED || this == DECLASSIFIED || this == DERIVED;
     }
 
     /** Whether it says that data went, or tried to go, from one place to another. */
     public boolean isTransfer() {
       return this == ALLOWED
+          || this == OBSERVED
           || shown() == BLOCKED
           || this == SHADOW_BLOCKED
           || this == SHADOW_ALLOWED;

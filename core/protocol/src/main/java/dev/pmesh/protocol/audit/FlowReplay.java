@@ -6,7 +6,6 @@ import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
-import dev.pmesh.policy.Verdict;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -78,6 +77,9 @@ public record FlowReplay(Policy current, Policy candidate) {
     if (label.equals(Label.PUBLIC) && FlowCount.takesPublicUnlisted(to.name())) {
       return Optional.empty();
     }
+    if (flow.outcome() == FlowCount.Outcome.OBSERVED && !to.known()) {
+      return verdict(to.asExitOf(policy.destination(flow.source())), label);
+    }
     // A table must be allowed to hold the row, which has the table's own source too.
     Label held =
         to.kind() == Kind.TABLE ? label.join(policy.source(to.name()).orElse(Label.PUBLIC)) : label;
@@ -109,8 +111,6 @@ public record FlowReplay(Policy current, Policy candidate) {
   }
 
   private static Optional<Supplier<String>> verdict(Destination place, Label label) {
-    return place.check(label) == Verdict.ALLOW
-        ? Optional.empty()
-        : Optional.of(() -> place.why(label).text());
+    return place.letsThrough(label) ? Optional.empty() : Optional.of(() -> place.why(label).text());
   }
 }

@@ -205,6 +205,16 @@ public final class Exits implements AutoCloseable {
     return policy.rules().entryFor(exit).filter(entry -> entry.startsWith(scheme));
   }
 
+  /**
+   * The sink that stands for an unlisted exit if the service only observes: a file's is its folder.
+   */
+  public static Optional<String> observed(Gate gate, String exit) {
+    int folder = exit.startsWith("file:") ? exit.lastIndexOf('/') : -1;
+    return gate.observes()
+        ? Optional.of(folder < 0 ? exit : exit.substring(0, folder + 1) + "*")
+        : Optional.empty();
+  }
+
   /** Starts a resting hand-over, or throws the outcome of its denial. */
   public static HandOver rest(Zone zone, String sink) {
     return admitted(

@@ -172,7 +172,7 @@ public final class HandOver implements AutoCloseable {
   /** Checks the label of further bytes, and has the hand-over cover them too if that gives null. */
   public @Nullable Denial widen(Zone from, Label label) {
     // This may wait, which must not hold up the watchdog.
-    Denial untold = gate.tryEntrust(label, target);
+    Denial untold = gate.tryPrepare(from, label().join(label), target);
     return untold != null ? untold : widenNow(from, label);
   }
 
@@ -247,7 +247,8 @@ public final class HandOver implements AutoCloseable {
     if (!slow) {
       slow = true;
     } else if (writes == 0 ? transfer.isForbidden() : !transfer.renew() || setTimer() != null) {
-      Denial again = gate.trySend(zone, transfer.label(), target);
+      // The check of a flow that is only observed could wait.
+      Denial again = transfer.isForbidden() ? gate.trySend(zone, transfer.label(), target) : null;
       denial = again != null ? again : gate.refuse(RefusedException.Reason.NO_LEASE);
       Watchdog.ABORTS.execute(() -> abort.accept(this));
     }

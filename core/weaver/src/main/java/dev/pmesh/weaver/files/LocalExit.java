@@ -40,6 +40,8 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   /** Stands for a stream that was made from a bare descriptor. */
   private static final String NAMELESS = "file:(descriptor)";
 
+  private static final String UNLISTED = "(unlisted)";
+
   private final String name;
 
   /** The sink to check if the policy does not list the name. */
@@ -70,7 +72,7 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   private volatile @Nullable ProcessHandle child;
 
   private LocalExit(String name) {
-    this(name, name.substring(0, name.indexOf(':') + 1) + "(unlisted)");
+    this(name, name.substring(0, name.indexOf(':') + 1) + UNLISTED);
   }
 
   private LocalExit(String name, String otherwise) {
@@ -163,7 +165,10 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
   Label ofUnreadOutput() {
     boolean unread = next != null || sharesTheLog || !outputs.isEmpty();
     Gate gate = unread ? Exits.lastGate() : null;
-    String sink = gate == null ? null : under(gate.lastPolicy()).orElse(null);
+    String sink =
+        gate == null
+            ? null
+            : under(gate.lastPolicy()).or(() -> Exits.observed(gate, name)).orElse(null);
     return gate == null || sink == null
         ? Label.PUBLIC
         : gate.heldBy(gate.target(sink).asPeer())
@@ -384,11 +389,15 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
       if (name.startsWith("file:") && !name.equals(NAMELESS)) {
         checkRealName(zone);
       }
-      return labelling(zone, stream, toSink.apply(entry.orElse(otherwise)));
+      return labelling(zone, stream, toSink.apply(entry.orElseGet(() -> unlisted(zone.gate()))));
     } catch (FlowException denied) {
 
       throw failure(stream, denied);
     }
+  }
+
+  private String unlisted(Gate gate) {
+    return otherwise.endsWith(UNLISTED) ? Exits.observed(gate, name).orElse(otherwise) : otherwise;
   }
 
   private HandOver labelling(Zone zone, Closeable stream, HandOver handOver) throws IOException {

@@ -98,7 +98,10 @@ public final class Places {
       String entry = Exits.entry(policy, SCHEME + name).orElse(null);
       List<String> purposes = entry == null ? List.of() : policy.destination(entry).purposes();
       if (entry != null && !purposes.isEmpty() && !isOfTheSystem(real, pathOf(entry))) {
-        Label here = policy.label(List.of(), purposes);
+        Label here =
+            policy.destination(entry).observes()
+                ? policy.anything()
+                : policy.label(List.of(), purposes);
         all = all == null ? here : all.join(here);
       }
     }

@@ -127,13 +127,13 @@ public final class Outbound extends PerVersion<Optional<String>, RuntimeExceptio
       return null;
     }
     Policy policy = gate.policy();
-    String sink = under(policy).orElse(null);
+    String sink = under(policy).or(() -> Exits.observed(gate, names.get(0))).orElse(null);
     if (sink == null) {
       throw gate.refusal(
           RefusedException.Reason.UNTRACEABLE, "no adapter guards this connection. " + ifUnlisted);
     }
     // Nobody knows that these bytes are forbidden, and an I/O thread cannot wait for the audit.
-    if (own == null && !gate.allows(policy, sender.label(), gate.target(sink))) {
+    if (own == null && !gate.letsThrough(policy, sender.label(), gate.target(sink).asExit())) {
       throw gate.refusal(
           RefusedException.Reason.UNTRACEABLE,
           "this thread may write for any request, and the process has held "

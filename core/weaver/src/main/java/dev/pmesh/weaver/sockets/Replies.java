@@ -84,7 +84,8 @@ public final class Replies {
     }
     boolean unleased = gate.hasLostLease();
     Policy policy = gate.lastPolicy();
-    String from = listing.under(policy).orElse(sink);
+    String from =
+        listing.under(policy).or(() -> Exits.observed(gate, unsure.names.get(0))).orElse(sink);
     sink = from;
     Target peer = from == null ? null : gate.target(from).asPeer();
     if (from == null

@@ -9,7 +9,6 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.Rule;
-import dev.pmesh.policy.Verdict;
 import dev.pmesh.policy.internal.review.Growth;
 import dev.pmesh.protocol.audit.FlowCount;
 import java.util.ArrayList;
@@ -187,6 +186,6 @@ final class Allowance {
   }
 
   private static boolean admits(Policy policy, String destination, Label label) {
-    return policy.destination(destination).check(label) == Verdict.ALLOW;
+    return policy.destination(destination).letsThrough(label);
   }
 }

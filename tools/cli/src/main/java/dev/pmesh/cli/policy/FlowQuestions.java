@@ -26,9 +26,12 @@ final class FlowQuestions {
       require(question.isObject(), "the line is not a JSON object");
       Destination to = policy.destination(text(question, "to")).asWritten();
       Label label = declassified(joined(question.path("inputs")), question.path("declassify"));
-      return write(label, to.check(label) == Verdict.ALLOW ? null : to.why(label).text());
+      if (to.check(label) == Verdict.ALLOW) {
+        return write("allow", label, null);
+      }
+      return write(to.letsThrough(label) ? "observe" : "block", label, to.why(label).text());
     } catch (IllegalArgumentException e) {
-      return write(null, String.valueOf(e.getMessage()));
+      return write("block", null, String.valueOf(e.getMessage()));
     }
   }
 
@@ -63,9 +66,9 @@ final class FlowQuestions {
     return declassifier.apply(label);
   }
 
-  private JsonNode write(@Nullable Label label, @Nullable String blockedBecause) {
+  private JsonNode write(String verdict, @Nullable Label label, @Nullable String reason) {
     ObjectNode answer = JsonNodeFactory.instance.objectNode();
-    answer.put("verdict", blockedBecause == null ? "allow" : "block");
+    answer.put("verdict", verdict);
     if (label == null) {
       answer.putNull("label");
     } else {
@@ -73,8 +76,8 @@ final class FlowQuestions {
       policy.categories(label).forEach(shown.putArray("categories")::add);
       policy.purposes(label).ifPresent(names -> names.forEach(shown.putArray("purposes")::add));
     }
-    if (blockedBecause != null) {
-      answer.put("reason", blockedBecause);
+    if (reason != null) {
+      answer.put("reason", reason);
     }
     return answer;
   }

@@ -142,7 +142,12 @@ final class Backlog {
     if (record.fault != null) {
       return reject(record, record.fault);
     }
+    if (record.observed) {
+      record.label = null;
+    }
     Label own = record.label != null ? record.label : labels.read(topic, record.raw, policy);
+    record.observed = own == null;
+    own = own != null ? own : labels.observe(topic, record.raw);
     if (own == null) {
       return reject(record, LabelReader.fault(record.raw));
     }

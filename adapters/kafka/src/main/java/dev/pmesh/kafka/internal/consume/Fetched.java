@@ -25,6 +25,9 @@ final class Fetched {
   /** Whether its partition waits here, so that the offset must not move past it. */
   boolean stops;
 
+  /** Whether it has no valid label of its own, and so passes only while the service observes. */
+  boolean observed;
+
   /** Whether the application has had its arrays, and so may have changed them. */
   boolean lent;
 

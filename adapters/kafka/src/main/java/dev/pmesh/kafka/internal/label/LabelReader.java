@@ -43,6 +43,13 @@ public final class LabelReader implements AutoCloseable {
         : null;
   }
 
+  /** The label under which a service that only observes takes a record that has none. */
+  public @Nullable Label observe(Topic topic, ConsumerRecord<byte[], byte[]> record) {
+    return gate.observes() && !skips(record)
+        ? gate.observeUnlabelled(topic.qualified, fault(record), reference(record))
+        : null;
+  }
+
   /** What is wrong with a record that {@link #read} gave no label. */
   public static String fault(ConsumerRecord<byte[], byte[]> record) {
     return LabelHeader.isOn(record) ? "damaged label" : "missing label";

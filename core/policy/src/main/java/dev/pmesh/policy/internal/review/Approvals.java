@@ -226,6 +226,7 @@ public final class Approvals {
         }
       }
       memory(region, now);
+      observing(region, now, declared);
       declared.forEach(source -> declaredPurposes(source, region, gained, where));
       List<String> oldPurposes = region.before().map(Rule.Place::purposes).orElse(List.of());
       was.combinations().rules().stream()
@@ -251,6 +252,17 @@ public final class Approvals {
       askOwnersOf(
           restricted().stream().filter(admitted::contains).toList(),
           region.describe() + " no longer has one label for each process");
+    }
+  }
+
+  /** Declared purposes do not hold there either. */
+  private void observing(Regions.Region region, Rule.Place now, List<Rule.Source> declared) {
+    Destination old = region.under(before);
+    if (now.observe()
+        && !(old.observes() && old.kind() == now.kind() && old.purposes().equals(now.purposes()))) {
+      String reason = region.describe() + " only observes, and lets through what it would block";
+      askOwnersOf(restricted(), reason);
+      declared.forEach(source -> askOwnersOf(source.categories(), reason));
     }
   }
 

@@ -63,16 +63,21 @@ public record Diff(
       Set<String> wasReleased = region.released(before);
       Set<String> isReleased = region.released(after);
       List<String> where = region.names();
+      Destination now = region.under(after);
+      String shut = now.observes() ? "%s (only observed)" : "%s";
+      if (now.observes() != region.under(before).observes()) {
+        room -=
+            add(now.observes() ? gained : lost, List.of("all that is only observed"), "%s", where);
+      }
       room -= add(gained, opened, "%s", where);
-      room -= add(lost, closed, "%s", where);
+      room -= add(lost, closed, shut, where);
       room -= add(lost, less(closedToPlain, closed), "%s (to a peer with no enforcer)", where);
       room -= add(gained, less(less(isReleased, was), wasReleased), DECLASSIFIED, where);
       room -= add(lost, less(less(wasReleased, is), isReleased), DECLASSIFIED, where);
       closed.addAll(closedToPlain);
       room -= add(gained, labels.gained(region, opened), "%s", where);
-      room -= add(lost, labels.lost(region, closed), "%s", where);
+      room -= add(lost, labels.lost(region, closed), shut, where);
       boolean forgot = region.under(before).stateless();
-      Destination now = region.under(after);
       if (now.known() && (now.stateless() != forgot || region.isEmptied())) {
         room -= add(forgot ? lost : gained, where, "what comes back from %s", UNLABELLED);
       }

@@ -23,8 +23,8 @@ public record Reach(
   /**
    * Destination entries of one kind and the same purposes. Carriers have none.
    *
-   * @param through the declassifiers and stateless peers that the category must pass first; empty
-   *     if it may go as it is
+   * @param through the declassifiers and stateless peers that the category must pass first, or
+   *     {@code observe: true}; empty if it may go as it is
    */
   public record Route(
       String kind, List<String> purposes, List<String> through, List<String> destinations) {}
@@ -43,7 +43,9 @@ public record Reach(
       Optional<List<String>> through =
           to.check(alone) == Verdict.ALLOW
               ? Optional.of(List.of())
-              : new Passages(policy, to).lowered(category);
+              : to.letsThrough(alone)
+                  ? Optional.of(List.of("observe: true"))
+                  : new Passages(policy, to).lowered(category);
       through.ifPresent(
           chain ->
               routes.add(new Route(to.kind().toString(), to.purposes(), chain, region.names())));

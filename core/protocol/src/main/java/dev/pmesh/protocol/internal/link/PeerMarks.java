@@ -38,12 +38,12 @@ public enum PeerMarks {
     this.keys = Pattern.compile(prefix + "([0-9]{1,9})/(.+)");
   }
 
-  /** The key to raise for a peer that the policy lists. */
+  /** The key to raise for a peer. One that is unlisted, and so was observed, has its own. */
   public String key(Policy policy, String peer) {
     return prefix
         + emptied(policy.rules(), peer)
         + "/"
-        + policy.rules().entryFor(peer).orElseThrow();
+        + policy.rules().entryFor(peer).orElse(peer);
   }
 
   /** A peer's mark among the registry's labels, under every entry that it may have had. */
@@ -70,7 +70,8 @@ public enum PeerMarks {
         .destinations()
         .forEach(
             (entry, place) -> {
-              if (place.mayBePeer() && !place.stateless()) {
+              if ((place.mayBePeer() || (place.observe() && !place.kind().isStore()))
+                  && !place.stateless()) {
                 raises.put(
                     SENT.key(policy, entry),
                     admitted.computeIfAbsent(place, first -> admitted(policy, entry)));
@@ -82,6 +83,9 @@ public enum PeerMarks {
   /** All that a policy lets a peer be sent. */
   public static Label admitted(Policy policy, String entry) {
     Destination peer = policy.destination(entry);
+    if (peer.observes() || !peer.known()) {
+      return policy.anything();
+    }
     return policy.label(
         policy.rules().categories().names().stream()
             .filter(name -> peer.check(policy.label(List.of(name))) == Verdict.ALLOW)
