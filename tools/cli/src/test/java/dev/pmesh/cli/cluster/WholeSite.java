@@ -41,7 +41,7 @@ abstract class WholeSite {
         notes: {kind: table, carrier: true}
       sources:
         browse: []
-        edit-faith: [religion]
+        route:edit-faith: [religion]
       """;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)

@@ -24,7 +24,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,30 +85,32 @@ class WitnessedCopiesTest extends WholeSite {
     List<Place> copies = cluster.places(Kind.DATABASE);
     try (Client writer = new Client("app")) {
       cutPowerAfter(writer, "INSERT INTO notes VALUES (3)");
-      start(copies);
-      cluster.awaitReady();
-      eventually(() -> read(1));
-      eventually(() -> writer.runApart("browse", "SELECT id FROM notes WHERE id = 3"));
     }
+    kill(copies);
+    start(copies);
+    cluster.awaitReady();
+    eventually(() -> read(1));
+    run("app", "browse", "SELECT id FROM notes WHERE id = 3");
 
+    copies.stream().map(cluster::child).forEach(Child::pause);
+    snapshot(copies);
+    copies.stream().map(cluster::child).forEach(Child::resume);
     try (Client writer = new Client("app")) {
-      copies.stream().map(cluster::child).forEach(Child::pause);
-      snapshot(copies);
-      copies.stream().map(cluster::child).forEach(Child::resume);
       cutPowerAfter(writer, "UPDATE notes SET text = 'Quaker' WHERE id = 1");
-      keepCountsInSnapshots(copies);
-      rollBack(copies);
-      start(copies);
-      cluster.awaitReady();
-
-      // It is blocked if a token happened to follow the write.
-      eventually(
-          () ->
-              assertThatThrownBy(() -> read(1)).hasMessageFindingMatch("pmesh sql vouch|religion"));
-      pmesh(0, "sql", "vouch", "--rolled-back");
-      eventually(() -> writer.runApart("browse", "SELECT id FROM notes WHERE id = 1"));
-      assertThatThrownBy(() -> read(1)).isInstanceOf(BlockedException.class);
     }
+    kill(copies);
+    keepCountsInSnapshots(copies);
+    rollBack(copies);
+    start(copies);
+    cluster.awaitReady();
+
+    // It is blocked if a token happened to follow the write.
+    eventually(
+        () ->
+            assertThatThrownBy(() -> read(1)).hasMessageFindingMatch("pmesh sql vouch|blocked by"));
+    pmesh(0, "sql", "vouch", "--rolled-back");
+    run("app", "browse", "SELECT id FROM notes WHERE id = 1");
+    assertThatThrownBy(() -> read(1)).isInstanceOf(BlockedException.class);
   }
 
   /** Returns once the writer, left alone, has told the roots of that write. */
@@ -121,9 +122,8 @@ class WitnessedCopiesTest extends WholeSite {
             .flatMap(keeper -> Stream.concat(Stream.of(keeper), keeper.descendants()))
             .toList();
     byte[] before = told();
-    eventually(() -> writer.runApart("edit-faith", write));
+    eventually(() -> writer.run("edit-faith", write));
     processes.forEach(ProcessHandle::destroyForcibly);
-    kill(copies);
     eventually(() -> assertThat(told()).isNotEqualTo(before));
   }
 
@@ -161,18 +161,6 @@ class WitnessedCopiesTest extends WholeSite {
       Credentials own = folder.credentials(new Identity(Role.SERVICE, service));
       enforcer = Enforcer.connect(own.dir(), folder.controlAddresses());
       guard = new GuardedDataSource(enforcer, Postgres.dataSource(folder.shard(0), own));
-    }
-
-    /** On a thread of its own, as the test's must stay free to send signals. */
-    void runApart(String route, String sql) throws Exception {
-      FutureTask<Boolean> task =
-          new FutureTask<>(
-              () -> {
-                run(route, sql);
-                return true;
-              });
-      new Thread(task).start();
-      assertThat(task.get()).isTrue();
     }
 
     void run(String route, String sql) throws SQLException {
