@@ -16,7 +16,6 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.HandOver;
 import dev.pmesh.enforcer.exits.LogbackEvents;
 import dev.pmesh.enforcer.exits.Pass;
-import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.audit.AuditEvent;
 import java.io.IOException;
 import java.util.Iterator;
@@ -91,9 +90,8 @@ public final class GuardedAppender extends UnsynchronizedAppenderBase<ILoggingEv
   /** Any thread may log, so this one is not left in a zone. */
   private @Nullable Zone observed(Gate gate) {
     try {
-      return gate.observeUntraced(Label.PUBLIC, "an event for " + sink, AuditEvent.NO_ZONE, "")
-          ? gate.open(gate.everHeld().join(Custody.ofResults()), AuditEvent.WORK_IN_NO_ZONE, null)
-          : null;
+      Zone zone = gate.open(Custody.ofResults(), AuditEvent.WORK_IN_NO_ZONE, null);
+      return gate.observeZoneless(zone, "an event for " + sink) ? zone : null;
     } catch (FlowException unaudited) {
       return null;
     }

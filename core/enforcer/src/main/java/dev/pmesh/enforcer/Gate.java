@@ -153,6 +153,17 @@ public final class Gate {
     return observeUntraced(anything, source, rule, reference) ? anything : null;
   }
 
+  /** The same for a value that code in no zone gave to a zone, which then has all ever held. */
+  @CheckReturnValue
+  public boolean observeZoneless(Zone zone, String what) {
+    if (!zoneless.isShared(zone)
+        && !observeUntraced(Label.PUBLIC, what, AuditEvent.NO_ZONE, zone.id())) {
+      return false;
+    }
+    zone.join(everHeld(), AuditEvent.WORK_IN_NO_ZONE);
+    return true;
+  }
+
   /**
    * A zone for work that arrived with a label. Check the label against {@link #self} first.
    *
