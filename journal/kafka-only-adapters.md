@@ -36,3 +36,19 @@ three brokers in turn. The old service sent 392 records and the new one 1,964. N
 
 The doctor's stock client is answered by one broker only. So it also runs a service's subject through each broker's mapping rules, and in
 that run it named exactly the brokers that were left.
+
+## Brokers with logins of their own
+
+Managed Kafka takes neither our certificates nor a class in the broker, so no application that used it could adopt the mesh. There the adapter now logs in as the application did.
+The brokers then cannot tell it from a stock client. The agent can: it lets only the adapter's clients connect, which it knows by an object in their settings that no text can stand for.
+Other programs are kept out by ACLs and by who has the password, and `doctor` says so.
+
+The first draft reused the rule that removes ACLs which the policy no longer calls for. With a user's own principal that would have taken away the service's rights to every topic outside the policy. So on such brokers nothing is removed unasked.
+
+[Stock brokers can lose a transaction's marker](bugs/lost-markers.md). Neither guard was built:
+
+| Option | Verdict |
+| --- | --- |
+| After each end, ask each partition with `describeProducers` whether the transaction is still open, and end it again | One more round trip for each partition. It does not help if the producer dies meanwhile, which is just what a power cut does: its successor knows neither the partitions nor the outcome. |
+| Write each outcome to a topic first, for the successor | A second transaction log, on brokers that do not sync it. |
+| **Refuse by name** | Chosen. A blocked commit aborts, so an aborted record that is delivered is a leak, and there is no switch. |

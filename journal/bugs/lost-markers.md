@@ -15,7 +15,7 @@ queue until a leader turns up. A deleted partition is still skipped. Reading Kaf
 brokers: one partition losing its leader at the wrong moment is enough, so the order of recovery is not the cause.
 
 **Cost.** A transaction that wrote such a partition stays open until it has a leader, and its producer cannot start the next. By the source, the coordinator's
-sender thread wakes itself on each retry, so it can keep a core busy meanwhile; that was not measured. Brokers of your own have no hook, and keep Kafka's bug.
+sender thread wakes itself on each retry, so it can keep a core busy meanwhile; that was not measured. Brokers of your own have no hook, so the adapter [refuses transactions there](../kafka-only-adapters.md#brokers-with-logins-of-their-own).
 
 **Test.** `LeaderlessTransactionTest.aTransactionDoesNotEndWhileAPartitionThatItWroteHasNoLeader`. Without the hook the reader got `aborted` and not `committed`.
 The finder's script lost 0 of 288 in nine crashes, six of them with an empty disk, and again in a later run.

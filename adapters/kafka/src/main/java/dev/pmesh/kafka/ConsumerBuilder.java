@@ -95,6 +95,7 @@ public final class ConsumerBuilder<K, V> {
    * Before a record is parked, sends it this often through a topic that the consumer also reads.
    */
   public ConsumerBuilder<K, V> retries(String topic, int times) {
+    kafka.clients().requireTransactions("retries");
     retryTopic = topic;
     retries = times;
     return this;

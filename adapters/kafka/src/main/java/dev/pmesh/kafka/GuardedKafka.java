@@ -23,12 +23,23 @@ public final class GuardedKafka {
 
   /**
    * For brokers that pmesh did not start, which tell an adapter from a stock client by its
-   * certificate.
+   * certificate. Transactions, keyed state and retry topics are refused there.
    *
    * @param adapter what {@code pmesh cert service .kafka} issued. Give it to no other client.
    */
   public GuardedKafka(Enforcer enforcer, String bootstrap, Credentials adapter) {
     this(enforcer.gate(), new Clients(adapter, bootstrap, Clients.Proof.CERTIFICATE));
+  }
+
+  /**
+   * For brokers that pmesh did not start, which are reached as by a stock client, such as with
+   * SASL. Transactions, keyed state and retry topics are refused there.
+   *
+   * @param connection {@code bootstrap.servers}, and Kafka's {@code security.*}, {@code sasl.*} and
+   *     {@code ssl.*} settings. Give that login to no program without an enforcer.
+   */
+  public GuardedKafka(Enforcer enforcer, Map<String, ?> connection) {
+    this(enforcer.gate(), new Clients(Overrides.ofConnection(connection), Clients.Proof.LOGIN));
   }
 
   GuardedKafka(Gate gate, Credentials service, String bootstrap) {
@@ -75,6 +86,7 @@ public final class GuardedKafka {
    * @throws StoppedPartitionException if a record's label is missing or damaged
    */
   public <K, V> KeyedState<K, V> state(TopicPartition changelog, Serde<K> keys, Serde<V> values) {
+    guard.clients().requireTransactions("keyed state");
     return new KeyedState<>(guard, changelog, keys, values);
   }
 

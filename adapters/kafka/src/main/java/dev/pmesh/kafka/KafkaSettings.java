@@ -1,12 +1,12 @@
 package dev.pmesh.kafka;
 
+import dev.pmesh.kafka.internal.client.Clients;
 import dev.pmesh.protocol.tls.Credentials;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.common.config.SslConfigs;
 
 /**
  * Settings for Kafka's own clients. Each call returns a new map to add to. They make no adapter of
@@ -18,13 +18,22 @@ public final class KafkaSettings {
 
   private KafkaSettings() {}
 
+  /** Whether a setting says how to reach brokers. One that Kafka does not know may be a login's. */
+  public static boolean isForConnecting(String name) {
+    return name.matches(
+            "bootstrap.servers|client.dns.lookup|config.providers|(security|sasl|ssl)[.].*")
+        || !(ProducerConfig.configNames().contains(name)
+            || ConsumerConfig.configNames().contains(name));
+  }
+
   /** Mutual TLS with brokers that hold a store's certificate, and a quick return after failover. */
   public static Map<String, Object> client(Credentials credentials, String bootstrap) {
+    return client(Clients.withCertificate(credentials, bootstrap));
+  }
+
+  /** As above, for brokers that are reached with the given settings. */
+  public static Map<String, Object> client(Map<String, ?> connection) {
     Map<String, Object> settings = new HashMap<>();
-    settings.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrap);
-    settings.put(CommonClientConfigs.SECURITY_PROTOCOL_CONFIG, "SSL");
-    settings.put(SslConfigs.SSL_ENGINE_FACTORY_CLASS_CONFIG, BrokerTls.class.getName());
-    settings.put(BrokerTls.CREDENTIALS, credentials.dir().toString());
     settings.put(CommonClientConfigs.RETRY_BACKOFF_MAX_MS_CONFIG, 250);
     settings.put(CommonClientConfigs.RECONNECT_BACKOFF_MAX_MS_CONFIG, 500);
     settings.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, 5000);
@@ -32,12 +41,17 @@ public final class KafkaSettings {
     settings.put(CommonClientConfigs.RECEIVE_BUFFER_CONFIG, -1);
     settings.put(CommonClientConfigs.SEND_BUFFER_CONFIG, -1);
     settings.put(CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, false);
+    settings.putAll(connection);
     return settings;
   }
 
   /** A send is acknowledged by every copy in sync, and a retry does not double it. */
   public static Map<String, Object> producer(Credentials credentials, String bootstrap) {
-    Map<String, Object> settings = client(credentials, bootstrap);
+    return producer(Clients.withCertificate(credentials, bootstrap));
+  }
+
+  public static Map<String, Object> producer(Map<String, ?> connection) {
+    Map<String, Object> settings = client(connection);
     settings.put(ProducerConfig.ACKS_CONFIG, "all");
     settings.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
     settings.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, TRANSACTION_MILLIS);
@@ -54,7 +68,11 @@ public final class KafkaSettings {
   /** Reads committed records from the earliest, and leaves commits to the caller. */
   public static Map<String, Object> consumer(
       Credentials credentials, String bootstrap, String group) {
-    Map<String, Object> settings = reader(credentials, bootstrap);
+    return consumer(Clients.withCertificate(credentials, bootstrap), group);
+  }
+
+  public static Map<String, Object> consumer(Map<String, ?> connection, String group) {
+    Map<String, Object> settings = reader(connection);
     settings.put(ConsumerConfig.GROUP_ID_CONFIG, group);
     settings.put(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 6000);
     settings.put(ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG, 1000);
@@ -63,7 +81,11 @@ public final class KafkaSettings {
 
   /** As {@link #consumer}, for a reader in no group, which picks its own partitions. */
   public static Map<String, Object> reader(Credentials credentials, String bootstrap) {
-    Map<String, Object> settings = client(credentials, bootstrap);
+    return reader(Clients.withCertificate(credentials, bootstrap));
+  }
+
+  public static Map<String, Object> reader(Map<String, ?> connection) {
+    Map<String, Object> settings = client(connection);
     settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
     settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
     settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");

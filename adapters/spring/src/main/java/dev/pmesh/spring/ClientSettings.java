@@ -2,6 +2,7 @@ package dev.pmesh.spring;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.pmesh.kafka.KafkaSettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -42,6 +43,29 @@ final class ClientSettings {
     }
     kept.keySet().removeIf(name -> name.matches(SERDES));
     return kept;
+  }
+
+  /**
+   * How the application reaches brokers of its own. Null if it has the mesh's brokers and no SASL,
+   * or no address at all.
+   */
+  static @Nullable Map<String, Object> toConnect(
+      Map<String, Object> ofConsumers, Environment environment, @Nullable String ofMesh) {
+    Map<String, Object> connection = forAdapter(ofConsumers, environment, "consumer");
+    connection.keySet().removeIf(name -> !KafkaSettings.isForConnecting(name));
+    Object protocol = connection.get(CommonClientConfigs.SECURITY_PROTOCOL_CONFIG);
+    if (ofMesh != null && !String.valueOf(protocol).matches("(?i)\\s*SASL.*")) {
+      return null;
+    }
+    String otherwise =
+        Binder.get(environment)
+            .bind("spring.kafka.producer.bootstrap-servers", String[].class)
+            .map(addresses -> String.join(",", addresses))
+            .orElse(ofMesh);
+    if (otherwise != null) {
+      connection.putIfAbsent(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, otherwise);
+    }
+    return connection.containsKey(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG) ? connection : null;
   }
 
   /**

@@ -25,7 +25,9 @@ final class GuardedProducers<K, V> extends DefaultKafkaProducerFactory<K, V> {
         stock.isConfigureSerializers());
     this.kafka = kafka;
     this.environment = environment;
-    kafka.checkProducerSettings(forAdapter(stock.getConfigurationProperties()));
+    Map<String, Object> settings = forAdapter(stock.getConfigurationProperties());
+    settings.computeIfAbsent("transactional.id", name -> stock.getTransactionIdPrefix());
+    kafka.checkProducerSettings(settings);
     refuseOverrides(stock.getClass());
     // Several of its settings have no getter.
     ReflectionUtils.doWithFields(

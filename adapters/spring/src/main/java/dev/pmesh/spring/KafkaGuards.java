@@ -2,6 +2,7 @@ package dev.pmesh.spring;
 
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.kafka.GuardedKafka;
+import java.util.Map;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
@@ -11,6 +12,7 @@ import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.core.env.Environment;
 import org.springframework.kafka.config.AbstractKafkaListenerContainerFactory;
+import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.core.DefaultKafkaProducerFactory;
 import org.springframework.kafka.core.KafkaTemplate;
 
@@ -25,8 +27,19 @@ public final class KafkaGuards {
 
   @Bean
   @ConditionalOnMissingBean
-  GuardedKafka pmeshKafka(Enforcer enforcer, Environment environment) {
-    return new GuardedKafka(enforcer, Settings.require(Settings.of(environment).kafka(), "kafka"));
+  GuardedKafka pmeshKafka(
+      Enforcer enforcer, Environment environment, ObjectProvider<ConsumerFactory<?, ?>> consumers) {
+    String ofMesh = Settings.of(environment).kafka();
+    Map<String, Object> stock =
+        consumers
+            .orderedStream()
+            .findFirst()
+            .map(ConsumerFactory::getConfigurationProperties)
+            .orElse(Map.of());
+    Map<String, Object> own = ClientSettings.toConnect(stock, environment, ofMesh);
+    return own == null
+        ? new GuardedKafka(enforcer, Settings.require(ofMesh, "kafka"))
+        : new GuardedKafka(enforcer, own);
   }
 
   @Bean

@@ -58,7 +58,7 @@ class KafkaSettingsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "security.protocol=SASL_SSL, security.protocol cannot be set",
+    "producer.security.protocol=SASL_SSL, security.protocol cannot be set",
     "producer.properties.sasl.mechanism=PLAIN, sasl.mechanism cannot be set",
     "consumer.ssl.protocol=TLSv1.2, ssl.protocol cannot be set",
     "bootstrap-servers=localhost:9092, bootstrap.servers cannot be set",

@@ -1,5 +1,6 @@
 package dev.pmesh.kafka.admin;
 
+import com.google.common.base.Preconditions;
 import com.google.common.collect.Sets;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Label;
@@ -19,9 +20,7 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /** The broker ACLs that a policy calls for, and those that it cannot live with. */
 final class Acls {
-  static final String ENFORCERS = "User:service";
   static final String EVERYONE = "User:*";
-  private static final String PLAIN = "User:plain:";
   private static final Set<AclOperation> HARMLESS =
       Set.of(AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS, AclOperation.IDEMPOTENT_WRITE);
 
@@ -30,9 +29,11 @@ final class Acls {
       Sets.union(CHECKED, Set.of(AclOperation.DESCRIBE_CONFIGS, AclOperation.ALTER_CONFIGS));
 
   private final Policy policy;
+  private final Principals names;
   private final List<ResourcePattern> topics;
 
-  Acls(Policy policy) {
+  Acls(Policy policy, Principals names) {
+    this.names = names;
     this.policy = policy;
     this.topics = policy.destinations(Kind.TOPIC).stream().map(Acls::topic).toList();
   }
@@ -42,13 +43,22 @@ final class Acls {
    * topic's settings to see that a changelog does not expire.
    */
   Set<AclBinding> wanted() {
-    Set<AclBinding> wanted = use(ENFORCERS);
-    topics.forEach(topic -> wanted.add(allow(topic, ENFORCERS, AclOperation.DESCRIBE_CONFIGS)));
+    Set<AclBinding> wanted = new HashSet<>();
+    Preconditions.checkArgument(
+        !names.adapters().isEmpty(),
+        "the login has no user name: say with --principal as whom services log in");
+    for (String adapter : names.adapters()) {
+      wanted.addAll(use(adapter));
+      topics.forEach(topic -> wanted.add(allow(topic, adapter, AclOperation.DESCRIBE_CONFIGS)));
+    }
     return wanted;
   }
 
   /** Those that the mesh has made, and that the policy no longer calls for. */
   List<AclBinding> outdated(Set<AclBinding> present) {
+    if (!names.certified()) {
+      return List.of(); // A login may have had its ACLs before the mesh came.
+    }
     Set<AclBinding> wanted = wanted();
     // Others give rights to everyone too, so a baseline's are known only by all being there.
     Set<AclBinding> baseline = use(EVERYONE);
@@ -57,7 +67,7 @@ final class Acls {
         .filter(
             acl ->
                 (isForEnforcers(acl) && !wanted.contains(acl))
-                    || (isPlainWriter(acl, acl.pattern().name()) && isBypass(acl))
+                    || (isPlainWriter(names, acl, acl.pattern().name()) && isBypass(acl))
                     || (hasBaseline && baseline.contains(acl)))
         .toList();
   }
@@ -77,19 +87,21 @@ final class Acls {
   /** Whether any release makes such an ACL for a policy. An operator's denial is none. */
   private static boolean isForEnforcers(AclBinding acl) {
     AclOperation operation = acl.entry().operation();
-    return acl.equals(allow(acl.pattern(), ENFORCERS, operation))
+    return acl.equals(allow(acl.pattern(), Principals.ADAPTER, operation))
         && acl.pattern().resourceType() != ResourceType.CLUSTER
         && GRANTED.contains(operation);
   }
 
-  static AclBinding plainWriter(String topic, String peer) {
-    return allow(topic(topic), PLAIN + peer, AclOperation.WRITE);
+  static AclBinding plainWriter(Principals names, String topic, String peer) {
+    return allow(topic(topic), names.plain() + peer, AclOperation.WRITE);
   }
 
-  static boolean isPlainWriter(AclBinding acl, String topic) {
+  static boolean isPlainWriter(Principals names, AclBinding acl, String topic) {
     String principal = acl.entry().principal();
-    return principal.startsWith(PLAIN)
-        && acl.equals(plainWriter(topic, principal.substring(PLAIN.length())));
+    return principal.startsWith(names.plain())
+        && !names.adapters().contains(principal)
+        && !principal.equals(names.operator())
+        && acl.equals(plainWriter(names, topic, principal.substring(names.plain().length())));
   }
 
   /** Whether the label assumed for the topic's bare records is right for all that a peer writes. */
@@ -110,15 +122,16 @@ final class Acls {
     AccessControlEntry entry = acl.entry();
     if (entry.permissionType() != AclPermissionType.ALLOW
         || HARMLESS.contains(entry.operation())
-        || (entry.principal().equals(ENFORCERS) && CHECKED.contains(entry.operation()))) {
+        || entry.principal().equals(names.operator())
+        || (names.adapters().contains(entry.principal()) && CHECKED.contains(entry.operation()))) {
       return false;
     }
     ResourcePattern pattern = acl.pattern();
     if (pattern.resourceType() == ResourceType.CLUSTER) {
       return true;
     }
-    if (isPlainWriter(acl, pattern.name())
-        && mayWriteBare(pattern.name(), entry.principal().substring(PLAIN.length()))) {
+    if (isPlainWriter(names, acl, pattern.name())
+        && mayWriteBare(pattern.name(), entry.principal().substring(names.plain().length()))) {
       return false;
     }
     return pattern.resourceType() == ResourceType.TOPIC

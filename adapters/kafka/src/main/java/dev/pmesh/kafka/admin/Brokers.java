@@ -4,13 +4,16 @@ import static dev.pmesh.kafka.admin.Calls.await;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.pmesh.kafka.KafkaSettings;
 import dev.pmesh.kafka.SilentBrokers;
+import dev.pmesh.kafka.internal.client.Clients;
 import dev.pmesh.kafka.internal.client.Retention;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.tls.Credentials;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +43,9 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -55,18 +60,29 @@ public final class Brokers implements AutoCloseable {
   /** The controller takes at most 10,000 records in one request. */
   private static final int ACLS_A_CALL = 2000;
 
-  private final Credentials operator;
-  private final String bootstrap;
+  final Principals names;
+  final Map<String, Object> connection;
   private final Admin admin;
 
-  private Brokers(Credentials operator, String bootstrap) {
-    this.operator = operator;
-    this.bootstrap = bootstrap;
-    this.admin = Admin.create(KafkaSettings.client(operator, bootstrap));
+  private Brokers(Map<String, Object> connection, Principals names) {
+    this.connection = connection;
+    this.names = names;
+    this.admin = Admin.create(KafkaSettings.client(connection));
   }
 
   public static Brokers connect(Credentials operator, String bootstrap) {
-    return new Brokers(operator, bootstrap);
+    return new Brokers(Clients.withCertificate(operator, bootstrap), Principals.OF_CERTIFICATES);
+  }
+
+  /**
+   * For brokers that have their own way to log in.
+   *
+   * @param settings as for Kafka's admin client
+   * @param adapters the principals that guarded services log in as. None stands for this login.
+   */
+  public static Brokers connect(Map<String, ?> settings, Collection<String> adapters) {
+    Map<String, Object> connection = new HashMap<>(settings);
+    return new Brokers(connection, Principals.ofLogins(connection, adapters));
   }
 
   /** Kafka's own client, for what this class does not do. */
@@ -137,15 +153,11 @@ public final class Brokers implements AutoCloseable {
   }
 
   /**
-   * Each partition's offset past all that was let in before the last change of the ACLs. {@link
-   * #ends} leaves out what is still being copied, and believes a leader that is cut off.
+   * Each partition's offset past all that was let in so far. {@link #ends} leaves out what is still
+   * being copied, and believes a leader that is cut off.
    */
   Map<TopicPartition, Long> settledEnds(String topic) {
-    // A broker shows a batch of changes before it has applied all of it. The second wait is for a
-    // later batch.
-    awaitNewMetadata();
-    awaitNewMetadata();
-    Map<String, Object> settings = KafkaSettings.producer(operator, bootstrap);
+    Map<String, Object> settings = KafkaSettings.producer(connection);
     settings.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "pmesh/" + UUID.randomUUID());
     // It holds up readers only if the command is killed, and must outlast a broker's failure.
     settings.remove(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG);
@@ -154,6 +166,14 @@ public final class Brokers implements AutoCloseable {
       producer.initTransactions();
       return Probe.ends(producer, ends(List.of(topic)).keySet(), () -> {});
     }
+  }
+
+  /** Returns once every broker has applied the last change of the ACLs. */
+  void awaitAcls() {
+    // A broker shows a batch of changes before it has applied all of it. The second wait is for a
+    // later batch.
+    awaitNewMetadata();
+    awaitNewMetadata();
   }
 
   /** Waits until each broker has the controllers' next record, of which they write two a second. */
@@ -187,7 +207,7 @@ public final class Brokers implements AutoCloseable {
    * {@link #bypasses}.
    */
   public AclChanges applyAcls(Policy policy) {
-    Acls rules = new Acls(policy);
+    Acls rules = new Acls(policy, names);
     Set<AclBinding> present = acls();
     List<AclBinding> added = rules.wanted().stream().filter(acl -> !present.contains(acl)).toList();
     List<AclBinding> removed = rules.outdated(present);
@@ -199,16 +219,31 @@ public final class Brokers implements AutoCloseable {
     return new AclChanges(describe(added), describe(removed));
   }
 
+  /** The ACLs that adapters need and are not known to have, in words. */
+  public List<String> neededAcls(Policy policy) {
+    Set<AclBinding> present = visibleAcls().orElse(Set.of());
+    return describe(List.copyOf(Sets.difference(new Acls(policy, names).wanted(), present)));
+  }
+
+  /** Empty if the brokers have no authorizer, or do not show this client their ACLs. */
+  Optional<Set<AclBinding>> visibleAcls() {
+    try {
+      return Optional.of(acls());
+    } catch (SecurityDisabledException | ClusterAuthorizationException e) {
+      return Optional.empty();
+    }
+  }
+
   /** The ACLs that open a way to the policy's topics around the enforcers, in words. */
   public List<String> bypasses(Policy policy) {
-    return describe(acls().stream().filter(new Acls(policy)::isBypass).toList());
+    return describe(acls().stream().filter(new Acls(policy, names)::isBypass).toList());
   }
 
   /** Removes one principal's {@link #bypasses}, and gives them. */
   public List<String> revoke(Policy policy, String principal) {
     List<AclBinding> removed =
         acls().stream()
-            .filter(new Acls(policy)::isBypass)
+            .filter(new Acls(policy, names)::isBypass)
             .filter(acl -> acl.entry().principal().equals(principal))
             .toList();
     change(List.of(), removed);
@@ -220,7 +255,7 @@ public final class Brokers implements AutoCloseable {
    * doctor reports it, and {@link #applyAcls} closes them again.
    */
   public void admitUnguarded(Policy policy) {
-    change(List.copyOf(new Acls(policy).use(Acls.EVERYONE)), List.of());
+    change(List.copyOf(new Acls(policy, names).use(Acls.EVERYONE)), List.of());
   }
 
   Set<AclBinding> acls() {
@@ -229,6 +264,9 @@ public final class Brokers implements AutoCloseable {
 
   /** Returns when a broker shows the change. The others follow within moments. */
   void change(List<AclBinding> added, List<AclBinding> removed) {
+    if (added.isEmpty() && removed.isEmpty()) {
+      return;
+    }
     for (List<AclBinding> some : Iterables.partition(removed, ACLS_A_CALL)) {
       await(admin.deleteAcls(some.stream().map(AclBinding::toFilter).toList()).all());
     }

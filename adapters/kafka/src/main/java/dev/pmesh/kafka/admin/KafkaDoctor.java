@@ -2,6 +2,7 @@ package dev.pmesh.kafka.admin;
 
 import static dev.pmesh.kafka.admin.Calls.await;
 
+import com.google.common.base.Ascii;
 import dev.pmesh.kafka.KafkaSettings;
 import dev.pmesh.policy.Kind;
 import dev.pmesh.policy.Policy;
@@ -13,8 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -26,6 +28,7 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
@@ -44,11 +47,45 @@ public final class KafkaDoctor {
   public List<String> problems() {
     List<String> problems = new ArrayList<>();
     checkAcls(problems);
-    configs(ConfigResource.Type.BROKER, brokerIds())
-        .forEach((broker, config) -> checkBroker(broker.name(), config, problems));
-    configs(ConfigResource.Type.TOPIC, guardedTopics())
-        .forEach((topic, config) -> checkTopic(topic.name(), config, problems));
+    if (brokers.names.certified()) {
+      configs(ConfigResource.Type.BROKER, brokerIds())
+          .forEach((broker, config) -> checkBroker(broker.name(), config, problems));
+    }
+    try {
+      configs(ConfigResource.Type.TOPIC, guardedTopics())
+          .forEach((topic, config) -> checkTopic(topic.name(), config, problems));
+    } catch (TopicAuthorizationException e) {
+      problems.add(
+          "this login lacks DESCRIBE_CONFIGS on the policy's topics. 'Labels never weaken' needs"
+              + " each compacted topic to be marked so in the policy, which is not checked");
+    }
     return problems.stream().sorted().toList();
+  }
+
+  /** What each promise rests on with brokers that have their own logins, one sentence each. */
+  public List<String> conditions() {
+    if (brokers.names.certified()) {
+      return List.of();
+    }
+    List<String> all = new ArrayList<>();
+    all.add(
+        "'no delivery without a check' needs that only services with an enforcer have the logins of "
+            + new TreeSet<>(brokers.names.adapters())
+            + ", and that no other program is a super user. Kafka shows neither");
+    Object protocol = brokers.connection.get(CommonClientConfigs.SECURITY_PROTOCOL_CONFIG);
+    if (!Ascii.toUpperCase(String.valueOf(protocol)).contains("SSL")) {
+      all.add(
+          "'no delivery without a check' needs TLS or a network that nobody else can read: records"
+              + " travel unencrypted");
+    }
+    all.add(
+        "'labels never weaken' holds, since a label is a part of its record. But unmodified Kafka"
+            + " does not wait for its disks, so a power cut of all brokers can lose whole records");
+    all.add(
+        "transactions, keyed state and retry topics need the brokers that pmesh starts, and are"
+            + " refused here");
+    all.add("the fence and the audit need nothing of the brokers");
+    return all;
   }
 
   /**
@@ -58,7 +95,7 @@ public final class KafkaDoctor {
    */
   public List<String> problemsFor(Credentials client, String bootstrap) {
     List<String> problems = new ArrayList<>();
-    Set<AclBinding> acls = presentAcls().orElse(Set.of());
+    Set<AclBinding> acls = brokers.visibleAcls().orElse(Set.of());
     Admin plain = Admin.create(KafkaSettings.client(client, bootstrap));
     try {
       plain
@@ -74,7 +111,8 @@ public final class KafkaDoctor {
                 }
                 // An adopted topic's writer. The ACLs show whether it may still be one.
                 if (allowed.contains(AclOperation.WRITE)
-                    && !acls.contains(Acls.plainWriter(topic, client.identity().name()))) {
+                    && !acls.contains(
+                        Acls.plainWriter(brokers.names, topic, client.identity().name()))) {
                   problems.add(stock + " can write topic " + topic);
                 }
               });
@@ -92,20 +130,18 @@ public final class KafkaDoctor {
     }
   }
 
-  /** Empty if the brokers have no authorizer. */
-  private Optional<Set<AclBinding>> presentAcls() {
-    try {
-      return Optional.of(brokers.acls());
-    } catch (SecurityDisabledException e) {
-      return Optional.empty();
-    }
-  }
-
   private void checkAcls(List<String> problems) {
-    Acls rules = new Acls(policy);
-    Set<AclBinding> present = presentAcls().orElse(null);
-    if (present == null) {
+    Acls rules = new Acls(policy, brokers.names);
+    Set<AclBinding> present;
+    try {
+      present = brokers.acls();
+    } catch (SecurityDisabledException e) {
       problems.add("the brokers have no authorizer, so every client can read every topic");
+      return;
+    } catch (ClusterAuthorizationException e) {
+      problems.add(
+          "this login lacks DESCRIBE on the cluster. 'No delivery without a check' needs ACLs that"
+              + " keep other logins from the policy's topics, which is not checked");
       return;
     }
     present.stream()
@@ -136,13 +172,16 @@ public final class KafkaDoctor {
   static boolean takesAServiceForAnAdapter(String rules) {
     try {
       String name = SslPrincipalMapper.fromRules(rules).getName("CN=any,OU=service");
-      return Acls.ENFORCERS.equals("User:" + name);
+      return Principals.ADAPTER.equals("User:" + name);
     } catch (IOException noRuleApplies) {
       return false;
     }
   }
 
   private void checkTopic(String topic, Config config, List<String> problems) {
+    if (value(config, TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG).equals("true")) {
+      problems.add("topic " + topic + " may get a leader that lacks acknowledged records");
+    }
     boolean compacts =
         value(config, TopicConfig.CLEANUP_POLICY_CONFIG)
             .contains(TopicConfig.CLEANUP_POLICY_COMPACT);

@@ -58,7 +58,7 @@ public final class TopicAdmin {
         "the policy's sources give no label for " + topic);
     for (String peer : plainWriters) {
       require(
-          new Acls(policy).mayWriteBare(topic, peer),
+          new Acls(policy, brokers.names).mayWriteBare(topic, peer),
           "the policy's sources must give " + peer + " a label that " + topic + "'s covers");
     }
     decide(
@@ -67,13 +67,22 @@ public final class TopicAdmin {
           require(now.phase() != Phase.CUT_OVER, topic + " has been cut over, which is final");
           return new TopicDecisions(Phase.ADOPTING, List.of(), now.skips());
         });
-    brokers.change(plainWriters.stream().map(p -> Acls.plainWriter(topic, p)).toList(), List.of());
+    brokers.change(
+        plainWriters.stream().map(p -> Acls.plainWriter(brokers.names, topic, p)).toList(),
+        List.of());
   }
 
   /** Shuts plain writers out, and requires a label from the offsets returned, one a partition. */
   public List<Long> cutOver() {
-    brokers.change(
-        List.of(), brokers.acls().stream().filter(acl -> Acls.isPlainWriter(acl, topic)).toList());
+    // Other logins' ACLs are not the mesh's to remove. A later bare record stops its partition.
+    if (brokers.names.certified()) {
+      brokers.change(
+          List.of(),
+          brokers.acls().stream()
+              .filter(acl -> Acls.isPlainWriter(brokers.names, acl, topic))
+              .toList());
+      brokers.awaitAcls();
+    }
     requireAdopting(TopicDecisions.read(registry, Calls.topicId(brokers.admin(), topic)));
     List<Long> ends =
         brokers.settledEnds(topic).entrySet().stream()

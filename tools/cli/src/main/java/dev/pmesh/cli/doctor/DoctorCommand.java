@@ -63,16 +63,20 @@ public final class DoctorCommand implements Subcommand {
 
   private Finding examineKafka(String bootstrap, Policy policy) {
     List<String> problems = new ArrayList<>();
-    try (Brokers brokers = Brokers.connect(kafka.operator(control), bootstrap)) {
+    List<String> conditions = new ArrayList<>();
+    try (Brokers brokers = kafka.connect(control, bootstrap)) {
       KafkaDoctor doctor = new KafkaDoctor(brokers, policy);
       problems.addAll(doctor.problems());
       problems.addAll(TopicNames.problems(control, brokers.topics()));
-      plainClients(policy)
-          .forEach(client -> problems.addAll(doctor.problemsFor(client, bootstrap)));
+      conditions.addAll(doctor.conditions());
+      if (kafka.usesCertificates()) {
+        plainClients(policy)
+            .forEach(client -> problems.addAll(doctor.problemsFor(client, bootstrap)));
+      }
     } catch (KafkaException e) {
       problems.add("cannot be examined: " + e.getMessage());
     }
-    return new Finding("Kafka at " + bootstrap, problems, List.of());
+    return new Finding("Kafka at " + bootstrap, problems, conditions);
   }
 
   /**

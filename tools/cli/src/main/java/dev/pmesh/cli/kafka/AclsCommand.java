@@ -7,6 +7,7 @@ import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.policy.Policy;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,24 +36,36 @@ public final class AclsCommand implements Subcommand {
     boolean closed = true;
     List<String> topics = new ArrayList<>();
     for (String cluster : kafka.clusters(control)) {
-      try (Brokers brokers = Brokers.connect(kafka.operator(control), cluster)) {
-        for (String principal : revoked) {
-          brokers
-              .revoke(policy, principal)
-              .forEach(acl -> print(new Change(cluster, "removed", acl)));
-        }
-        Brokers.AclChanges changes = brokers.applyAcls(policy);
-        changes.removed().forEach(acl -> print(new Change(cluster, "removed", acl)));
-        changes.added().forEach(acl -> print(new Change(cluster, "added", acl)));
-        List<String> left = brokers.bypasses(policy);
-        left.forEach(acl -> print(new Change(cluster, "left", acl)));
+      try (Brokers brokers = kafka.connect(control, cluster)) {
         topics.addAll(brokers.topics());
-        closed &= left.isEmpty();
-        output.note("The mesh's ACLs on " + cluster + " follow " + policy);
+        try {
+          closed &= apply(brokers, cluster, policy);
+        } catch (ClusterAuthorizationException e) {
+          brokers.neededAcls(policy).forEach(acl -> print(new Change(cluster, "needed", acl)));
+          output.note(
+              "This login may not manage the ACLs on "
+                  + cluster
+                  + ". Have its owner grant those that are needed, and keep other logins from these topics");
+          closed = false;
+        }
       }
     }
     TopicNames.admit(control, topics);
     return closed ? OK : FAILED;
+  }
+
+  /** Gives whether only enforcers can reach the topics. */
+  private boolean apply(Brokers brokers, String cluster, Policy policy) {
+    for (String principal : revoked) {
+      brokers.revoke(policy, principal).forEach(acl -> print(new Change(cluster, "removed", acl)));
+    }
+    Brokers.AclChanges changes = brokers.applyAcls(policy);
+    changes.removed().forEach(acl -> print(new Change(cluster, "removed", acl)));
+    changes.added().forEach(acl -> print(new Change(cluster, "added", acl)));
+    List<String> left = brokers.bypasses(policy);
+    left.forEach(acl -> print(new Change(cluster, "left", acl)));
+    output.note("The mesh's ACLs on " + cluster + " follow " + policy);
+    return left.isEmpty();
   }
 
   private void print(Change change) {

@@ -54,7 +54,7 @@ public final class CreateCommand implements Subcommand {
     }
     String home = home();
     TopicNames.admit(control, List.of(topic));
-    try (Brokers brokers = Brokers.connect(kafka.operator(control), home)) {
+    try (Brokers brokers = kafka.connect(control, home)) {
       if (named.compacted()) {
         brokers.createCompactedTopics(Map.of(topic, partitions));
       } else {

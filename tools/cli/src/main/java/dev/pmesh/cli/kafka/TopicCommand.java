@@ -41,7 +41,7 @@ abstract class TopicCommand implements Subcommand {
     try (AdminClient client = control.client(admin)) {
       Policy policy = client.policy();
       List<Cell> cells = client.cells();
-      try (Brokers brokers = Brokers.connect(kafka.operator(control), home());
+      try (Brokers brokers = kafka.connect(control, home());
           AuditClient audit = new AuditClient(admin, () -> cells)) {
         Consumer<String> record =
             words -> {
@@ -84,7 +84,7 @@ abstract class TopicCommand implements Subcommand {
   }
 
   private boolean hasTopic(String bootstrap) {
-    try (Brokers brokers = Brokers.connect(kafka.operator(control), bootstrap)) {
+    try (Brokers brokers = kafka.connect(control, bootstrap)) {
       return brokers.topics().contains(topic);
     }
   }

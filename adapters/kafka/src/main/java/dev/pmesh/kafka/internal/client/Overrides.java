@@ -1,5 +1,7 @@
 package dev.pmesh.kafka.internal.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.pmesh.kafka.KafkaSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,7 +58,7 @@ public final class Overrides {
   }
 
   private static final String OWN_TLS =
-      "the adapter connects by TLS, with its service's certificate. Remove the setting";
+      "the adapter connects by TLS, with its service's certificate. Remove the setting or, for brokers of your own, give it to the GuardedKafka";
 
   /** The adapter's defaults that would undo or contradict a choice. Kafka's own then apply. */
   private static final Map<String, String> YIELDS_TO =
@@ -77,12 +79,31 @@ public final class Overrides {
     return Set.of(text.strip().split("\\s+"));
   }
 
+  private static Map<String, Object> filledIn(Map<String, ?> given) {
+    return new HashMap<>(new AbstractConfig(new ConfigDef(), given, false).originals());
+  }
+
+  /** As {@link #ofProducer}, for what all clients of one cluster share. */
+  public static Map<String, Object> ofConnection(Map<String, ?> given) {
+    List<String> others =
+        given.keySet().stream().filter(name -> !KafkaSettings.isForConnecting(name)).toList();
+    checkArgument(
+        others.isEmpty(),
+        "%s do not say how to connect: give them to a producer or consumer",
+        others);
+    checkArgument(given.get("bootstrap.servers") != null, "bootstrap.servers is not set");
+    return filledIn(given);
+  }
+
   /**
    * A producer's settings, with the variables of {@code config.providers} filled in.
    *
    * @throws IllegalArgumentException naming those that it cannot have
    */
   public static Map<String, Object> ofProducer(Clients clients, Map<String, ?> given) {
+    if (given.get(ProducerConfig.TRANSACTIONAL_ID_CONFIG) != null) {
+      clients.requireTransactions(ProducerConfig.TRANSACTIONAL_ID_CONFIG);
+    }
     return checked(
         clients,
         given,
@@ -119,11 +140,14 @@ public final class Overrides {
             "bootstrap.servers",
             clients::isReachedBy,
             "the adapter was given the brokers " + clients.bootstrap()));
-    limits.add(new Limit("security.protocol", "SSL", OWN_TLS));
-    limits.add(new Limit("security.providers|(ssl|sasl|pmesh)[.].*", value -> false, OWN_TLS));
-    Map<String, Object> defaults = KafkaSettings.client(clients.credentials(), clients.bootstrap());
-    Map<String, Object> settings =
-        new HashMap<>(new AbstractConfig(new ConfigDef(), given, false).originals());
+    limits.add(new Limit("pmesh[.].*", value -> false, "it is the adapter's own"));
+    boolean logsIn = clients.proof() == Clients.Proof.LOGIN;
+    if (!logsIn) {
+      limits.add(new Limit("security.protocol", "SSL", OWN_TLS));
+    }
+    limits.add(new Limit("(security|ssl|sasl)[.].*", value -> logsIn, OWN_TLS));
+    Map<String, Object> defaults = KafkaSettings.client(clients.connection());
+    Map<String, Object> settings = filledIn(given);
     List<String> refused = new ArrayList<>();
     settings.forEach(
         (name, value) -> {

@@ -1,0 +1,127 @@
+package dev.pmesh.local.kafka;
+
+import dev.pmesh.local.Child;
+import dev.pmesh.local.Jvm;
+import dev.pmesh.local.Ports;
+import dev.pmesh.protocol.tls.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import kafka.Kafka;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
+import org.apache.kafka.common.security.scram.ScramLoginModule;
+import org.apache.kafka.metadata.storage.Formatter;
+
+/**
+ * One unmodified broker with SASL on loopback, for tests. Its users are {@code admin}, a super
+ * user, and {@code app} and {@code crm}, which begin with no rights.
+ */
+public final class StockKafka implements AutoCloseable {
+  private static final List<String> USERS = List.of("admin", "app", "crm");
+  private static final String SETTINGS =
+      """
+      node.id=0
+      process.roles=broker,controller
+      listeners=SASL_PLAINTEXT://127.0.0.1:%1$d,SASL_SSL://127.0.0.1:%2$d,CONTROLLER://127.0.0.1:%3$d
+      listener.security.protocol.map=SASL_PLAINTEXT:SASL_PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT
+      controller.listener.names=CONTROLLER
+      controller.quorum.voters=0@127.0.0.1:%3$d
+      inter.broker.listener.name=SASL_PLAINTEXT
+      sasl.mechanism.inter.broker.protocol=PLAIN
+      sasl.enabled.mechanisms=PLAIN,SCRAM-SHA-512
+      ssl.keystore.type=PEM
+      ssl.keystore.location=%4$s/keystore.pem
+      log.dirs=%4$s/logs
+      authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+      super.users=User:admin;User:ANONYMOUS
+      offsets.topic.replication.factor=1
+      offsets.topic.num.partitions=1
+      transaction.state.log.replication.factor=1
+      transaction.state.log.min.isr=1
+      transaction.state.log.num.partitions=1
+      group.initial.rebalance.delay.ms=0
+      log.cleaner.dedupe.buffer.size=8388608
+      """;
+
+  private final int plainPort = Ports.free();
+  private final int tlsPort = Ports.free();
+  private final Path authority;
+  private final Child process;
+
+  /**
+   * Returns once it listens.
+   *
+   * @param tls any that are valid for 127.0.0.1
+   */
+  public StockKafka(Path dir, Credentials tls) throws IOException {
+    this.authority = tls.caFile();
+    Files.createDirectories(dir);
+    Files.writeString(
+        dir.resolve("keystore.pem"),
+        Files.readString(tls.keyFile()) + Files.readString(tls.certFile()));
+    Files.writeString(
+        dir.resolve("server.properties"),
+        SETTINGS.formatted(plainPort, tlsPort, Ports.free(), dir));
+    StringBuilder module = new StringBuilder(module("PLAIN", "admin"));
+    USERS.forEach(user -> module.append(" user_%1$s=\"%1$s-secret\"".formatted(user)));
+    module.append("; ").append(module("SCRAM-SHA-512", "admin"));
+    Path jaas = Files.writeString(dir.resolve("jaas.conf"), "KafkaServer { " + module + "; };");
+    List<String> options = List.of("-Djava.security.auth.login.config=" + jaas);
+    this.process =
+        Child.start(
+            Jvm.launch(
+                "stock-kafka", dir, 384, options, Main.class.getName(), List.of(dir.toString())));
+    process.await("listening", Duration.ofMinutes(2), () -> Ports.listening("127.0.0.1", tlsPort));
+  }
+
+  private static String module(String mechanism, String user) {
+    Class<?> type = mechanism.equals("PLAIN") ? PlainLoginModule.class : ScramLoginModule.class;
+    return "%1$s required username=\"%2$s\" password=\"%2$s-secret\""
+        .formatted(type.getName(), user);
+  }
+
+  /** A stock client's settings. */
+  public Map<String, String> login(String protocol, String mechanism, String user) {
+    boolean tls = protocol.equals("SASL_SSL");
+    Map<String, String> settings = new HashMap<>();
+    settings.put("bootstrap.servers", "127.0.0.1:" + (tls ? tlsPort : plainPort));
+    settings.put("security.protocol", protocol);
+    settings.put("sasl.mechanism", mechanism);
+    settings.put("sasl.jaas.config", module(mechanism, user) + ";");
+    if (tls) {
+      settings.put("ssl.truststore.type", "PEM");
+      settings.put("ssl.truststore.location", authority.toString());
+    }
+    return settings;
+  }
+
+  @Override
+  public void close() {
+    process.kill();
+  }
+
+  static final class Main {
+    private Main() {}
+
+    public static void main(String[] args) throws Exception {
+      String logs = Path.of(args[0], "logs").toString();
+      new Formatter()
+          .setNodeId(0)
+          .setClusterId(Uuid.randomUuid().toString())
+          .setControllerListenerName("CONTROLLER")
+          .setMetadataLogDirectory(logs)
+          .addDirectory(logs)
+          .setScramArguments(
+              USERS.stream()
+                  .map("SCRAM-SHA-512=[name=%1$s,password=%1$s-secret]"::formatted)
+                  .toList())
+          .run();
+      Kafka.main(new String[] {Path.of(args[0], "server.properties").toString()});
+    }
+  }
+}
