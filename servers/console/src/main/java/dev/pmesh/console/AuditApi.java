@@ -59,6 +59,13 @@ record AuditApi(Mesh mesh) {
     router.add("GET /api/v1/audit/why", Audience.AUDITORS, this::why);
     router.add("GET /api/v1/flows", Audience.STAFF, mesh.heavy(this::flows));
     router.add("GET /api/v1/flows/map", Audience.STAFF, mesh.heavy(this::map));
+    router.add("GET /api/v1/observed", Audience.STAFF, mesh.heavy(this::observed));
+  }
+
+  private void observed(Exchange exchange) throws IOException {
+    Instant since = Moments.parse(exchange.parameter("since", "24h"));
+    exchange.json(
+        mesh.admin.observed(since, new Span(since, time(exchange.parameter("until"))).until));
   }
 
   private void search(Exchange exchange) throws IOException {

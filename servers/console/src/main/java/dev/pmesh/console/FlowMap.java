@@ -40,10 +40,12 @@ record FlowMap(List<Node> nodes, List<Edge> edges, Map<String, Long> refusals, F
       int to,
       long allowed,
       long blocked,
+      long observed,
       long shadowBlocked,
       long shadowAllowed,
       List<String> categories,
-      List<String> blockedCategories) {}
+      List<String> blockedCategories,
+      List<String> observedCategories) {}
 
   private record Ends(int from, int to) {}
 
@@ -113,10 +115,12 @@ record FlowMap(List<Node> nodes, List<Edge> edges, Map<String, Long> refusals, F
         ends.to,
         count(flows, Outcome.ALLOWED),
         count(flows, Outcome.BLOCKED),
+        count(flows, Outcome.OBSERVED),
         count(flows, Outcome.SHADOW_BLOCKED),
         count(flows, Outcome.SHADOW_ALLOWED),
         categories(flows, Outcome.ALLOWED, policy),
-        categories(flows, Outcome.BLOCKED, policy));
+        categories(flows, Outcome.BLOCKED, policy),
+        categories(flows, Outcome.OBSERVED, policy));
   }
 
   private static long count(List<FlowCount> flows, Outcome outcome) {

@@ -21,6 +21,7 @@ final class Page {
           "fence.js",
           "health.js",
           "policy.js",
+          "observed.js",
           "audit.js");
   private static final Map<String, String> TYPES =
       Map.of(

@@ -26,6 +26,8 @@ import dev.pmesh.protocol.wire.FenceProgress;
 import dev.pmesh.protocol.wire.FenceRequest;
 import dev.pmesh.protocol.wire.NodeGrpc;
 import dev.pmesh.protocol.wire.NodeStatus;
+import dev.pmesh.protocol.wire.ObservedReport;
+import dev.pmesh.protocol.wire.ObservedRequest;
 import dev.pmesh.protocol.wire.PolicyQuery;
 import dev.pmesh.protocol.wire.ShadowRequest;
 import dev.pmesh.protocol.wire.StoredPolicy;
@@ -151,6 +153,16 @@ public final class AdminClient implements AutoCloseable {
   /** The stores that may hold copies which lack what the change adds to their sources. */
   public EarlierCopies copies(Change change) {
     return call(WHOLE_AUDIT, admin -> admin.copies(change));
+  }
+
+  /** What the destinations that only observe let through in a span. Null stands for now. */
+  public ObservedReport observed(Instant from, @Nullable Instant to) {
+    var span =
+        ObservedRequest.newBuilder()
+            .setFromMillis(from.toEpochMilli())
+            .setToMillis(to == null ? 0 : to.toEpochMilli())
+            .build();
+    return call(WHOLE_AUDIT, admin -> admin.observed(span));
   }
 
   /** As an owner: lets exactly this change leave earlier copies in some stores as they are. */

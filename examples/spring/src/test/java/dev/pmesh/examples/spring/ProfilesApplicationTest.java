@@ -56,6 +56,11 @@ class ProfilesApplicationTest {
     pmesh("kafka", "create", "profile-views", "--partitions=1");
     // Issued now, as this thread may write no file once it has held a faith.
     var unused = cluster().credentials(Role.AUDITOR);
+    unused = cluster().credentials(new Identity(Role.OWNER, "privacy"));
+    String policy = Files.readString(Path.of("policy.yaml"));
+    Files.writeString(
+        dir.resolve("observing.yaml"),
+        policy.replaceAll("(ads|log:profiles\"): \\{", "$0observe: true, "));
     // The first migration meets a bare database, and the second an enrolled one.
     start("--spring.flyway.target=1", "--spring.jpa.hibernate.ddl-auto=none").stop();
     Path more = Files.createDirectory(dir.resolve("migrations"));
@@ -103,7 +108,32 @@ class ProfilesApplicationTest {
               () ->
                   assertThat(pmesh("why", block))
                       .contains("profile.religion into viewed_value from profiles"));
+      observeReadTheReportAndEnforce(app, ranker, ads);
     }
+  }
+
+  /** The steps of docs/adopting.md. */
+  private void observeReadTheReportAndEnforce(Child app, Enforcer ranker, Enforcer ads)
+      throws Exception {
+    String observing = dir.resolve("observing.yaml").toString();
+    assertThat(pmesh(1, "policy", "apply", observing)).contains("privacy: ", "only observes");
+    pmesh("policy", "approve", observing, "--owner=privacy");
+    assertThat(pmesh("policy", "apply", observing, "--keep-access"))
+        .contains("block nothing: ads, log:profiles");
+
+    assertThat(get(ads, "/members/1/faith")).isEqualTo("quaker");
+    assertThat(Files.readString(app.launch().log())).contains("Showing quaker");
+    assertBlocked(ranker, "/members/1/faith-then-visit");
+    assertThat(pmesh(1, "policy", "observed"))
+        .contains(
+            "would break: 2",
+            "profiles -> ads: profile.religion does not allow ads",
+            "profiles -> log:profiles",
+            "profile.religion: {owner: privacy, allow: [ads, matchmaking]}");
+
+    pmesh("policy", "apply", "policy.yaml", "--keep-access");
+    assertBlocked(ads, "/members/1/faith");
+    assertThat(pmesh("policy", "observed")).contains("Every destination enforces");
   }
 
   private Child start(String... settings) {
@@ -169,12 +199,18 @@ class ProfilesApplicationTest {
   }
 
   private String pmesh(String... args) {
+    return pmesh(0, args);
+  }
+
+  private String pmesh(int code, String... args) {
     StringWriter said = new StringWriter();
     PrintWriter out = new PrintWriter(said);
     String[] all =
         Stream.concat(Stream.of(args), Stream.of("--cluster=" + cluster().dir()))
             .toArray(String[]::new);
-    assertThat(Main.commandLine().setOut(out).setErr(out).execute(all)).as("%s", said).isZero();
+    assertThat(Main.commandLine().setOut(out).setErr(out).execute(all))
+        .as("%s", said)
+        .isEqualTo(code);
     return said.toString();
   }
 }

@@ -1,7 +1,7 @@
 // Searches the audit, explains one record, and downloads an export.
 
 import { get, request } from './api.js';
-import { $, faint, h, link, notice, pill, pills, reporting, show, table, time, unreached, values } from './dom.js';
+import { $, fact, faint, h, link, notice, pill, pills, reporting, show, table, time, unreached, values } from './dom.js';
 
 /** A page holds whole milliseconds, which in a storm are thousands of records. */
 const MAX_ROWS = 1000;
@@ -73,7 +73,6 @@ const row = (record) => [
 ];
 
 function explain({ record, reason, ruleText, line, owner, entered }) {
-  const fact = (name, value) => [h('dt', {}, name), h('dd', {}, value)];
   const card = show($('#why'),
     h('h2', {}, `${record.source} → ${record.destination}: ${reason}`),
     h('dl', {},

@@ -44,6 +44,8 @@ export const pills = (names, tone) => [
   names.length > MAX_PILLS && `and ${number(names.length - MAX_PILLS)} more`,
 ];
 
+export const fact = (name, value) => [h('dt', {}, name), h('dd', {}, value)];
+
 export function table(headings, items, cells, maxRows = MAX_ROWS) {
   const rows = items.slice(0, maxRows).map((item) => h('tr', {}, cells(item).map((cell) => h('td', {}, cell))));
   return [

@@ -33,11 +33,12 @@ function clear() {
 }
 
 function draw({ nodes, edges, refusals, coverage }) {
-  edges.sort((a, b) => b.blocked - a.blocked || b.shadowBlocked - a.shadowBlocked || b.allowed - a.allowed);
+  edges.sort((a, b) => b.blocked - a.blocked || b.observed - a.observed || b.shadowBlocked - a.shadowBlocked || b.allowed - a.allowed);
   const sum = (field) => edges.reduce((total, edge) => total + edge[field], 0);
   show($('#flows-totals'),
     total(sum('allowed'), 'allowed'),
     total(sum('blocked'), 'blocked', 'bad'),
+    sum('observed') > 0 && total(sum('observed'), 'only observed', 'warn'),
     sum('shadowBlocked') > 0 && total(sum('shadowBlocked'), 'shadow would block', 'warn'),
     total(Object.values(refusals).reduce((a, b) => a + b, 0), 'refused, any category'),
     total(coverage.enforcers, 'enforcers'));
@@ -48,9 +49,10 @@ function draw({ nodes, edges, refusals, coverage }) {
     table(['From', 'To', 'Allowed', 'Blocked', 'In allowed labels', 'In blocked labels'], edges, (edge) => [
       nodeName(nodes[edge.from]),
       nodeName(nodes[edge.to]),
-      [number(edge.allowed), ' ', edge.shadowBlocked > 0 && pill(`shadow blocks ${number(edge.shadowBlocked)}`, 'warn')],
+      [number(edge.allowed), ' ', edge.observed > 0 && pill(`${number(edge.observed)} only observed`, 'warn'),
+        edge.shadowBlocked > 0 && pill(`shadow blocks ${number(edge.shadowBlocked)}`, 'warn')],
       [number(edge.blocked), ' ', edge.shadowAllowed > 0 && pill(`shadow allows ${number(edge.shadowAllowed)}`, 'warn')],
-      pills(edge.categories),
+      [pills(edge.categories), pills(edge.observedCategories.filter((name) => !edge.categories.includes(name)), 'warn')],
       pills(edge.blockedCategories, 'bad'),
     ]));
 }

@@ -33,7 +33,7 @@ export function graph(nodes, edges, onPick) {
   const highlight = (i) =>
     drawn.forEach((edge, e) => lines[e].classList.toggle('dim', i !== null && edge.from !== i && edge.to !== i));
   return svg('svg', { viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': 'Map of flows; the table below lists them' },
-    svg('defs', {}, ['allowed', 'blocked', 'shadow'].map(arrow)),
+    svg('defs', {}, ['allowed', 'blocked', 'observed', 'shadow'].map(arrow)),
     lines,
     nodes.map((node, i) =>
       box(node, points[i], {
@@ -82,7 +82,7 @@ function clearOf(boxes, y, lane) {
 }
 
 function line(edge, nodes, corners, gap) {
-  const tone = edge.blocked > 0 ? 'blocked' : edge.shadowBlocked > 0 ? 'shadow' : 'allowed';
+  const tone = edge.blocked > 0 ? 'blocked' : edge.observed > 0 ? 'observed' : edge.shadowBlocked > 0 ? 'shadow' : 'allowed';
   // Within a column an edge loops out to the right, and stays short of the next one.
   const control = (a, b) => (a.x === b.x ? a.x + Math.min(gap, 30 + Math.abs(b.y - a.y) / 8) : (a.x + b.x) / 2);
   const curves = corners.slice(1).map((b, i) => `C${control(corners[i], b)} ${corners[i].y} ${control(corners[i], b)} ${b.y} ${b.x} ${b.y}`);
@@ -90,10 +90,10 @@ function line(edge, nodes, corners, gap) {
   const [a, b] = corners.slice(-2);
   const mark = { x: (a.x + 36 * control(a, b) + 27 * b.x) / 64, y: (10 * a.y + 54 * b.y) / 64 };
   return svg('g', { class: `edge ${tone}` },
-    svg('title', {}, `${nodeName(nodes[edge.from])} → ${nodeName(nodes[edge.to])}\n${number(edge.allowed)} allowed, ${number(edge.blocked)} blocked`),
+    svg('title', {}, `${nodeName(nodes[edge.from])} → ${nodeName(nodes[edge.to])}\n${number(edge.allowed)} allowed, ${number(edge.blocked)} blocked${edge.observed > 0 ? `, ${number(edge.observed)} only observed` : ''}`),
     svg('path', {
       d: `M${corners[0].x} ${corners[0].y}${curves.join('')}`,
-      'stroke-width': (tone === 'allowed' ? 0.8 : 1.6) + Math.log10(1 + edge.allowed + edge.blocked) * 0.4,
+      'stroke-width': (tone === 'allowed' ? 0.8 : 1.6) + Math.log10(1 + edge.allowed + edge.observed + edge.blocked) * 0.4,
       'marker-end': `url(#arrow-${tone})`,
     }),
     tone === 'blocked' && [svg('circle', { cx: mark.x, cy: mark.y, r: 7.5 }), svg('text', { x: mark.x, y: mark.y + 4 }, '×')]);

@@ -6,9 +6,10 @@ import * as audit from './audit.js';
 import * as fence from './fence.js';
 import * as flows from './flows.js';
 import * as health from './health.js';
+import * as observed from './observed.js';
 import * as policy from './policy.js';
 
-const VIEWS = { flows, fence, policy, audit };
+const VIEWS = { flows, fence, policy, observed, audit };
 const STATUS_MILLIS = 500;
 const STATUS_LIMIT_MILLIS = 15000;
 const FLOWS_MILLIS = 3000;
@@ -78,6 +79,7 @@ async function refreshStatus() {
     const status = await get('status', {}, AbortSignal.timeout(STATUS_LIMIT_MILLIS));
     health.answered(status);
     fence.draw(status);
+    observed.name(status.observing);
     liveVersion = health.grantsLeases(status) ? status.version : undefined;
   } catch (error) {
     if (error.status === 401) {

@@ -21,6 +21,8 @@ import dev.pmesh.protocol.wire.EarlierCopies;
 import dev.pmesh.protocol.wire.FenceProgress;
 import dev.pmesh.protocol.wire.FenceRequest;
 import dev.pmesh.protocol.wire.NodeStatus;
+import dev.pmesh.protocol.wire.ObservedReport;
+import dev.pmesh.protocol.wire.ObservedRequest;
 import dev.pmesh.protocol.wire.PolicyQuery;
 import dev.pmesh.protocol.wire.ShadowRequest;
 import dev.pmesh.protocol.wire.StoredPolicy;
@@ -75,6 +77,11 @@ final class AdminService extends AdminGrpc.AdminImplBase {
   @Override
   public void copies(Change change, StreamObserver<EarlierCopies> out) {
     Replies.one(out, () -> desk.copies(change));
+  }
+
+  @Override
+  public void observed(ObservedRequest span, StreamObserver<ObservedReport> out) {
+    Replies.one(out, () -> copies.observed(span));
   }
 
   @Override
@@ -133,6 +140,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
                 status
                     .setVersion(view.policy().version())
                     .setSuspended(view.suspended())
+                    .addAllObserving(view.policy().rules().observing())
                     .setDirectory(view.directory()));
     Directory directory = status.getDirectory();
     List<NodeStatus> nodes = survey.take(directory, SURVEY_PATIENCE).join();

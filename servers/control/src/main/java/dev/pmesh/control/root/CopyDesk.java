@@ -17,6 +17,8 @@ import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.internal.review.Growth;
 import dev.pmesh.protocol.wire.EarlierCopies;
 import dev.pmesh.protocol.wire.NewVersion;
+import dev.pmesh.protocol.wire.ObservedReport;
+import dev.pmesh.protocol.wire.ObservedRequest;
 import dev.pmesh.protocol.wire.Waiver;
 import io.grpc.Status;
 import java.io.Closeable;
@@ -97,6 +99,15 @@ final class CopyDesk implements Closeable {
           found.copies(), "a source gains a category, and earlier copies would not have it");
     }
     return found.outdated();
+  }
+
+  /** It reads all flows of a span too, and so takes its turn with the searches. */
+  ObservedReport observed(ObservedRequest span) throws IOException {
+    return await(searcher.submit(() -> rollCall.observed(span)), IN_PREVIEW)
+        .orElseThrow(
+            Status.OUT_OF_RANGE.withDescription(
+                    "the audit of that time takes too long to read; ask for a shorter one")
+                ::asRuntimeException);
   }
 
   /** Tells the admin what labelling their memory does to those services. */
@@ -189,7 +200,7 @@ final class CopyDesk implements Closeable {
     }
   }
 
-  private static Optional<Found> await(Future<Found> search, Duration patience) throws IOException {
+  private static <T> Optional<T> await(Future<T> search, Duration patience) throws IOException {
     try {
       return Optional.ofNullable(Uninterruptibles.getUninterruptibly(search, patience));
     } catch (TimeoutException e) {
@@ -200,7 +211,7 @@ final class CopyDesk implements Closeable {
     }
   }
 
-  private static String listed(List<String> names) {
+  static String listed(List<String> names) {
     return Ascii.truncate(String.join(", ", names), MAX_LIST_CHARS, " ...");
   }
 

@@ -104,7 +104,12 @@ final class PolicyDesk {
         .addAllApprovedBy(approvers)
         .addAllWaivers(ledger.waivers(digest));
     Outcome outcome = write(Ledger.command().setId(request.getId()).setVersion(version));
-    return outcome.getCommit().toBuilder().addAllNotes(CopyDesk.notes(next, outdated)).build();
+    var reply = outcome.getCommit().toBuilder().addAllNotes(CopyDesk.notes(next, outdated));
+    List<String> observing = next.rules().observing();
+    if (!observing.isEmpty()) {
+      reply.addNotes("These only observe, and block nothing: " + CopyDesk.listed(observing));
+    }
+    return reply.build();
   }
 
   /** The first answer would pass for that of another change, which nobody has committed. */

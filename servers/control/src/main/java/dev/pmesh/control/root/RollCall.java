@@ -7,6 +7,7 @@ import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.audit.query.FlowReport;
 import dev.pmesh.audit.query.Search;
+import dev.pmesh.audit.report.Observed;
 import dev.pmesh.control.ledger.History;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.protocol.audit.AuditEvent;
@@ -15,6 +16,8 @@ import dev.pmesh.protocol.internal.link.Directories;
 import dev.pmesh.protocol.internal.link.Traces;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.ObservedReport;
+import dev.pmesh.protocol.wire.ObservedRequest;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
@@ -64,6 +67,20 @@ record RollCall(Consensus consensus, Credentials credentials) {
           : evidence;
     } catch (StatusRuntimeException e) {
       return Evidence.none(String.valueOf(e.getStatus().getDescription()));
+    }
+  }
+
+  /** Calls the roll first, so that the counts reach up to this moment. */
+  ObservedReport observed(ObservedRequest span) throws IOException {
+    consensus.write(Ledger.command().setRollCall(Empty.getDefaultInstance()));
+    Ledger.View view = consensus.read().view();
+    try (var audit = new AuditReader(credentials, () -> Directories.auditCells(view.directory()))) {
+      awaitAnswers(audit, view.directory().getRollCall());
+      return Observed.report(
+          audit,
+          view.policy(),
+          Instant.ofEpochMilli(span.getFromMillis()),
+          span.getToMillis() == 0 ? END : Instant.ofEpochMilli(span.getToMillis()));
     }
   }
 

@@ -50,6 +50,7 @@ public final class Access implements ServerInterceptor {
           entry("Admin/Approve", Set.of(OWNER)),
           entry("Admin/Waive", Set.of(OWNER)),
           entry("Admin/Copies", EnumSet.of(ADMIN, OWNER, AUDITOR, CONTROL)),
+          entry("Admin/Observed", EnumSet.of(ADMIN, OWNER, AUDITOR, CONTROL)),
           entry("Admin/Fence", READERS),
           entry("Admin/GetPolicy", READERS),
           entry("Admin/History", READERS),

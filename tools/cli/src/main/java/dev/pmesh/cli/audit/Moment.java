@@ -7,7 +7,7 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Reads an option that names a time. */
 public final class Moment implements ITypeConverter<Instant> {
-  static final String FORMS = "an age (15m, 6h, 30d), a UTC date or an ISO 8601 time";
+  public static final String FORMS = "an age (15m, 6h, 30d), a UTC date or an ISO 8601 time";
 
   @Override
   public Instant convert(String text) {

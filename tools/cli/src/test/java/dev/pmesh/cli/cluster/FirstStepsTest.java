@@ -31,7 +31,7 @@ class FirstStepsTest {
         events: {kind: topic, carrier: true}
         faiths: {kind: table, carrier: true}
       sources:
-        edit: [religion]
+        route:edit: [religion]
       """;
   private static final String TABLE = "CREATE TABLE faiths (id int PRIMARY KEY);\r\n\r\n";
 

@@ -1,0 +1,120 @@
+package dev.pmesh.audit.report;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import dev.pmesh.audit.query.AuditReader;
+import dev.pmesh.audit.query.AuditRecord;
+import dev.pmesh.audit.query.Completeness;
+import dev.pmesh.audit.query.Search;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.audit.FlowCount;
+import dev.pmesh.protocol.wire.ObservedReport;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Sums up what was only observed: what enforcing would break, and what would cure it. */
+public final class Observed {
+  private static final int MAX_FINDINGS = 2_000;
+
+  private final Policy policy;
+
+  /** By the two ends, and by the rule. */
+  private final Table<List<String>, String, Finding> findings = HashBasedTable.create();
+
+  private Observed(Policy policy) {
+    this.policy = policy;
+  }
+
+  /** Reads the audit of a span, and leaves out what the policy has cured or enforces by now. */
+  public static ObservedReport report(AuditReader audit, Policy current, Instant from, Instant to) {
+    var observed = new Observed(current);
+    var report =
+        ObservedReport.newBuilder()
+            .setVersion(current.version())
+            .addAllObserving(current.rules().observing());
+    if (report.getObservingCount() == 0) {
+      return report.build();
+    }
+    Search search =
+        Search.ALL
+            .kind(AuditEvent.Kind.OBSERVED)
+            .from(Comparators.max(Instant.EPOCH, from.minus(AuditEvent.OBSERVATION_STANDS)))
+            .to(to);
+    Completeness answer = audit.search(search, observed::add);
+    if (!answer.complete()) {
+      report.addDoubts("The answer is " + answer + ".");
+    }
+    if (observed.findings.size() >= MAX_FINDINGS) {
+      report.addDoubts(
+          "These are the first "
+              + MAX_FINDINGS
+              + " findings. Cure some, or ask for a shorter time.");
+    }
+    for (FlowCount flow : audit.flows(from, to).total().flows()) {
+      observed
+          .findings
+          .row(List.of(flow.source(), flow.destination()))
+          .values()
+          .forEach(finding -> finding.count(flow));
+    }
+    return report.addAllFindings(observed.describe()).build();
+  }
+
+  private boolean add(AuditRecord found) {
+    AuditEvent event = found.event();
+    if (Finding.stands(event, policy)) {
+      findings
+          .row(List.of(event.source(), event.destination()))
+          .computeIfAbsent(event.rule(), rule -> new Finding(policy, found))
+          .add(found);
+    }
+    return findings.size() < MAX_FINDINGS;
+  }
+
+  private List<ObservedReport.Finding> describe() {
+    List<ObservedReport.Finding> all =
+        findings.cellSet().stream()
+            .filter(cell -> !isEcho(cell.getRowKey(), cell.getColumnKey()))
+            .map(cell -> cell.getValue().describe())
+            .sorted(
+                Comparator.comparing(ObservedReport.Finding::getUntraced)
+                    .thenComparingLong(ObservedReport.Finding::getTransfers)
+                    .reversed()
+                    .thenComparing(ObservedReport.Finding::getDestination)
+                    .thenComparing(ObservedReport.Finding::getSource))
+            .toList();
+    Set<String> untraced = new HashSet<>(Set.of(AuditEvent.WORK_IN_NO_ZONE));
+    all.stream()
+        .filter(ObservedReport.Finding::getUntraced)
+        .forEach(one -> untraced.add(one.getSource()));
+    return all.stream().map(one -> isOnlyFrom(untraced, one) ? deferred(one) : one).toList();
+  }
+
+  /** A place that was let have a label is observed again when that leaves it. */
+  private boolean isEcho(List<String> ends, String rule) {
+    return ends.get(0).equals(ends.get(1))
+        && findings.column(rule).keySet().stream()
+            .anyMatch(other -> !other.equals(ends) && other.get(1).equals(ends.get(1)));
+  }
+
+  private static boolean isOnlyFrom(Set<String> untraced, ObservedReport.Finding finding) {
+    return finding.getEnteredCount() > 0
+        && finding.getEnteredList().stream()
+            .allMatch(
+                origin ->
+                    origin.getThroughCount() > 0 && untraced.containsAll(origin.getThroughList()));
+  }
+
+  /** Its lines would open the destination to a label that is only a guess. */
+  private static ObservedReport.Finding deferred(ObservedReport.Finding finding) {
+    return finding.toBuilder()
+        .clearLines()
+        .setAdvice("Its label is that of untraced data, so cure that first.")
+        .build();
+  }
+}

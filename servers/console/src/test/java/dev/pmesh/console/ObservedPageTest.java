@@ -1,0 +1,49 @@
+package dev.pmesh.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.tls.Role;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.logging.LogType;
+
+class ObservedPageTest extends InBrowser {
+  @Test
+  void anOwnerSeesWhatEnforcingWouldBreak() throws Exception {
+    String observing = LiveMesh.POLICY.replaceAll("(ads|gateway): \\{", "$0observe: true, ");
+    for (String owner : List.of("privacy", "geo")) {
+      mesh.keep(new AdminClient(mesh.credentials(Role.OWNER, owner), mesh.addresses()))
+          .approve(observing);
+    }
+    mesh.admin.apply(observing);
+    signIn(Role.OWNER);
+    Gate gate = mesh.gateway.gate();
+    try (Scope request = mesh.gateway.enter("home")) {
+      request.zone().join(mesh.gateway.label("religion"), "<b>profiles</b>");
+      gate.send(gate.target("ads"));
+      gate.send(gate.target("ads"));
+    }
+    mesh.gateway.enter("search").close();
+
+    eventually(() -> assertThat(text("#observing")).contains("only observe", "gateway", "ads"));
+    eventually(() -> assertThat(all("#map .edge.observed")).hasSize(1));
+
+    one("a[href='#observed']").click();
+    eventually(
+        () ->
+            assertThat(text("#findings"))
+                .containsSubsequence(
+                    "search → gateway: no source",
+                    "'route:search': []",
+                    "gateway → ads: religion does not allow ads",
+                    "Transfers\n2",
+                    "through <b>profiles</b>",
+                    "For line 3",
+                    "allow: [ads, matchmaking]"));
+
+    assertThat(browser.manage().logs().get(LogType.BROWSER)).isEmpty();
+  }
+}
