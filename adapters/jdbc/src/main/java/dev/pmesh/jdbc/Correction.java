@@ -39,7 +39,7 @@ public final class Correction {
   private final Connection operator;
   private final String declassifier;
 
-  /** Corrects through a superuser's connection, which is in auto-commit mode. */
+  /** Corrects through an operator's connection, which is in auto-commit mode. */
   public Correction(Enforcer enforcer, Connection operator, String declassifier) {
     this.gate = enforcer.gate();
     this.operator = operator;

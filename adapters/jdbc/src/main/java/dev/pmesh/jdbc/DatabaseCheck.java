@@ -38,15 +38,28 @@ public final class DatabaseCheck {
 
   private static final String SETTINGS = Queries.resource(DatabaseCheck.class, "settings.sql");
 
+  private static final String SETTINGS_IN_FILES =
+      "SELECT coalesce(jsonb_object_agg(name, setting), '{}') FROM pg_file_settings WHERE applied";
+
+  private static final String LACKING_EVENTS = "SELECT name FROM pmesh.lacking_events()";
+
+  private static final String OWNER_ONLY =
+      "SELECT 1 FROM pg_roles WHERE oid = pmesh.owner() AND NOT rolsuper";
+
+  private static final String OPEN_TABLE =
+      """
+      SELECT pmesh.name_of(rel) || ' or a view on it does not turn away a client with no guard: run ''pmesh sql enrol'''
+      FROM pmesh.tables JOIN pg_class c ON c.oid = rel WHERE EXISTS (SELECT FROM pmesh.openings(rel)) LIMIT 1""";
+
   private DatabaseCheck() {}
 
-  private record Reader(String role, String how, @Nullable String detour) {}
+  private record Reader(String role, String how, @Nullable String detour, boolean admitted) {}
 
   /**
-   * One sentence for each problem. Superusers are operators, and are not reported. A database with
-   * no tables need not be enrolled.
+   * One sentence for each problem. Superusers and the owner who enrolled it are operators, and are
+   * not reported. A database with no tables need not be enrolled.
    *
-   * @param operator a superuser's connection to the primary
+   * @param operator an operator's connection to the primary
    */
   public static List<String> problems(Connection operator, Policy policy) throws SQLException {
     return problems(operator, policy, List.of());
@@ -67,9 +80,34 @@ public final class DatabaseCheck {
     List<String> problems =
         new ArrayList<>(empty ? List.of() : readers(operator, policy, clients, registry));
     StandbyCheck.problem(operator).ifPresent(problems::add);
-    problems.addAll(Queries.run(operator, OPEN_DOORS));
-    problems.addAll(Queries.run(operator, SETTINGS));
+    String inFiles = "{}";
+    if (Roles.isSuperuser(operator)) {
+      problems.addAll(Queries.run(operator, OPEN_DOORS));
+      inFiles = Queries.run(operator, SETTINGS_IN_FILES).get(0);
+    }
+    problems.addAll(Queries.run(operator, SETTINGS, inFiles));
     return problems;
+  }
+
+  /** One sentence for each thing that works otherwise here for want of a superuser. */
+  public static List<String> limits(Connection operator) throws SQLException {
+    Access access = Access.on(operator);
+    List<String> limits = new ArrayList<>();
+    if (!Roles.isSuperuser(operator)) {
+      limits.add("only a superuser can check pg_hba.conf, and try tables as other roles");
+    }
+    if (Installation.name(access).isEmpty() || Installation.awaitsMigration(access)) {
+      return limits;
+    }
+    if (!access.run(LACKING_EVENTS).isEmpty()) {
+      limits.add(
+          "tracing migrations needs event triggers, which a superuser's 'pmesh sql enrol' adds. Without them, a column that a migration rewrites is refused until 'pmesh sql vouch --column', and a renamed view until it is made anew");
+    }
+    if (!access.run(OWNER_ONLY).isEmpty()) {
+      limits.add(
+          "proving that a crash or a failover lost no commit needs a database that a superuser enrolled. Here, rows with labels of their own are refused after one until 'pmesh sql vouch'");
+    }
+    return limits;
   }
 
   private static List<String> readers(
@@ -94,9 +132,10 @@ public final class DatabaseCheck {
         Queries.list(
             operator,
             READERS,
-            row -> new Reader(row.getString(1), row.getString(2), row.getString(3)),
+            row ->
+                new Reader(row.getString(1), row.getString(2), row.getString(3), row.getBoolean(4)),
             (Object) unguarded.tables().toArray(String[]::new))) {
-      if (Roles.belongs(reader.role, policy)) {
+      if (reader.admitted || Roles.belongs(reader.role, policy)) {
         services.add(reader.role);
         if (reader.detour != null) {
           // A right of PUBLIC is every service's, so one stands for them all.
@@ -107,13 +146,21 @@ public final class DatabaseCheck {
       }
     }
     detours.forEach((how, role) -> problems.add("with no guard, " + role + " " + how));
-    Optional<String> open = unguarded.problemAs(services);
+    boolean superuser = Roles.isSuperuser(operator);
+    if (superuser && !Queries.run(operator, LACKING_EVENTS).isEmpty()) {
+      problems.add(
+          "its event triggers are missing, or miss migrations under session_replication_role: run 'pmesh sql enrol'");
+    }
+    Optional<String> open =
+        superuser
+            ? unguarded.problemAs(services)
+            : Queries.run(operator, OPEN_TABLE).stream().findFirst();
     for (int i = 0; open.isEmpty() && i < clients.size(); i++) {
       open = unguarded.problemThrough(clients.get(i));
     }
     open.ifPresent(problems::add);
     Triggers.problem(operator).ifPresent(problems::add);
-    UntracedColumns.find(operator).forEach(column -> problems.add(Table.untraced(column)));
+    UntracedColumns.find(operator).values().forEach(column -> problems.add(Table.untraced(column)));
     problems.addAll(new SourceNames(operator).problems(registry, policy));
     return problems;
   }

@@ -12,7 +12,7 @@ final class Declarations {
   static final String SETTING = "pmesh.declaration";
 
   private static final String ID =
-      "SELECT set_config(?, coalesce(nullif(current_setting(?, true), ''), gen_random_uuid()::text), false)";
+      "SELECT coalesce(nullif(current_setting(?, true), ''), gen_random_uuid()::text)";
 
   /** A later declaration for a table replaces the earlier one. */
   private static final String ADD =
@@ -38,20 +38,30 @@ final class Declarations {
 
   private Declarations() {}
 
-  /** Names those of a session. */
+  /** The session's name for them, or a new one. */
   static String id(Connection operator) throws SQLException {
-    return Queries.run(operator, ID, SETTING, SETTING).get(0);
+    return Queries.run(operator, ID, SETTING).get(0);
   }
 
   /** The caller sees to the audit. */
   static void add(Connection operator, Kind kind, Map<String, Label> labels) throws SQLException {
+    add(operator, id(operator), kind, labels);
+  }
+
+  static void add(Connection operator, String id, Kind kind, Map<String, Label> labels)
+      throws SQLException {
+    OperatorSessions.set(operator, SETTING, id);
     Queries.run(
         operator,
         ADD,
-        id(operator),
+        id,
         kind.toString(),
         labels.keySet().toArray(String[]::new),
         labels.values().stream().map(StoredLabel::text).toArray(String[]::new));
+  }
+
+  static void end(Connection operator, String id) throws SQLException {
+    Queries.run(operator, "DELETE FROM pmesh.declarations WHERE id = ?", id);
   }
 
   /** Ends those of all sessions for a table. */

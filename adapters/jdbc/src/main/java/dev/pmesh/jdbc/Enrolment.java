@@ -49,7 +49,7 @@ public final class Enrolment {
         AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid OR inhparent = c.oid)
         AND NOT EXISTS (SELECT FROM pg_depend
           WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e')
-        AND relname NOT IN %s
+        AND relname NOT IN %s AND pg_has_role((SELECT pmesh.owner()), relowner, 'USAGE')
       ORDER BY c.oid
       """
           .formatted(MIGRATION_HISTORIES);
@@ -70,9 +70,8 @@ public final class Enrolment {
 
   private static final String OPEN_SCHEMAS =
       """
-      SELECT format('GRANT USAGE, CREATE ON SCHEMA %1$I TO pmesh_guard;'
-        || ' GRANT USAGE ON ALL SEQUENCES IN SCHEMA %1$I TO pmesh_guard', nspname)
-      FROM pg_namespace n
+      SELECT format(rights, nspname)
+      FROM pg_namespace n, unnest('{"USAGE, CREATE ON SCHEMA %I", USAGE ON ALL SEQUENCES IN SCHEMA %I}'::text[]) rights
       WHERE nspname = 'public' OR EXISTS (
         SELECT FROM pmesh.tables JOIN pg_class c ON c.oid = rel WHERE relnamespace = n.oid)
       """;
@@ -91,7 +90,7 @@ public final class Enrolment {
    * type that cannot gain a column. {@link UnusableTables} names them. The history tables of Flyway
    * and Liquibase are left alone too.
    *
-   * @param operator a superuser's connection in auto-commit mode
+   * @param operator a connection of the tables' owner or a superuser, in auto-commit mode
    * @param name the control plane's name for this database, which no other database or shard has
    */
   @CanIgnoreReturnValue
@@ -157,8 +156,10 @@ public final class Enrolment {
       throws SQLException {
     Access access = Access.on(operator);
     if (Installation.exists(access)) {
+      Installation found = Installation.read(access);
+      Scripts.catchUp(operator);
       // First: once a name is known it can get a source, whose copies are under the former names.
-      new Renamings(registry, Installation.read(access).name()).registerAll(access);
+      new Renamings(registry, found.name()).registerAll(access);
       new SourceNames(operator).register(registry, policy);
     }
   }
@@ -227,9 +228,7 @@ public final class Enrolment {
 
   private static List<Enrolled> finish(Connection operator) throws SQLException {
     List<Enrolled> enrolled = add(operator, Queries.run(operator, NEW_TABLES));
-    for (String grant : Queries.run(operator, OPEN_SCHEMAS)) {
-      Queries.run(operator, grant);
-    }
+    Roles.share(operator, OPEN_SCHEMAS);
     return enrolled;
   }
 

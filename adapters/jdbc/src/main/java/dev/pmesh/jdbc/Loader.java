@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.Enforcer;
@@ -22,11 +23,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets an operator write past the guard, by declaring a label for each table first. The audit gets
  * a record of that. The declaration holds on the loader's connection and on those that it
- * {@linkplain #admit admits}, until that connection is closed.
+ * {@linkplain #admit admits}, until it is {@linkplain #end ended} or that connection is closed.
  */
 public final class Loader {
   /** A session is admitted if this setting has the value of {@link #declaration}. */
@@ -38,10 +40,14 @@ public final class Loader {
   private final Control control;
   private final String who;
   private final Consumer<AuditEvent> audit;
+  private @Nullable String id;
+
+  /** The tables that were declared as a whole, each with the columns that were untraced before. */
+  private final Map<String, List<String>> covered = new HashMap<>();
 
   private record Enrolled(String name, String key, String sqlName, int id, Label floor) {}
 
-  /** Declares as a service, through a superuser's connection in auto-commit mode. */
+  /** Declares as a service, through an operator's connection in auto-commit mode. */
   public Loader(Connection operator, Enforcer enforcer) {
     this(operator, Control.of(enforcer.gate()), enforcer.service(), enforcer.gate()::record);
   }
@@ -75,7 +81,7 @@ public final class Loader {
    */
   public void raise(Map<String, Label> labels) throws SQLException {
     announce(labels, "rows loaded past the guard have at most");
-    Declarations.add(operator, Declarations.Kind.LOAD, labels);
+    Declarations.add(operator, declaration(), Declarations.Kind.LOAD, labels);
   }
 
   /**
@@ -86,7 +92,10 @@ public final class Loader {
    */
   public void declare(Map<String, Label> labels) throws SQLException {
     requireAllowed(labels);
-    for (Enrolled table : announce(labels, "tables written past the guard gain")) {
+    List<Enrolled> tables = announce(labels, "tables written past the guard gain");
+    ListMultimap<String, String> untraced = UntracedColumns.find(operator);
+    for (Enrolled table : tables) {
+      covered.putIfAbsent(table.name, untraced.get(table.name));
       Label label = labels.getOrDefault(table.name, Label.PUBLIC);
       if (!table.floor.covers(label)) {
         // The lock keeps out any statement that was planned under the old floor.
@@ -96,19 +105,40 @@ public final class Loader {
                 .formatted(table.sqlName, table.id, StoredLabel.text(label)));
       }
     }
-    Declarations.add(operator, Declarations.Kind.WRITE, labels);
+    Declarations.add(operator, declaration(), Declarations.Kind.WRITE, labels);
   }
 
   /** As {@link #declare}, if it is no secret which rows are touched. Only those gain the label. */
   public void declareRows(Map<String, Label> labels) throws SQLException {
     requireAllowed(labels);
     announce(labels, "rows written past the guard gain");
-    Declarations.add(operator, Declarations.Kind.WRITE, labels);
+    Declarations.add(operator, declaration(), Declarations.Kind.WRITE, labels);
   }
 
-  /** Lets another connection to the database write as declared. */
+  /**
+   * Lets another connection to the database write as declared: behind a pooler, for its
+   * transaction.
+   */
   public void admit(Connection other) throws SQLException {
-    Queries.run(other, "SELECT set_config(?, ?, false)", SETTING, declaration());
+    OperatorSessions.set(other, SETTING, declaration());
+  }
+
+  /**
+   * Ends the declaration. What {@link #declare} stated also goes for columns that were rewritten
+   * since.
+   */
+  public void end() throws SQLException {
+    if (id == null) {
+      return;
+    }
+    Declarations.end(operator, id);
+    for (Map.Entry<String, String> column : UntracedColumns.find(operator).entries()) {
+      List<String> before = covered.get(column.getKey());
+      if (before != null && !before.contains(column.getValue())) {
+        UntracedColumns.open(operator, column.getValue());
+      }
+    }
+    covered.clear();
   }
 
   /** Undoes {@link #admit}. */
@@ -118,7 +148,10 @@ public final class Loader {
 
   /** The value of {@link #SETTING} that admits another program's session. */
   public String declaration() throws SQLException {
-    return Declarations.id(operator);
+    if (id == null) {
+      id = Declarations.id(operator);
+    }
+    return id;
   }
 
   /** The names of all enrolled tables. */

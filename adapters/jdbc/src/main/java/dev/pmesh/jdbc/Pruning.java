@@ -34,7 +34,7 @@ public final class Pruning {
   /**
    * Removes the tombstones of a table that have no more than a label, and counts them.
    *
-   * @param operator a superuser's connection in auto-commit mode
+   * @param operator an operator's connection in auto-commit mode
    * @param tolerated what every read of the table may come to carry
    */
   public static long prune(Connection operator, String table, Label tolerated) throws SQLException {

@@ -21,8 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Who may log in to a database. Only the role {@code pmesh_guard} can read enrolled tables. The
- * roles {@code service:NAME} are members of {@code pmesh_service}, which may switch to that role
+ * Under which roles guards may use a database. Its owner always may, and other logins once they are
+ * {@linkplain #admitLogin admitted}. A superuser also gets the roles {@code service:NAME}, for
+ * certificates. They are members of {@code pmesh_service}, which may switch to {@code pmesh_guard}
  * but does not inherit its rights.
  */
 public final class Roles {
@@ -49,9 +50,33 @@ public final class Roles {
 
   private Roles() {}
 
-  /** Lets services in, through a connection in auto-commit mode. */
+  /** Lets guards use a login that is there, with the rights on tables that it has. */
+  public static void admitLogin(Connection operator, String role) throws SQLException {
+    if (Queries.run(operator, "SELECT pmesh.let_in(rolname) FROM pg_roles WHERE rolname = ?", role)
+        .isEmpty()) {
+      throw new SQLException("the server has no role " + role, "42704");
+    }
+  }
+
+  /** Undoes {@link #admitLogin}, also for its open connections. */
+  public static void shutOutLogin(Connection operator, String role) throws SQLException {
+    String out =
+        "SELECT pmesh.shut_out(name), pmesh.new_epoch() FROM pmesh.admitted WHERE name = ?";
+    if (Queries.run(operator, out, role).isEmpty()) {
+      throw new SQLException("the login " + role + " is not admitted", "42704");
+    }
+  }
+
+  /** Makes roles for services, through a superuser's connection in auto-commit mode. */
   public static void admit(Connection operator, Collection<String> services) throws SQLException {
     createGroups(operator);
+    if (services.isEmpty()) {
+      return;
+    }
+    if (!isSuperuser(operator)) {
+      throw new SQLException(
+          "only a superuser makes roles for services: admit a login with --login", "42501");
+    }
     List<String> members = Queries.run(operator, MEMBERS, SERVICES);
     for (String service : services) {
       String role = PREFIX + service;
@@ -68,11 +93,15 @@ public final class Roles {
   /**
    * Admits the services that a policy names, and shuts out the ones that it no longer covers. A
    * service that is covered only by a name with {@code *} must be {@linkplain #admit admitted}.
+   * Without a superuser there are no such roles, and this does nothing.
    *
    * @return the roles that were shut out
    */
   @CanIgnoreReturnValue
   public static List<String> follow(Connection operator, Policy policy) throws SQLException {
+    if (!isSuperuser(operator)) {
+      return List.of();
+    }
     createGroups(operator);
     List<String> strangers =
         members(operator).stream().filter(role -> !belongs(role, policy)).toList();
@@ -110,6 +139,9 @@ public final class Roles {
 
   /** Leaves the roles that inherit the guard's rights only the right to switch to it. */
   static void stopInheritance(Connection operator) throws SQLException {
+    if (!isSuperuser(operator)) {
+      return;
+    }
     createGroups(operator);
     for (String role : Queries.run(operator, MEMBERS, GUARD)) {
       unlessDone(operator, "GRANT " + SERVICES + " TO " + Sql.quote(role));
@@ -144,7 +176,33 @@ public final class Roles {
         && policy.destination(role.substring(PREFIX.length())).kind() == Kind.SERVICE;
   }
 
+  static boolean isSuperuser(Connection operator) throws SQLException {
+    return Queries.run(operator, "SHOW is_superuser").contains("on");
+  }
+
+  /**
+   * Whether that was due, as it is when a superuser comes to a database that its owner enrolled.
+   */
+  static boolean admitGuardRole(Connection operator) throws SQLException {
+    boolean due =
+        isSuperuser(operator) && !Queries.run(operator, "TABLE pmesh.admitted").contains(GUARD);
+    if (due) {
+      admitLogin(operator, GUARD);
+    }
+    return due;
+  }
+
+  /** Grants {@code pmesh_guard} the rights that a query lists, if that role is in use. */
+  static void share(Connection operator, String query) throws SQLException {
+    for (String rights : Queries.run(operator, query)) {
+      Queries.run(operator, "SELECT pmesh.share(?)", rights);
+    }
+  }
+
   static void createGroups(Connection operator) throws SQLException {
+    if (!isSuperuser(operator)) {
+      return;
+    }
     unlessDone(operator, "CREATE ROLE pmesh_guard NOLOGIN BYPASSRLS");
     unlessDone(operator, "CREATE ROLE pmesh_service NOLOGIN NOINHERIT");
     unlessDone(operator, "GRANT pmesh_guard TO pmesh_service");

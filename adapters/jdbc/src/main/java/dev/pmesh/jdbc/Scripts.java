@@ -28,8 +28,7 @@ final class Scripts {
           "migrations.sql",
           "restores.sql",
           "earlier-releases.sql",
-          "grants.sql",
-          "always.sql");
+          "grants.sql");
 
   /** Stands in a script for the query that guards send as text. */
   private static final String STEP = "{dependencies.sql}";
@@ -41,24 +40,22 @@ final class Scripts {
         SELECT to_regclass('pmesh.' || name) FROM unnest('{meanings,tables,tokens,tombstones}'::text[]) name)
       HAVING count(*) = 4""";
 
-  private static final String UNWATCHED =
-      """
-      SELECT 1 FROM pg_event_trigger WHERE evtenabled IN ('O', 'A') AND evtname IN
-        ('pmesh_ddl', 'pmesh_drop', 'pmesh_before_alter', 'pmesh_alter', 'pmesh_column_rewrite')
-      HAVING count(*) < 5""";
+  private static final String FOREIGN_OWNER =
+      "SELECT nspowner::regrole FROM pg_namespace WHERE nspname = 'pmesh' AND NOT pg_has_role(nspowner, 'USAGE')";
 
-  private static final String UNGRANTED =
-      "SELECT 1 WHERE NOT has_table_privilege('pmesh_guard', 'pmesh.tables', 'SELECT')";
+  /** All of the schema keeps one owner, whoever brings it up to date. */
+  private static final String BECOME_OWNER =
+      "SELECT set_config('role', pg_get_userbyid(nspowner), true) FROM pg_namespace WHERE nspname = 'pmesh'";
 
   private static final String EARLIER = "SELECT 1 WHERE to_regclass('pmesh.installation') IS NULL";
 
   private static final String OPEN_TABLES =
       "SELECT rel::oid FROM pmesh.tables WHERE EXISTS (SELECT FROM pmesh.openings(rel))";
 
-  private static final String LOST_GRANTS =
+  private static final String GRANTS =
       """
-      SELECT format('GRANT SELECT, INSERT, UPDATE, DELETE ON %s TO pmesh_guard', rel)
-      FROM pmesh.tables JOIN pg_class c ON c.oid = rel WHERE relacl IS NULL""";
+      SELECT 'SELECT, INSERT, UPDATE, DELETE ON ' || rel
+      FROM pmesh.tables JOIN pg_class c ON c.oid = rel""";
 
   /** What a table lacks if an earlier release enrolled it, or a restore left a part out. */
   private static final String MISSING_PASSPORTS =
@@ -78,6 +75,7 @@ final class Scripts {
           return Queries.run(
               operator, "INSERT INTO pmesh.installation VALUES (?, ?)", Installation.VERSION, name);
         });
+    run(operator, List.of("events.sql"));
   }
 
   /**
@@ -87,6 +85,9 @@ final class Scripts {
    */
   static void repair(Connection operator) throws SQLException {
     Access access = Access.on(operator);
+    for (String owner : access.run(FOREIGN_OWNER)) {
+      throw new SQLException(owner + " enrolled this database: connect as that role", "42501");
+    }
     boolean migrating = Installation.awaitsMigration(access);
     if (access.run(FINISHED).isEmpty()) {
       throw new SQLException(
@@ -95,23 +96,19 @@ final class Scripts {
     }
     Roles.stopInheritance(operator);
     boolean earlier = !access.run(EARLIER).isEmpty();
-    // Format 1 had fewer event triggers.
-    boolean unwatched = earlier ? !migrating : !access.run(UNWATCHED).isEmpty();
-    if (migrating || earlier || unwatched || !access.run(UNGRANTED).isEmpty()) {
+    if (migrating || earlier || !Installation.isWhole(access)) {
       Locks.briefly(
           operator,
           () -> {
             run(operator, List.of("reopen.sql"));
+            Queries.run(operator, BECOME_OWNER);
             run(operator, earlier ? List.of("earlier-formats.sql") : List.of());
             run(operator, FORMAT);
-            Queries.run(operator, "SELECT pmesh.distrust(true) WHERE ?", unwatched);
             return Queries.run(operator, "SELECT pmesh.new_epoch()");
           });
     }
-    run(operator, List.of("always.sql", "reloaded.sql"));
-    for (String grant : Queries.run(operator, LOST_GRANTS)) {
-      Queries.run(operator, grant);
-    }
+    run(operator, List.of("events.sql", "catch-up.sql", "reloaded.sql"));
+    Roles.share(operator, GRANTS + (Roles.admitGuardRole(operator) ? "" : " WHERE relacl IS NULL"));
     for (List<String> some :
         Lists.partition(
             Queries.run(operator, MISSING_PASSPORTS), Enrolment.TABLES_PER_TRANSACTION)) {
@@ -122,6 +119,10 @@ final class Scripts {
     }
     Triggers.complete(operator);
     Queries.run(operator, "UPDATE pmesh.installation SET version = ?", Installation.VERSION);
+  }
+
+  static void catchUp(Connection operator) throws SQLException {
+    run(operator, List.of("catch-up.sql"));
   }
 
   private static void run(Connection operator, List<String> scripts) throws SQLException {

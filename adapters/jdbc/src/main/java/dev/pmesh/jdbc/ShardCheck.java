@@ -66,7 +66,7 @@ public final class ShardCheck {
   /**
    * Asks every server.
    *
-   * @param operator leads to all of a database's servers, as their superuser
+   * @param operator leads to all of a database's servers, as an operator
    * @param registry the control plane's, without which only a sole primary can be chosen
    * @throws SQLException with the cause and the cure, unless exactly one can be the primary
    */

@@ -76,7 +76,7 @@ public final class StandbyCheck {
   /**
    * The cause and the cure, if it does.
    *
-   * @param operator a superuser's connection to the primary, in auto-commit mode
+   * @param operator an operator's connection to the primary, in auto-commit mode
    */
   public static Optional<String> problem(Connection operator) throws SQLException {
     for (String query : List.of(DIVERGED, ALTERED, MISSING_COPY)) {

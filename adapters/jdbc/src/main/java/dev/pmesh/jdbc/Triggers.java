@@ -15,10 +15,6 @@ final class Triggers {
       " FROM pmesh.tables JOIN pg_attribute ON attrelid = rel AND attname = 'pmesh_label'"
           + " WHERE NOT pmesh.is_watched(rel) ORDER BY id";
 
-  private static final String SKIPPED_BY_REPLICAS =
-      "SELECT 1 FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid"
-          + " WHERE pronamespace = 'pmesh'::regnamespace AND evtenabled = 'O'";
-
   private Triggers() {}
 
   /** Gives them to each table that lacks one. */
@@ -42,6 +38,7 @@ final class Triggers {
           target regclass := %s;
           held text;
         BEGIN
+          SET LOCAL pmesh.operator = on;
           EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM %%s', target) INTO held;
           IF held IS NOT NULL
             AND NOT (SELECT pmesh.covers(high_water || ',-,%s', held) FROM pmesh.tables WHERE rel = target) THEN
@@ -53,11 +50,6 @@ final class Triggers {
   }
 
   static Optional<String> problem(Connection operator) throws SQLException {
-    if (!Queries.run(operator, SKIPPED_BY_REPLICAS).isEmpty()) {
-      return Optional.of(
-          "its event triggers miss migrations under session_replication_role, so a renamed column"
-              + " can lose its sources: run 'pmesh sql enrol'");
-    }
     List<String> tables = Queries.run(operator, "SELECT pmesh.name_of(rel)" + UNWATCHED);
     if (tables.isEmpty()) {
       return Optional.empty();

@@ -43,6 +43,10 @@ final class UnguardedClients {
 
   /** Tries as each of some roles, which a superuser may become without their certificates. */
   Optional<String> problemAs(Collection<String> roles) throws SQLException {
+    if (operator.getAutoCommit()) {
+      // A pooler may else give the session to another in between.
+      return Queries.inTransaction(operator, () -> problemAs(roles));
+    }
     List<String> admitted = new ArrayList<>();
     String example = "";
     for (String role : roles) {

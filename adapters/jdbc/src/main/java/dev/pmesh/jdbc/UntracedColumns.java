@@ -1,19 +1,18 @@
 package dev.pmesh.jdbc;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.pmesh.jdbc.internal.store.Queries;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
+import java.util.Map;
 
 /** The columns that a migration filled while nothing could trace it, as {@code table.column}. */
 final class UntracedColumns {
-  private static final String CATCH_UP =
-      "SELECT pmesh.catch_up(ARRAY(SELECT rel FROM pmesh.tables WHERE pmesh.changed_unseen(rel)))";
-
   private static final String FIND =
       """
-      SELECT pmesh.name_of(rel) || '.' || c.key FROM pmesh.tables, jsonb_each(columns) c
-      WHERE value @> 'true' ORDER BY 1""";
+      SELECT pmesh.name_of(rel), pmesh.name_of(rel) || '.' || c.key FROM pmesh.tables, jsonb_each(columns) c
+      WHERE value @> 'true' ORDER BY 2""";
 
   private static final String OPEN =
       """
@@ -25,9 +24,11 @@ final class UntracedColumns {
 
   private UntracedColumns() {}
 
-  static List<String> find(Connection operator) throws SQLException {
-    Queries.run(operator, CATCH_UP);
-    return Queries.run(operator, FIND);
+  /** By table. */
+  static ListMultimap<String, String> find(Connection operator) throws SQLException {
+    Scripts.catchUp(operator);
+    return ImmutableListMultimap.copyOf(
+        Queries.list(operator, FIND, row -> Map.entry(row.getString(1), row.getString(2))));
   }
 
   /** The caller sees to the audit. */

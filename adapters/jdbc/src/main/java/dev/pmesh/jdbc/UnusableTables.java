@@ -58,7 +58,7 @@ public final class UnusableTables {
   /**
    * One sentence for each limit, with its cause. None if the database is not enrolled.
    *
-   * @param operator a superuser's connection in auto-commit mode
+   * @param operator an operator's connection in auto-commit mode
    */
   public static List<String> find(Connection operator, Policy policy) throws SQLException {
     Access access = Access.on(operator);
@@ -70,21 +70,16 @@ public final class UnusableTables {
       }
       return List.of();
     }
-    // Names are printed as a guard sees them.
-    String path = access.run("SHOW search_path").get(0);
-    access.run("SET search_path = pg_catalog");
-    try {
-      return betweenMigrations(operator, policy);
-    } finally {
-      access.run("SELECT set_config('search_path', ?, false)", path);
-    }
-  }
-
-  private static List<String> betweenMigrations(Connection operator, Policy policy)
-      throws SQLException {
+    Scripts.catchUp(operator);
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       try {
-        return new UnusableTables(policy, Access.on(operator)).examine(operator);
+        return Queries.inTransaction(
+            operator,
+            () -> {
+              // Names are printed as a guard sees them.
+              access.run("SET LOCAL search_path = pg_catalog");
+              return new UnusableTables(policy, access).examine(operator);
+            });
       } catch (SQLException e) {
         if (!Database.STALE.equals(e.getSQLState())) {
           throw e;

@@ -41,7 +41,7 @@ public final class Vouching {
   /**
    * Vouches for a database.
    *
-   * @param operator a superuser's connection to the primary, in auto-commit mode
+   * @param operator an operator's connection to the primary, in auto-commit mode
    * @param who takes the decision, for the audit
    * @param audit makes a record durable, or throws
    */
@@ -71,7 +71,7 @@ public final class Vouching {
       Connection operator, String column, Policy policy, String who, Consumer<AuditEvent> audit)
       throws SQLException {
     String database = Installation.read(Access.on(operator)).name();
-    if (!UntracedColumns.find(operator).contains(column)) {
+    if (!UntracedColumns.find(operator).containsValue(column)) {
       throw new SQLException("no column " + column + " waits to be vouched for", "42703");
     }
     audit.accept(

@@ -95,6 +95,12 @@ CREATE OR REPLACE FUNCTION pmesh.is_connected(pid int) RETURNS boolean LANGUAGE 
   SELECT pg_stat_clear_snapshot();
   SELECT EXISTS (SELECT FROM pg_stat_get_activity(pid)) $$;
 
+-- The triggers' condition, which the server reads anew for each statement. A call is the shortest.
+CREATE OR REPLACE FUNCTION pmesh.lacks_guard() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN pg_catalog.texteq(pg_catalog.current_setting('pmesh.guard', true), 'on') IS NOT TRUE;
+END $$;
+
 -- Of the triggers that a table needs, those that are missing or of another form.
 CREATE OR REPLACE FUNCTION pmesh.lacking_triggers(target regclass)
 RETURNS TABLE (name text, events text, level text) LANGUAGE sql STABLE AS $$
@@ -103,7 +109,8 @@ RETURNS TABLE (name text, events text, level text) LANGUAGE sql STABLE AS $$
     ('pmesh_bypass_new', 'BEFORE INSERT', 'ROW', 7),
     ('pmesh_bypass_row', 'AFTER UPDATE', 'ROW', 17)) wanted (name, events, level, type)
   WHERE NOT EXISTS (SELECT FROM pg_trigger
-    WHERE tgrelid = target AND tgname = name::name AND tgtype = type AND NOT tgisinternal) $$;
+    WHERE tgrelid = target AND tgname = name::name AND tgtype = type AND NOT tgisinternal
+      AND strpos(tgqual::text, ':funcid ' || 'pmesh.lacks_guard'::regproc::oid || ' ') > 0) $$;
 
 CREATE OR REPLACE FUNCTION pmesh.is_watched(target regclass) RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT NOT EXISTS (SELECT FROM pmesh.lacking_triggers(target)) AND NOT EXISTS (SELECT FROM pg_trigger
@@ -111,27 +118,25 @@ CREATE OR REPLACE FUNCTION pmesh.is_watched(target regclass) RETURNS boolean LAN
 
 -- A restore may switch triggers off, so these always fire, and pmesh.on_ddl switches them on again.
 CREATE OR REPLACE FUNCTION pmesh.switch_on(target regclass) RETURNS void
-LANGUAGE plpgsql SET pmesh.busy = on AS $$
+LANGUAGE plpgsql AS $$
 DECLARE
   changes text := (SELECT string_agg(format('ENABLE ALWAYS TRIGGER %I', tgname), ', ') FROM pg_trigger
     WHERE tgrelid = target AND tgfoid = 'pmesh.on_bypass'::regproc AND tgenabled <> 'A');
 BEGIN
-  IF changes IS NOT NULL THEN
-    EXECUTE format('ALTER TABLE %s %s', target, changes);
-  END IF;
+  PERFORM pmesh.quietly(format('ALTER TABLE %s ', target) || changes);
 END $$;
 
 CREATE OR REPLACE FUNCTION pmesh.watch(target regclass) RETURNS void
-LANGUAGE plpgsql SET pmesh.busy = on SET client_min_messages = warning AS $$
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
 DECLARE
   own record;
 BEGIN
   FOR own IN SELECT * FROM pmesh.lacking_triggers(target)
     WHERE EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label')
   LOOP
-    EXECUTE format('DROP TRIGGER IF EXISTS %1$I ON %3$s; CREATE TRIGGER %1$I %2$s ON %3$s FOR EACH %4$s
-      WHEN (pg_catalog.current_setting(''role'') <> ''pmesh_guard'')
-      EXECUTE FUNCTION pmesh.on_bypass()', own.name, own.events, target, own.level);
+    PERFORM pmesh.quietly(format('DROP TRIGGER IF EXISTS %1$I ON %3$s; CREATE TRIGGER %1$I %2$s ON %3$s FOR EACH %4$s
+      WHEN (pmesh.lacks_guard())
+      EXECUTE FUNCTION pmesh.on_bypass()', own.name, own.events, target, own.level));
   END LOOP;
   PERFORM pmesh.switch_on(target);
 END $$;

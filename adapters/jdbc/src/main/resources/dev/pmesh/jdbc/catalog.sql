@@ -42,9 +42,9 @@ BEGIN
   INSERT INTO pmesh.tables (key, rel, names, columns, high_water, floor)
   SELECT free, target, ARRAY[name], coalesce(jsonb_object_agg(c, '[]'::jsonb), '{}'), label, label
   FROM pmesh.columns_of(target) c;
-  EXECUTE format('ALTER TABLE %1$s ALTER pmesh_label SET NOT NULL, ALTER pmesh_label DROP DEFAULT;
-    REVOKE ALL ON %1$s FROM PUBLIC;
-    GRANT SELECT, INSERT, UPDATE, DELETE ON %1$s TO pmesh_guard', target);
+  PERFORM pmesh.quietly(format('ALTER TABLE %1$s ALTER pmesh_label SET NOT NULL, ALTER pmesh_label DROP DEFAULT;
+    REVOKE ALL ON %1$s FROM PUBLIC', target));
+  PERFORM pmesh.share('SELECT, INSERT, UPDATE, DELETE ON ' || target);
   PERFORM pmesh.close_table(target);
   PERFORM pmesh.watch(target);
   INSERT INTO pmesh.shapes SELECT id, pmesh.shape(rel) FROM pmesh.tables WHERE rel = target;
@@ -54,7 +54,7 @@ BEGIN
     JOIN pg_class s ON refclassid = 'pg_class'::regclass AND s.oid = refobjid AND relkind = 'S'
     WHERE adrelid = target
   LOOP
-    EXECUTE format('GRANT USAGE ON SEQUENCE %s TO pmesh_guard', sequence);
+    PERFORM pmesh.share('USAGE ON SEQUENCE ' || sequence);
   END LOOP;
   RETURN free;
 END $$;
@@ -62,7 +62,7 @@ END $$;
 -- Rows that are there already will be read under the table's source. Gives null for a table to
 -- which PostgreSQL adds no column, because of its row type.
 CREATE OR REPLACE FUNCTION pmesh.enrol(target regclass) RETURNS boolean
-LANGUAGE plpgsql SET pmesh.busy = on AS $$
+LANGUAGE plpgsql AS $$
 DECLARE
   has_rows boolean;
   label text;
@@ -71,11 +71,12 @@ DECLARE
   passport jsonb := pmesh.passport(target);
 BEGIN
   BEGIN
-    EXECUTE format(
-      'ALTER TABLE %s ADD IF NOT EXISTS pmesh_label text COLLATE "C" NOT NULL DEFAULT ''*''', target);
+    PERFORM pmesh.quietly(format(
+      'ALTER TABLE %s ADD IF NOT EXISTS pmesh_label text COLLATE "C" NOT NULL DEFAULT ''*''', target));
   EXCEPTION WHEN feature_not_supported OR wrong_object_type THEN
     RETURN NULL;
   END;
+  PERFORM set_config('pmesh.operator', 'on', true);
   EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM %s', target) INTO label;
   has_rows := label IS NOT NULL;
   IF NOT has_rows AND pmesh.is_made_like_another(target, passport) THEN
@@ -97,13 +98,14 @@ END $$;
 
 -- Takes over a table that the calling service has just made with CREATE TABLE AS.
 CREATE OR REPLACE FUNCTION pmesh.adopt(target regclass, label text) RETURNS text
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET pmesh.busy = on AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = target AND
-    pg_get_userbyid(relowner) IN (session_user, 'pmesh_guard')) THEN
-    RAISE insufficient_privilege;
+    pg_get_userbyid(relowner) IN (session_user, 'pmesh_guard') AND pg_has_role(relowner, 'USAGE')) THEN
+    RAISE insufficient_privilege USING
+      MESSAGE = format('%I cannot take over the tables of %I: make it a member of that role', current_user, session_user);
   END IF;
-  EXECUTE format('ALTER TABLE %s OWNER TO CURRENT_USER', target);
+  PERFORM pmesh.quietly(format('ALTER TABLE %s OWNER TO CURRENT_USER', target));
   RETURN pmesh.admit(target, label);
 END $$;
 

@@ -23,20 +23,17 @@ FOR EACH ROW EXECUTE FUNCTION pmesh.on_earlier_state();
 -- Restoring a dump over the database drops each object that the dump has, and then this schema. One
 -- that an earlier release made knows neither the later objects nor this trigger, which removes them.
 CREATE OR REPLACE FUNCTION pmesh.on_earlier_dump() RETURNS event_trigger
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET pmesh.busy = on AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   IF current_query() ~ '^\s*DROP TABLE (IF EXISTS )?pmesh\.state;?\s*$' THEN
+    SET LOCAL pmesh.busy = on;
     DROP VIEW pmesh.state;
     ALTER TABLE pmesh.installation RENAME TO state;
   ELSIF current_query() ~ '^\s*DROP SCHEMA (IF EXISTS )?pmesh;?\s*$'
     AND to_regclass('pmesh.tables') IS NULL THEN
+    SET LOCAL pmesh.busy = on;
     DROP EVENT TRIGGER pmesh_earlier_dump;
     DROP SCHEMA pmesh CASCADE;
     CREATE SCHEMA pmesh;
   END IF;
 END $$;
-
-DROP EVENT TRIGGER IF EXISTS pmesh_earlier_dump;
-CREATE EVENT TRIGGER pmesh_earlier_dump ON ddl_command_start WHEN TAG IN ('DROP SCHEMA', 'DROP TABLE')
-EXECUTE FUNCTION pmesh.on_earlier_dump();
-ALTER EVENT TRIGGER pmesh_earlier_dump ENABLE ALWAYS;

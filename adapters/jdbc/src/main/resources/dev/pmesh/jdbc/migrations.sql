@@ -95,12 +95,15 @@ BEGIN
     AND was ->> 'type' ~ '^2[013]/' AND coalesce(m[5], 'int') ~* '^(int[248]?|integer|bigint|smallint)$');
 END $$;
 
-CREATE EVENT TRIGGER pmesh_before_alter ON ddl_command_start
-WHEN TAG IN ('ALTER TABLE', 'ALTER VIEW', 'ALTER INDEX', 'ALTER SCHEMA', 'ALTER TYPE',
-  'ALTER MATERIALIZED VIEW', 'ALTER FOREIGN TABLE')
-EXECUTE FUNCTION pmesh.on_alter();
-CREATE EVENT TRIGGER pmesh_alter ON ddl_command_end
-WHEN TAG IN ('ALTER TABLE', 'ALTER VIEW', 'ALTER INDEX', 'ALTER SCHEMA', 'ALTER TYPE',
-  'ALTER MATERIALIZED VIEW', 'ALTER FOREIGN TABLE')
-EXECUTE FUNCTION pmesh.on_alter();
-CREATE EVENT TRIGGER pmesh_column_rewrite ON table_rewrite EXECUTE FUNCTION pmesh.on_rewrite();
+-- A migration may set session_replication_role, under which only those fire that are enabled always.
+CREATE OR REPLACE FUNCTION pmesh.lacking_events() RETURNS TABLE (name text, event text, function text)
+LANGUAGE sql STABLE AS $$
+  SELECT name, format(event, $t$WHEN TAG IN ('ALTER TABLE', 'ALTER VIEW', 'ALTER INDEX', 'ALTER SCHEMA',
+    'ALTER TYPE', 'ALTER MATERIALIZED VIEW', 'ALTER FOREIGN TABLE')$t$), function FROM (VALUES
+    ('pmesh_before_alter', 'ddl_command_start %s', 'on_alter'),
+    ('pmesh_alter', 'ddl_command_end %s', 'on_alter'),
+    ('pmesh_column_rewrite', 'table_rewrite', 'on_rewrite'),
+    ('pmesh_earlier_dump', 'ddl_command_start WHEN TAG IN (''DROP SCHEMA'', ''DROP TABLE'')', 'on_earlier_dump'),
+    ('pmesh_drop', 'sql_drop', 'on_ddl'),
+    ('pmesh_ddl', 'ddl_command_end', 'on_ddl')) wanted (name, event, function)
+  WHERE NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = name::name AND evtenabled = 'A') $$;

@@ -20,7 +20,9 @@ detours AS (
   FROM pg_roles r, unnest('{pg_statistic,pg_statistic_ext_data}'::regclass[]) samples
   WHERE has_any_column_privilege(r.oid, samples, 'SELECT')),
 powers AS (SELECT *, false AS detour FROM grants UNION ALL SELECT *, true FROM detours)
-SELECT login.rolname, min(how), min(how) FILTER (WHERE detour)
+SELECT login.rolname, min(how), min(how) FILTER (WHERE detour), login.rolname IN (TABLE pmesh.admitted)
 FROM pg_roles login JOIN powers ON pg_has_role(login.oid, powers.oid, 'MEMBER')
 WHERE login.rolcanlogin AND NOT login.rolsuper
+  -- An owner who enrolled the database is its operator.
+  AND NOT (SELECT pg_has_role(login.oid, oid, 'USAGE') AND NOT rolsuper FROM pg_roles WHERE oid = pmesh.owner())
 GROUP BY 1 ORDER BY 1

@@ -44,8 +44,21 @@ BEGIN
   END LOOP;
   RAISE 'this server hears from neither standby, and may have been replaced' USING ERRCODE = '57P03';
 END $$;
-REVOKE ALL ON FUNCTION pmesh.serving FROM PUBLIC;
-GRANT EXECUTE ON FUNCTION pmesh.serving TO pmesh_guard;
+
+-- When an operator last said that the data was put back, where its files cannot be seen.
+CREATE TABLE IF NOT EXISTS pmesh.touched (at timestamptz NOT NULL);
+
+CREATE OR REPLACE FUNCTION pmesh.touch() RETURNS void LANGUAGE sql AS $$
+  INSERT INTO pmesh.touched VALUES (clock_timestamp()) $$;
+
+-- The times of a file in the data folder, which only a superuser sees.
+CREATE OR REPLACE FUNCTION pmesh.file(name text, OUT modification timestamptz, OUT change timestamptz)
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
+    SELECT f.modification, f.change INTO modification, change FROM pg_stat_file(name, true) f;
+  END IF;
+END $$;
 
 -- A data folder is known by when it was made or backed up. Without fsync, the same folder proves
 -- nothing after a restart. Three copies are known by what their keepers set. Marks from before
@@ -59,8 +72,8 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     CASE WHEN kept THEN concat_ws('/', 'three copies', current_setting('pmesh.origin'),
       current_setting('pmesh.witnessed'))
     ELSE concat_ws('/', own_name, unsynced, made, restored, timeline) END,
-    concat_ws('/', own_name, unsynced, pmesh.millis(version.change), pmesh.millis(backup.change),
-      timeline),
+    concat_ws('/', own_name, unsynced, coalesce(pmesh.millis(version.change), made),
+      pmesh.millis(backup.change), timeline),
     CASE WHEN kept THEN current_setting('pmesh.seats') ELSE waits_for END,
     (SELECT pmesh.millis(min(reply_time)) FROM pg_stat_replication
       WHERE sync_priority > 0 AND waits_for <> ''),
@@ -69,15 +82,15 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     EXISTS (SELECT FROM pmesh.tokens WHERE id = token_id AND token = token_value),
     kept OR EXISTS (SELECT FROM pmesh.unbroken WHERE since <= token_id),
     EXISTS (SELECT FROM pmesh.meanings)
-  FROM pg_database d, pg_stat_file('PG_VERSION') version,
-    pg_stat_file('backup_label.old', true) backup, LATERAL (SELECT
+  FROM pg_database d, pmesh.file('PG_VERSION') version,
+    pmesh.file('backup_label.old') backup, LATERAL (SELECT
     CASE WHEN current_setting('pmesh.term', true) <> '' OR current_setting('pmesh.kept', true) = 'on'
       THEN pmesh.serving() > 0 ELSE false END AS kept,
     current_setting('cluster_name') AS own_name,
     pmesh.millis(pg_postmaster_start_time()) AS up,
     CASE WHEN current_setting('fsync') = 'off' THEN pmesh.millis(pg_postmaster_start_time()) END
       AS unsynced,
-    pmesh.millis(version.modification) AS made,
+    pmesh.millis(coalesce(version.modification, (SELECT max(at) FROM pmesh.touched))) AS made,
     pmesh.millis(backup.modification) AS restored,
     left(pg_walfile_name(pg_current_wal_lsn()), 8) AS timeline,
     CASE WHEN current_setting('synchronous_commit') NOT IN ('off', 'local')
@@ -136,4 +149,6 @@ END $$;
 CREATE OR REPLACE FUNCTION pmesh.position_for(standby text) RETURNS pg_lsn
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT pg_current_wal_flush_lsn() FROM pg_stat_replication
-  WHERE application_name = standby AND state = 'streaming' LIMIT 1 $$;
+  WHERE application_name = coalesce(nullif(standby, ''), 'walreceiver')
+    -- An owner sees only the name.
+    AND coalesce(state, 'streaming') = 'streaming' LIMIT 1 $$;

@@ -77,14 +77,14 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 
 -- A comment on the label column has the table's past, so that every dump of it has that too.
 CREATE OR REPLACE FUNCTION pmesh.write_passport(target regclass, names text[], columns jsonb)
-RETURNS void LANGUAGE plpgsql SET pmesh.busy = on AS $$
+RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label') THEN
-    EXECUTE format('COMMENT ON COLUMN %s.pmesh_label IS %L', target, 'pmesh 1 ' || jsonb_build_object(
+    PERFORM pmesh.quietly(format('COMMENT ON COLUMN %s.pmesh_label IS %L', target, 'pmesh 1 ' || jsonb_build_object(
       'databases', ARRAY(SELECT name FROM pmesh.installation
         UNION SELECT jsonb_array_elements_text(pmesh.passport(target) -> 'databases') ORDER BY 1),
       'names', names,
-      'columns', pmesh.changed(columns))::text);
+      'columns', pmesh.changed(columns))::text));
   END IF;
 END $$;
 

@@ -3,7 +3,7 @@
 WITH safe (name, pattern, harm) AS (
   SELECT name, pattern, harm FROM (VALUES
     ('ssl', 'on', 'rows cross the network in the clear'),
-    ('event_triggers', 'on|t\w*|y\w*|1', 'a renamed column can lose its sources'),
+    ('event_triggers', 'on|t\w*|y\w*|1', 'migrations are not traced'),
     ('fsync', 'on', 'a crash can lose labels'),
     ('synchronous_commit', 'on|true|yes|1|remote_apply', 'a crash or a failover can lose labels')
   ) own (name, pattern, harm)
@@ -20,9 +20,9 @@ given (name, value, scope) AS (
   -- The others come below. A module's settings are missing from pg_settings until it is loaded.
   SELECT name, current_setting(name, true), '' FROM safe
   WHERE name NOT IN (SELECT name FROM pg_settings WHERE source IN ('global', 'database', 'user', 'database user'))
-  -- The operator's own settings would hide the server's.
-  UNION SELECT lower(f.name), f.setting, '' FROM pg_file_settings f JOIN pg_settings s ON s.name = lower(f.name)
-  WHERE applied AND source IN ('user', 'database user', 'client')
+  -- The operator's own settings would hide those of the server's files, which are given.
+  UNION SELECT lower(f.name), f.setting, '' FROM jsonb_each_text(?::jsonb) f (name, setting)
+  JOIN pg_settings s ON s.name = lower(f.name) WHERE source IN ('user', 'database user', 'client')
   UNION SELECT lower(option_name), option_value, CASE WHEN setrole <> 0
     THEN ' for the role ' || pg_get_userbyid(setrole) WHEN setdatabase <> 0 THEN ' for the database' ELSE '' END
   FROM pg_db_role_setting, pg_options_to_table(setconfig)

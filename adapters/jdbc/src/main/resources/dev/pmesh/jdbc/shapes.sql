@@ -178,7 +178,13 @@ BEGIN
   PERFORM pmesh.inherit(target, true, NULL) WHERE succeeds;
 END $$;
 
--- Follows those of these tables that have changed. A guard calls it when it meets one.
+-- Each view's name, and then those of its columns, as they were first seen. Sources go by these.
+CREATE TABLE IF NOT EXISTS pmesh.views (rel regclass PRIMARY KEY, names text[] NOT NULL);
+
+CREATE OR REPLACE FUNCTION pmesh.names_in(view regclass) RETURNS text[] LANGUAGE sql STABLE AS $$
+  SELECT pmesh.name_of(view) || ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = view ORDER BY attnum) $$;
+
+-- Follows those of these tables that have changed, and notes new views. A guard calls it when it meets one.
 CREATE OR REPLACE FUNCTION pmesh.catch_up(targets regclass[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
@@ -189,4 +195,10 @@ BEGIN
   PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch')) WHERE dropped <> '{}' OR targets <> '{}';
   PERFORM pmesh.forget(dropped);
   PERFORM pmesh.follow(target) FROM unnest(targets) target WHERE pmesh.changed_unseen(target);
+  DELETE FROM pmesh.views WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = rel AND relkind = 'v');
+  INSERT INTO pmesh.views
+  SELECT c.oid, present FROM pg_class c LEFT JOIN pmesh.views ON rel = c.oid, pmesh.names_in(c.oid) present
+  WHERE relkind = 'v' AND c.oid >= 16384 AND relnamespace <> 'pmesh'::regnamespace
+    AND (names IS NULL OR names <> present AND names = present[:cardinality(names)])
+  ORDER BY 1 ON CONFLICT (rel) DO UPDATE SET names = excluded.names;
 END $$;

@@ -1,19 +1,46 @@
--- A service's role has no rights until a guard switches it to pmesh_guard. Other roles may have
--- some, as owners or by grants. So each table also has a row security policy, which the planner
--- evaluates first, and which names the cure. Guards bypass it.
+-- Each table has a row security policy that lets only guards by, whatever rights a role has. The
+-- planner evaluates it, so it costs a statement nothing. The role pmesh_guard bypasses it.
+
+-- The roles under which guards may run, beside this schema's owner.
+CREATE TABLE IF NOT EXISTS pmesh.admitted (name name PRIMARY KEY);
+
+-- Only a superuser makes that role.
+INSERT INTO pmesh.admitted SELECT rolname FROM pg_roles
+WHERE rolname = 'pmesh_guard' AND (SELECT rolsuper FROM pg_roles WHERE rolname = session_user)
+ON CONFLICT DO NOTHING;
+
+CREATE OR REPLACE FUNCTION pmesh.owner() RETURNS oid LANGUAGE sql STABLE AS $$
+  SELECT nspowner FROM pg_catalog.pg_namespace WHERE nspname = 'pmesh' $$;
+
+-- Grants rights to pmesh_guard, if that is in use. Logins keep the rights that they were given.
+CREATE OR REPLACE FUNCTION pmesh.share(rights text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pmesh.admitted JOIN pg_roles ON rolname = name WHERE name = 'pmesh_guard') THEN
+    EXECUTE 'GRANT ' || rights || ' TO pmesh_guard';
+  END IF;
+END $$;
 
 -- Claims to be immutable, so that it fails a statement that meets no row. Plans with a policy are
--- made anew for each role.
+-- made anew for each role, and for each search path, of which a guard has its own.
 CREATE OR REPLACE FUNCTION pmesh.unguarded(rel regclass) RETURNS boolean
-LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  owns boolean := pg_has_role(pmesh.owner(), 'USAGE');
+  admitted boolean := owns OR EXISTS (SELECT FROM pmesh.admitted WHERE name = current_user);
 BEGIN
-  -- Such a role comes here only through a view of pmesh_views.
+  IF admitted AND current_setting('pmesh.guard', true) = 'on' OR owns
+    AND (current_setting('pmesh.operator', true) = 'on' OR current_setting('pmesh.declaration', true) <> '') THEN
+    RETURN true;
+  END IF;
+  -- Such a role comes here only through another's view.
   IF (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = current_user) THEN
     RETURN true;
   END IF;
-  RAISE insufficient_privilege USING MESSAGE = format('%s has labelled data and answers only a guard', rel)
-    || CASE WHEN pg_has_role('pmesh_guard', 'MEMBER') THEN ': wrap the data source in a GuardedDataSource'
-      ELSE ', or a role that an operator has given BYPASSRLS' END;
+  RAISE insufficient_privilege USING MESSAGE = format('%s has labelled data and answers only a guard', rel) || CASE
+    WHEN owns THEN ': wrap the data source in a GuardedDataSource, or as an operator SET pmesh.operator = on'
+    WHEN admitted OR pg_has_role(to_regrole('pmesh_guard'), 'MEMBER')
+      THEN ': wrap the data source in a GuardedDataSource'
+    ELSE ', or a role that an operator has given BYPASSRLS' END;
 END $$;
 
 -- What a table and the views on it lack, as commands.
@@ -37,17 +64,18 @@ BEGIN
   FROM pg_depend JOIN pg_rewrite r ON classid = 'pg_rewrite'::regclass AND objid = r.oid
   JOIN pg_class v ON v.oid = ev_class AND relkind = 'v',
     (SELECT current_setting('server_version_num')::int >= 150000) server (can_invoke)
-  WHERE refclassid = 'pg_class'::regclass AND refobjid = target AND CASE WHEN can_invoke
-    THEN 'security_invoker=true' <> ALL (coalesce(reloptions, '{}'))
-    ELSE pg_get_userbyid(relowner) <> 'pmesh_views' END;
+  WHERE refclassid = 'pg_class'::regclass AND refobjid = target AND pg_has_role(relowner, 'USAGE') AND CASE
+    WHEN can_invoke THEN 'security_invoker=true' <> ALL (coalesce(reloptions, '{}'))
+    ELSE pg_get_userbyid(relowner) <> 'pmesh_views' AND (SELECT rolsuper FROM pg_roles WHERE rolname = current_user)
+  END;
 END $$;
 
 CREATE OR REPLACE FUNCTION pmesh.close_table(target regclass) RETURNS void
-LANGUAGE plpgsql SET pmesh.busy = on AS $$
+LANGUAGE plpgsql AS $$
 DECLARE
   command text;
 BEGIN
   FOREACH command IN ARRAY ARRAY(SELECT pmesh.openings(target)) LOOP
-    EXECUTE command;
+    PERFORM pmesh.quietly(command);
   END LOOP;
 END $$;

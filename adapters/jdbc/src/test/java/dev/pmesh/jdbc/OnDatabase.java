@@ -11,15 +11,19 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInfo;
 
-/** Gives a test class a server, and each test a site on it. */
+/**
+ * Gives a test class a server, and each test a site on it. Under the tag {@code owner}, nobody is a
+ * superuser.
+ */
 abstract class OnDatabase {
   static Server server;
   Site site;
 
   @BeforeAll
-  static void startServer() {
-    server = Server.single();
+  static void startServer(TestInfo test) {
+    server = test.getTags().contains("owner") ? Server.single(new Server(true)) : Server.single();
   }
 
   @AfterAll

@@ -27,13 +27,24 @@ abstract class Recovery {
   static final String TOKEN = "sql/pmesh/token";
   static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  final Server server = new Server();
-  final PostgresNode a = server.node("a");
-  final PostgresNode b = server.node("b");
-  final Path backup = server.dir.resolve("backup");
+  final Server server;
+  final PostgresNode a;
+  final PostgresNode b;
+  final Path backup;
   Child onA;
   Child onB;
   Site site;
+
+  Recovery() {
+    this(new Server());
+  }
+
+  Recovery(Server server) {
+    this.server = server;
+    this.a = server.node("a");
+    this.b = server.node("b");
+    this.backup = server.dir.resolve("backup");
+  }
 
   @AfterEach
   void stop() throws SQLException, IOException {

@@ -194,7 +194,11 @@ class RestoredTablesTest extends OnDatabase {
     site.write(RAISE, "religion");
     site.admin("DROP SCHEMA pmesh CASCADE; DROP TABLE members, notes, ads_picks, t_open");
     restore();
-    assertThatThrownBy(() -> site.ask("ads", OPEN)).isInstanceOf(Exception.class);
+    if (triggers) {
+      assertBlocked(() -> site.ask("ads", NOTE));
+    } else {
+      assertThatThrownBy(() -> site.ask("ads", OPEN)).isInstanceOf(Exception.class);
+    }
     site.create("SELECT");
     assertThat(site.ask("ads", OPEN).rows()).hasSize(1);
     assertBlocked(() -> site.ask("ads", NOTE));

@@ -14,6 +14,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,12 +26,37 @@ import org.postgresql.ds.PGSimpleDataSource;
 
 /** Real PostgreSQL nodes under one authority, in a temporary folder. */
 public final class Server implements AutoCloseable {
+  static final String PASSWORD = "p@ss:w/rd &+%";
+
+  private static final String PASSWORDS =
+      """
+      hostssl all,replication postgres all cert clientname=DN map=mesh
+      host all all all scram-sha-256
+      """;
+
+  private static final String OWNER =
+      """
+      SET synchronous_commit = local;
+      DO $$ BEGIN
+        CREATE ROLE shop LOGIN CREATEDB PASSWORD '%s';
+        ALTER DATABASE pmesh OWNER TO shop;
+      EXCEPTION WHEN duplicate_object THEN END $$"""
+          .formatted(PASSWORD);
+
   final Path dir;
   private final Map<Identity, Credentials> issued = new ConcurrentHashMap<>();
   private final List<Child> running = new ArrayList<>();
   private final List<String> addresses = new ArrayList<>();
 
+  /** If so, all log in by password as a role that owns its databases and has no other powers. */
+  final boolean managed;
+
   public Server() {
+    this(System.getenv("PMESH_TEST_AS_OWNER") != null);
+  }
+
+  public Server(boolean managed) {
+    this.managed = managed;
     try {
       dir = Files.createTempDirectory("pmesh-jdbc");
     } catch (IOException e) {
@@ -38,7 +66,10 @@ public final class Server implements AutoCloseable {
 
   /** One that is up. */
   static Server single() {
-    Server server = new Server();
+    return single(new Server());
+  }
+
+  static Server single(Server server) {
     PostgresNode node = server.node("db");
     node.create();
     server.start(node);
@@ -53,9 +84,25 @@ public final class Server implements AutoCloseable {
   }
 
   public Child start(PostgresNode node) {
-    Child child = node.start();
-    running.add(child);
-    return child;
+    try {
+      if (managed) {
+        Path rules = Files.writeString(node.data().resolve("passwords.conf"), PASSWORDS);
+        Files.writeString(
+            node.data().resolve("postgresql.auto.conf"),
+            "hba_file = '" + rules + "'\n",
+            StandardOpenOption.APPEND);
+      }
+      Child child = node.start();
+      running.add(child);
+      if (managed && !node.isStandby()) {
+        try (Connection superuser = node.admin()) {
+          Fixtures.run(superuser, OWNER);
+        }
+      }
+      return child;
+    } catch (IOException | SQLException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** Starts three servers under their keepers. */
@@ -72,6 +119,20 @@ public final class Server implements AutoCloseable {
   }
 
   public PGSimpleDataSource plain(String database, Role role, String name) {
+    return managed ? byPassword(database, "shop") : byCertificate(database, role, name);
+  }
+
+  PGSimpleDataSource byPassword(String database, String user) {
+    PGSimpleDataSource source = new PGSimpleDataSource();
+    source.setUrl(
+        "jdbc:postgresql://%s/%s?sslmode=disable&targetServerType=primary&hostRecheckSeconds=1"
+            .formatted(String.join(",", addresses), database));
+    source.setUser(user);
+    source.setPassword(PASSWORD);
+    return source;
+  }
+
+  PGSimpleDataSource byCertificate(String database, Role role, String name) {
     PGSimpleDataSource source = Postgres.dataSource(addresses, credentials(role, name));
     source.setDatabaseName(database);
     return source;

@@ -113,6 +113,10 @@ final class Site extends Fixtures implements AutoCloseable {
 
   /** Runs a migration for which no event trigger fires, and leaves them all as they were. */
   void unseen(String ddl) throws SQLException {
+    if (server.managed) {
+      admin(ddl);
+      return;
+    }
     String all = "UPDATE pg_event_trigger SET evtenabled = '%s';";
     admin(
         admin("SELECT 1 FROM pg_settings WHERE name = 'event_triggers'").isEmpty()
@@ -122,6 +126,7 @@ final class Site extends Fixtures implements AutoCloseable {
 
   private Connection operatorFor(String sql) throws SQLException {
     Connection operator = operator();
+    run(operator, "SET pmesh.operator = on");
     if (sql.matches("(?s).*(INSERT INTO|UPDATE .* SET|DELETE FROM) .*")) {
       declarePublic(operator);
     }

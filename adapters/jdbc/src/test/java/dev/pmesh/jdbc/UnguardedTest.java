@@ -114,7 +114,10 @@ class UnguardedTest extends OnDatabase {
               List.of(
                   "ALTER TABLE members OWNER TO \"service:ads\", NO FORCE ROW LEVEL SECURITY",
                   "read members"),
-              List.of("GRANT pmesh_guard TO \"service:ads\"", "read pmesh.tombstones"),
+              List.of(
+                  "ALTER TABLE pmesh.tombstones DISABLE ROW LEVEL SECURITY;"
+                      + " GRANT pmesh_guard TO \"service:ads\"",
+                  "read pmesh.tombstones"),
               List.of(
                   "ALTER TABLE notes DISABLE ROW LEVEL SECURITY;"
                       + " GRANT INSERT ON notes TO \"service:ads\"",

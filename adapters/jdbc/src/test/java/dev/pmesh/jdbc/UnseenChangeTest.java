@@ -117,6 +117,22 @@ class UnseenChangeTest extends OnDatabase {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"RENAME TO places, SELECT x FROM places", "RENAME x TO y, SELECT y FROM towns"})
+  void aRenamedViewIsRefusedUntilItIsMadeAnew(String change, String query) throws SQLException {
+    site.mesh.apply(Site.POLICY + "  towns.x: [religion]\n");
+
+    site.unseen("ALTER VIEW towns " + change);
+    site.create("SELECT");
+    assertThatThrownBy(() -> site.ask("ads", query)).hasMessageContaining("was renamed");
+
+    site.unseen(
+        """
+        DROP VIEW IF EXISTS places, towns; CREATE VIEW places AS SELECT city AS x FROM members;
+        CREATE VIEW towns AS SELECT city AS y FROM members""");
+    assertThat(site.ask("ads", query).rows()).hasSize(3);
+  }
+
   @Test
   void aRefusalEndsWithItsCause() throws SQLException {
     site.mesh.apply(Site.POLICY + "  notes.more: []\n");

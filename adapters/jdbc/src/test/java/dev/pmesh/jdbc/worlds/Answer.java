@@ -27,10 +27,13 @@ record Answer(
     boolean secret) {
   private static final Set<String> REFUSALS = Set.of("42000", "54001", "55000");
 
-  /** A schema's stamp, a table's id and a portal's name, which differ between any two databases. */
+  /**
+   * A schema's stamp and fingerprints, a table's id and a portal's name, which differ between any
+   * two databases.
+   */
   private static final Pattern PARTICULAR =
       Pattern.compile(
-          "pmesh\\.at\\([^)]*\\)|pmesh\\.\\w+\\(\\d+|'\\d+'::regclass|portal \\S+|\\s+Position: \\d+"
+          "pmesh\\.(at|unchanged|compare)\\([^)]*\\)|pmesh\\.\\w+\\(\\d+|'\\d+'::regclass|portal \\S+|\\s+Position: \\d+"
               + "|g\\.tbl = \\d+|pmesh\\.tables WHERE id = \\d+");
 
   enum Kind {

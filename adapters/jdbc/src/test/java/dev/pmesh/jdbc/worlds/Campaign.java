@@ -33,11 +33,16 @@ public final class Campaign implements AutoCloseable {
 
   final Tally tally = new Tally();
   private final TimeZone formerZone = TimeZone.getDefault();
-  private final Server server = new Server();
+  private final Server server;
   private final AtomicInteger failures = new AtomicInteger();
   private final Catalogue catalogue;
 
   Campaign() throws SQLException {
+    this(new Server());
+  }
+
+  Campaign(Server server) throws SQLException {
+    this.server = server;
     // The driver gives every session this zone, in which two of the sample times are one instant.
     TimeZone.setDefault(TimeZone.getTimeZone(ZoneId.of("Europe/Oslo")));
     PostgresNode node =

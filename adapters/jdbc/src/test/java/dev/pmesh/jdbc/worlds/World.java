@@ -55,7 +55,9 @@ final class World implements AutoCloseable {
       administer("CREATE DATABASE " + database);
       operators.add(unguarded(database));
     }
-    operate("SET lock_timeout = 0; SET statement_timeout = 0;" + Schema.SHARED);
+    operate(
+        "SET lock_timeout = 0; SET statement_timeout = 0; SET pmesh.operator = on;"
+            + Schema.SHARED);
     synchronized (server) {
       Fixtures.enrol(operators.get(0), name, "SELECT", mesh.policy());
     }
@@ -78,9 +80,7 @@ final class World implements AutoCloseable {
   void reset(String script) throws SQLException {
     operate(Schema.DROP_ALL + script);
     // These are new tables, which would else be taken for the last scene's, back from a dump.
-    execute(
-        operators.get(0),
-        "DO 'BEGIN DELETE FROM pmesh.absent; EXCEPTION WHEN undefined_table THEN END'");
+    execute(operators.get(0), "SELECT pmesh.catch_up('{}'); DELETE FROM pmesh.absent");
     Enrolment.enrol(operators.get(0), name);
   }
 

@@ -13,8 +13,8 @@ import org.postgresql.PGConnection;
 import org.postgresql.jdbc.PgConnection;
 
 /**
- * The role that has the rights on enrolled tables. A service may switch to it but does not inherit
- * from it, so a connection that no guard has taken over can read and write nothing.
+ * Marks a connection as a guard's, without which it can read and write no enrolled table. A login
+ * that is a member of {@code pmesh_guard} switches to that role, and any other keeps its own.
  *
  * <p>The role and the guard's {@linkplain Setting settings} last for a session only if that is the
  * connection's own. Behind a pooler they last for {@linkplain SharedSession one transaction}.
@@ -24,12 +24,21 @@ public final class GuardRole {
   private static final String ISOLATION = "default_transaction_isolation";
   private static final String READ_ONLY = "default_transaction_read_only";
 
+  /** The role to switch to, which is empty for none, and null if the login is not admitted. */
+  private static final String ROLE =
+      """
+      CASE WHEN pg_has_role(to_regrole('pmesh_guard'), 'MEMBER') THEN 'pmesh_guard'
+        WHEN has_table_privilege((SELECT oid FROM pg_class WHERE relname = 'tombstones'
+          AND relnamespace = to_regnamespace('pmesh')), 'INSERT') THEN '' END""";
+
   private static final String INSPECT =
       Arrays.stream(Setting.values())
           .map(Setting::query)
           .collect(
               Collectors.joining(
-                  ", ", "SELECT pg_backend_pid(), current_setting('" + ISOLATION + "'), ", ""));
+                  ", ",
+                  "SELECT pg_backend_pid(), current_setting('" + ISOLATION + "'), " + ROLE + ", ",
+                  ""));
 
   /** The server frees a silent client's locks after 10 s, also if it was sending just then. */
   private static final String KEEP_ALIVE =
@@ -40,7 +49,10 @@ public final class GuardRole {
       Arrays.stream(Setting.values())
           .map(Setting::key)
           .collect(
-              Collectors.joining("; RESET ", "RESET ROLE; RESET " + READ_ONLY + "; RESET ", ""));
+              Collectors.joining(
+                  "; RESET ",
+                  "RESET ROLE; RESET pmesh.guard; RESET " + READ_ONLY + "; RESET ",
+                  ""));
 
   /** A connection that has the role, and the level at which its transactions start. */
   public record Taken(Connection connection, Isolation isolation) {}
@@ -68,14 +80,6 @@ public final class GuardRole {
       return taken;
     } catch (SQLException e) {
       connection.close();
-      String state = String.valueOf(e.getSQLState());
-      if (state.equals("42501") || state.equals("22023")) {
-        throw new SQLException(
-            "the database has not admitted this service: list it in the policy's destinations,"
-                + " and run 'pmesh sql enrol'",
-            "55000",
-            e);
-      }
       throw e;
     }
   }
@@ -90,8 +94,17 @@ public final class GuardRole {
     }
     Isolation isolation = Isolation.named(found.getString(2));
     Map<String, String> settings = new LinkedHashMap<>(more);
-    settings.put("role", "pmesh_guard");
-    int column = 3;
+    String role = found.getString(3);
+    if (role == null) {
+      throw new SQLException(
+          "the database has not admitted this service: list it in the policy's destinations,"
+              + " and run 'pmesh sql enrol', with --login for a role of your own",
+          "55000");
+    } else if (!role.isEmpty()) {
+      settings.put("role", role);
+    }
+    settings.put("pmesh.guard", "on");
+    int column = 4;
     for (Setting setting : Setting.values()) {
       settings.put(setting.key(), setting.choose(connection, found.getString(column++)));
     }

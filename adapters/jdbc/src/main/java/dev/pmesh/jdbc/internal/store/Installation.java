@@ -13,13 +13,23 @@ public record Installation(String name, String stamp, long code) {
   /** Of the schema {@code pmesh}, and of labels as rows hold them. */
   public static final int VERSION = 4;
 
-  /**
-   * The table with the format, which had another name before 3. None in the middle of a restore.
-   */
+  /** The table with the format, which had another name before 3. */
   private static final String TABLE =
       """
-      SELECT coalesce(to_regclass('pmesh.installation'), to_regclass('pmesh.state')) FROM pg_event_trigger
-      WHERE evtname IN ('pmesh_ddl', 'pmesh_drop') AND evtenabled IN ('O', 'A') HAVING count(*) = 2""";
+      SELECT 'pmesh.' || relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE nspname = 'pmesh' AND relname IN ('installation', 'state') AND relkind = 'r'
+        AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')""";
+
+  /** A restore drops the triggers first, and gives the grants last. */
+  private static final String WHOLE =
+      """
+      SELECT 1 FROM pg_trigger WHERE tgrelid = to_regclass('pmesh.state') AND tgname = 'reload'
+        AND has_table_privilege('public', tgrelid, 'SELECT')""";
+
+  /** Whether it has what a restore brings at its end, if the dump has grants. */
+  public static boolean isWhole(Access access) throws SQLException {
+    return !access.run(WHOLE).isEmpty();
+  }
 
   /** Whether the database was ever enrolled. */
   public static boolean exists(Access access) throws SQLException {
@@ -58,10 +68,13 @@ public record Installation(String name, String stamp, long code) {
   public static Installation read(Access access) throws SQLException {
     List<Integer> versions = versions(access);
     if (versions.isEmpty()) {
-      throw unusable("is not enrolled, or has lost its event triggers: see 'pmesh sql enrol'");
+      throw unusable("is not enrolled: see 'pmesh sql enrol'");
     }
     if (!versions.contains(VERSION)) {
       throw unusable("is in an earlier format: migrate it with 'pmesh sql enrol'");
+    }
+    if (!isWhole(access)) {
+      throw unusable("is being restored, or has lost its grants: see 'pmesh sql enrol'");
     }
     List<Installation> found =
         access.list(

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * count as one server, whose run lasts through their failovers.
  *
  * @param alias what older marks call the server
- * @param copiedMillis when its data folder was made
+ * @param copiedMillis when its data folder was made, or 0 if the schema's owner cannot see that
  * @param hasToken whether it has the mark's token
  * @param unbroken whether it has never had to recover since that token
  * @param raised whether a guard has ever raised a high-water label in it
@@ -96,6 +96,10 @@ record Place(
       boolean sameData =
           sharesOrigin(mark.server()) || mark.server().contains("/" + copiedMillis + "/");
       return sameData ? Commits.IN_DOUBT : Commits.MAY_BE_LOST;
+    }
+    if (copiedMillis == 0) {
+      // A promoted standby, which may have had every commit.
+      return Commits.IN_DOUBT;
     }
     StandbyList standbys = StandbyList.parse(mark.standby());
     if (!standbys.admits(name) || copiedMillis >= mark.standbyMillis()) {

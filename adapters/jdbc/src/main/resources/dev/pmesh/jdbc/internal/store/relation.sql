@@ -2,11 +2,13 @@
 -- The server itself goes by the flags relhas..., which here save most of the look-ups.
 SELECT
   c.oid::int8, relname, t.id, t.key, t.names, t.floor, t.doubt,
-  pmesh.relation_print(c.oid) AS print, pmesh.changed_unseen(c.oid) AS changed,
+  pmesh.relation_print(c.oid) AS print,
+  CASE WHEN relkind <> 'v' THEN pmesh.changed_unseen(c.oid) ELSE v.names IS DISTINCT FROM v.present AND NOT v.renamed
+    AND c.oid >= 16384 AND relnamespace <> 'pmesh'::regnamespace END AS changed,
   -- A write under this label need not be announced.
   CASE WHEN EXISTS (SELECT FROM pmesh.brought WHERE table_key = t.key) THEN '-'
     ELSE t.high_water END AS high_water,
-  CASE WHEN relkind = 'v' AND relnamespace <> 'pg_catalog'::regnamespace
+  CASE WHEN relkind = 'v' AND relnamespace <> 'pg_catalog'::regnamespace AND NOT v.renamed
     THEN coalesce((SELECT ?::jsonb ->> (r.oid || '/' || r.xmin) FROM pg_rewrite r
       WHERE ev_class = c.oid AND rulename = '_RETURN'), pg_get_viewdef(c.oid)) END AS definition,
   a.names AS columns, a.types, a.exact, a.enumerated, a.sequenced,
@@ -28,6 +30,7 @@ SELECT
         WHERE g.attrelid = c.oid AND g.attnum = ANY (indkey) AND g.attgenerated <> ''))
     ORDER BY place) AS primary_key,
   CASE
+    WHEN v.renamed THEN 'it or its column was renamed: list the new name in the policy''s sources, and make the view anew'
     WHEN relkind = 'p' OR relispartition THEN 'it uses partitions'
     WHEN relkind = 'm' THEN 'it is a materialized view'
     WHEN relkind = 'f' THEN 'it is a foreign table'
@@ -39,6 +42,9 @@ SELECT
       WHERE r.oid = reltype AND (d.classid = r.tableoid OR d.classid = c.tableoid AND objsubid > 0
         AND (SELECT relkind <> 'v' FROM pg_class WHERE oid = objid)))
       THEN 'its row type is in the type of a column: give that column a type of its own, and enrol again'
+    WHEN t.id IS NULL AND NOT pg_has_role(pmesh.owner(), relowner, 'USAGE')
+      THEN format('%I owns it: make %I its owner or a member of that role, and enrol again',
+        pg_get_userbyid(relowner), pg_get_userbyid(pmesh.owner()))
     WHEN t.id IS NULL THEN 'it is not enrolled: run pmesh sql enrol'
     WHEN relam >= 16384 THEN 'an extension stores its rows'
     WHEN NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'pmesh_label'
@@ -90,6 +96,10 @@ SELECT
   coalesce(f.neighbours, '{}') AS neighbours
 FROM pg_class c
 LEFT JOIN pmesh.tables t ON t.rel = c.oid,
+LATERAL (
+  SELECT *, coalesce(names <> present[:cardinality(names)], false) AS renamed FROM (
+    SELECT (SELECT names FROM pmesh.views WHERE relkind = 'v' AND rel = c.oid),
+      CASE WHEN relkind = 'v' THEN pmesh.names_in(c.oid) END AS present) seen) v,
 LATERAL (
   SELECT coalesce(array_agg(attname::text ORDER BY attnum), '{}') AS names,
     coalesce(array_agg(format_type(atttypid, atttypmod) ORDER BY attnum), '{}') AS types,

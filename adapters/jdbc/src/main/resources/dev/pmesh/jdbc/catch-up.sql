@@ -1,0 +1,9 @@
+-- Follows every migration that no guard has met yet.
+SELECT pmesh.catch_up(ARRAY(SELECT rel FROM pmesh.tables WHERE pmesh.changed_unseen(rel)));
+
+-- As after a dump or VACUUM FULL. One that a migration has replaced meanwhile is left alone.
+WITH moved AS MATERIALIZED (
+  SELECT id, shape AS past, pmesh.shape(rel) AS present FROM pmesh.tables JOIN pmesh.shapes ON tbl = id
+  WHERE CASE WHEN shape ->> 'fingerprint' IS DISTINCT FROM pmesh.fingerprint(rel)
+    THEN NOT pmesh.changed_unseen(rel) END)
+UPDATE pmesh.shapes SET shape = present FROM moved WHERE tbl = id AND shape = past AND present IS NOT NULL;

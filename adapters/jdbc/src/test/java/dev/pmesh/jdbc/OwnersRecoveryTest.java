@@ -1,0 +1,91 @@
+package dev.pmesh.jdbc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.local.postgres.Binaries;
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** With no superuser, so that guards see neither the data folder nor the standbys. */
+class OwnersRecoveryTest extends Recovery {
+  OwnersRecoveryTest() {
+    super(new Server(true));
+  }
+
+  @Test
+  void aCleanRestartKeepsRowLabelsAndASnapshotIsInDoubt() throws Exception {
+    start(false);
+    site.write("INSERT INTO notes (id) VALUES (9)", "religion");
+    onA.stop();
+    onA = server.start(a);
+    site.reconnect();
+    assertThat(site.labelOf("notes", 1)).isEmpty();
+
+    byte[] mark = snapshot();
+    loseWrites();
+    onA.kill();
+    rollBack(mark);
+    server.start(a);
+    site.reconnect();
+    assertInDoubt(() -> site.labelOf("notes", 1));
+    try (Connection operator = site.operator()) {
+      Vouching.admitLoss(operator, site.mesh.registry(), site.mesh.policy(), "ops", record -> {});
+    }
+    assertLostRowsKeepTheirLabels();
+  }
+
+  @Test
+  void aStandbyIsReadAndOnceItIsPromotedWaitsForAVouch() throws Exception {
+    start(true);
+    site.write(RAISE, "religion");
+    var replica = server.byPassword("pmesh", "shop");
+    replica.setTargetServerType("secondary");
+    try (Connection reader = site.source("app").standby(replica).getConnection()) {
+      assertThat(read(reader).label()).containsExactly("religion");
+    }
+
+    onA.kill();
+    b.promote();
+    try (Connection superuser = b.admin()) {
+      Site.run(superuser, "ALTER SYSTEM SET synchronous_standby_names = ''");
+      Site.run(superuser, "SELECT pg_reload_conf()");
+    }
+    site.reconnect();
+
+    assertInDoubt(() -> site.labelOf("notes", 2));
+    site.vouch();
+    assertThat(site.labelOf("notes", 2)).isEmpty();
+    assertThat(site.labelOf("notes", 1)).containsExactly("religion");
+  }
+
+  @Test
+  void aDumpWithNoGrantsIsRefusedUntilEnrolmentAndThenFoundOut() throws Exception {
+    start(false);
+    asOwner("pg_dump", "--enable-row-security", "--no-acl", "-Fc", "-f" + backup);
+    loseWrites();
+
+    asOwner("pg_restore", "--clean", "--if-exists", "--no-owner", "-e", "" + backup);
+
+    assertThat(site.problems()).singleElement().asString().contains("pmesh sql enrol");
+    OnDatabase.assertFails("55000", () -> site.labelOf("notes", 1));
+    site.create("SELECT");
+    assertLostRowsKeepTheirLabels();
+  }
+
+  private void asOwner(String program, String... arguments) throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Binaries.find().path(program), "-dpostgresql://shop@" + a.address() + "/pmesh"));
+    command.addAll(List.of(arguments));
+    ProcessBuilder process = new ProcessBuilder(command).redirectErrorStream(true);
+    process.environment().put("PGPASSWORD", Server.PASSWORD);
+    process.environment().put("PGOPTIONS", "-c pmesh.operator=on");
+    Process started = process.start();
+    String output = new String(started.getInputStream().readAllBytes(), UTF_8);
+    assertThat(started.waitFor()).as(output).isZero();
+  }
+}
