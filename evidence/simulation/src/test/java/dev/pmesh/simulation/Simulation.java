@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs seeds. Each one is a run of the fence and a run of the audit, which share no state. */
+/** Runs seeds. Each one runs the fence without reserves and with them, and then the audit. */
 public final class Simulation {
   private static final int ROUND = 500;
 
@@ -29,7 +29,10 @@ public final class Simulation {
   }
 
   private static final List<Consumer<World>> SCENARIOS =
-      List.of(world -> new FenceScenario(world).run(), world -> new AuditScenario(world).run());
+      List.of(
+          world -> new FenceScenario(world, 0).run(),
+          world -> new FenceScenario(world, world.pick(List.of(3, 6))).run(),
+          world -> new AuditScenario(world).run());
 
   private Simulation() {}
 

@@ -65,7 +65,16 @@ class AfterRestoreTest {
     Duration term = Duration.ofSeconds(1);
     return ControlNode.start(
         new NodeConfig(
-            "c0", dir.resolve(folder), roots, null, null, term, term, backup, Duration.ofDays(1)),
+            "c0",
+            dir.resolve(folder),
+            roots,
+            null,
+            null,
+            term,
+            Duration.ZERO,
+            term,
+            backup,
+            Duration.ofDays(1)),
         issue(Role.CONTROL, "c0"));
   }
 

@@ -59,9 +59,16 @@ public class ControlMain implements Callable<Integer> {
   private long leaseMillis = NodeConfig.DEFAULT_TERM.toMillis();
 
   @Option(
+      names = "--reserve-ms",
+      description =
+          "How long enforcers work without the control plane, and so how long a tightening may wait"
+              + " for a silent one. Taken up when all roots start (default: ${DEFAULT-VALUE}).")
+  private long reserveMillis = NodeConfig.DEFAULT_RESERVE.toMillis();
+
+  @Option(
       names = "--longest-lease-ms",
       description =
-          "The longest term that the roots have ever had. A restore waits it out (default: ${DEFAULT-VALUE}).")
+          "The longest of all earlier terms and reserves. A restore waits it out (default: ${DEFAULT-VALUE}).")
   private long longestLeaseMillis = NodeConfig.MAX_TERM.toMillis();
 
   @Option(
@@ -127,6 +134,7 @@ public class ControlMain implements Callable<Integer> {
             own,
             listen,
             Duration.ofMillis(leaseMillis),
+            Duration.ofMillis(reserveMillis),
             Duration.ofMillis(longestLeaseMillis),
             restore,
             Duration.ofDays(auditRetentionDays));

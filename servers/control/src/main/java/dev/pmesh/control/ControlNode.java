@@ -109,7 +109,7 @@ public final class ControlNode implements Closeable {
     NodeStatus.Builder status = NodeStatus.newBuilder().setReachable(true);
     status.setNode(Directories.endpoint(new Member(config.name(), config.address())));
     if (root != null) {
-      status.setRoot(root.report()).setAsRoot(root.leases().status()).setStalled(root.isStalled());
+      status.setRoot(root.report()).setAsRoot(root.status()).setStalled(root.isStalled());
     }
     if (warden != null) {
       status.setCell(Objects.requireNonNull(config.cell()).name());

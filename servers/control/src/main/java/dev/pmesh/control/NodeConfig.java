@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listen the host to bind, or null for that of its own address
  * @param term how long a lease lasts; the roots take it up when they all start together
- * @param longestTerm no root has ever had a longer one, so a restore waits out no more
+ * @param reserve how long enforcers go on without the control plane; taken up like the term
+ * @param longestTerm no earlier term or reserve was longer, so a restore waits out no more
  * @param restore a backup, used only if no root's disk has anything as new
  */
 public record NodeConfig(
@@ -26,10 +27,13 @@ public record NodeConfig(
     @Nullable Cell cell,
     @Nullable String listen,
     Duration term,
+    Duration reserve,
     Duration longestTerm,
     @Nullable Path restore,
     Duration auditRetention) {
-  public static final Duration DEFAULT_TERM = Duration.ofSeconds(5);
+  public static final Duration DEFAULT_TERM = Duration.ofSeconds(4);
+  public static final Duration DEFAULT_RESERVE = Duration.ofSeconds(90);
+  public static final Duration MAX_RESERVE = Duration.ofHours(1);
   public static final Duration MAX_TERM = Duration.ofSeconds(60);
 
   public NodeConfig {
@@ -41,6 +45,9 @@ public record NodeConfig(
     Preconditions.checkArgument(
         term.toMillis() >= 500 && term.compareTo(MAX_TERM) <= 0,
         "a lease must last from 0.5 to 60 s");
+    Preconditions.checkArgument(
+        !reserve.isNegative() && reserve.compareTo(MAX_RESERVE) <= 0,
+        "a reserve must last from 0 to 3600 s");
     Preconditions.checkArgument(
         term.compareTo(longestTerm) <= 0, "--lease-ms must not be over --longest-lease-ms");
     Preconditions.checkArgument(
@@ -58,6 +65,30 @@ public record NodeConfig(
         addresses(name, roots, cell).size() == 1,
         "%s must be named as a root, a warden or both, with one address",
         name);
+  }
+
+  /** With the default reserve. */
+  public NodeConfig(
+      String name,
+      Path dir,
+      List<Member> roots,
+      @Nullable Cell cell,
+      @Nullable String listen,
+      Duration term,
+      Duration longestTerm,
+      @Nullable Path restore,
+      Duration auditRetention) {
+    this(
+        name,
+        dir,
+        roots,
+        cell,
+        listen,
+        term,
+        DEFAULT_RESERVE,
+        longestTerm,
+        restore,
+        auditRetention);
   }
 
   /** The {@code host:port} at which others reach this node. */

@@ -61,7 +61,7 @@ class AdminApiTest {
 
   @BeforeAll
   static void start(@TempDir Path dir) {
-    plane = new Plane(dir, 3, NodeConfig.DEFAULT_TERM);
+    plane = new Plane(dir, 3);
   }
 
   @AfterAll

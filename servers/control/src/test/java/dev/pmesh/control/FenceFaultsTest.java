@@ -12,12 +12,9 @@ import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Transfer;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.local.Child;
-import dev.pmesh.protocol.tls.Role;
 import dev.pmesh.protocol.wire.FenceProgress;
 import dev.pmesh.protocol.wire.LeaseInfo;
-import java.nio.file.Files;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -29,28 +26,11 @@ class FenceFaultsTest extends FenceFaults {
   void aFrozenEnforcerDeliversNothingForbiddenAfterTheAcknowledgement() throws Exception {
     try (Plane plane = new Plane(dir, 3, SHORT_TERM)) {
       plane.admin.apply(LOOSE);
-      plane.credentials(Role.SERVICE, "gateway");
-      List<String> args = new ArrayList<>(plane.seeds());
-      args.add(0, plane.credentialsDir(Role.SERVICE, "gateway").toString());
-      Child sender = plane.launch("sender", Sender.class, args);
-      sender.await("a first delivery", Plane.LONG, () -> sender.logTail().contains("ALLOWED"));
+      Child sender = sender(plane);
 
       sender.pause();
       plane.admin.apply(TIGHT);
-      long acknowledged = System.nanoTime();
-      // Woken with no warden to hear from, it has only its own clock to stop it.
-      plane.roots.forEach(node -> plane.node(node).pause());
-      sender.resume();
-      sender.await("a refusal", Plane.LONG, () -> sender.logTail().contains("REFUSED"));
-      plane.roots.forEach(node -> plane.node(node).resume());
-
-      await().atMost(Plane.LONG).until(() -> !sender.alive());
-      assertThat(sender.logTail()).contains("BLOCKED");
-      assertThat(Files.readAllLines(sender.launch().log()))
-          .filteredOn(line -> line.startsWith("attempt ALLOWED"))
-          .isNotEmpty()
-          .allMatch(
-              line -> Long.parseLong(line.substring(line.lastIndexOf(' ') + 1)) - acknowledged < 0);
+      assertSendsNothingMore(plane, sender);
     }
   }
 

@@ -13,14 +13,13 @@ import dev.pmesh.enforcer.spi.Registry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 /** Control nodes that are killed. */
 class NodeLossTest extends FenceFaults {
   @Test
   void losingAnyOneNodeRefusesNothing() throws Exception {
-    try (Plane plane = new Plane(dir, 3, NodeConfig.DEFAULT_TERM)) {
+    try (Plane plane = new Plane(dir, 3)) {
       plane.admin.apply(LOOSE);
       List<Enforcer> fleet =
           List.of(plane.enforcer("gateway"), plane.enforcer("gateway"), plane.enforcer("gateway"));
@@ -72,15 +71,5 @@ class NodeLossTest extends FenceFaults {
           .containsValue(religion);
       assertThat(registry.get("token").orElseThrow()).containsExactly(7);
     }
-  }
-
-  private static long failures(List<Enforcer> fleet, AtomicBoolean running) {
-    long failures = 0;
-    while (running.get()) {
-      failures +=
-          fleet.stream().filter(enforcer -> send(enforcer, "ranker") != Outcome.ALLOWED).count();
-      LockSupport.parkNanos(1_000_000);
-    }
-    return failures;
   }
 }

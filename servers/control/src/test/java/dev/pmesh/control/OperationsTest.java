@@ -121,7 +121,7 @@ class OperationsTest extends Operations {
 
   @Test
   void theAuthorityIsReplacedUnderARunningCluster() throws Exception {
-    try (Plane plane = new Plane(dir, 3, NodeConfig.DEFAULT_TERM)) {
+    try (Plane plane = new Plane(dir, 3)) {
       plane.admin.apply(TIGHT);
       Enforcer gateway = plane.enforcer("gateway");
       Credentials outdated =

@@ -43,12 +43,23 @@ final class Plane implements AutoCloseable {
   final List<String> roots;
   final AdminClient admin;
   private final Duration term;
+  private final Duration reserve;
   private final Map<String, String> addresses = new TreeMap<>();
   private final Map<String, List<String>> cells = new TreeMap<>();
   private final Map<String, Child> nodes = new TreeMap<>();
   private final List<AutoCloseable> others = new ArrayList<>();
 
+  Plane(Path dir, int rootCount) {
+    this(dir, rootCount, NodeConfig.DEFAULT_TERM, NodeConfig.DEFAULT_RESERVE);
+  }
+
+  /** With no reserves, so that leases end with the term. */
   Plane(Path dir, int rootCount, Duration term) {
+    this(dir, rootCount, term, Duration.ZERO);
+  }
+
+  Plane(Path dir, int rootCount, Duration term, Duration reserve) {
+    this.reserve = reserve;
     this.dir = dir;
     this.term = term;
     authority = Authority.open(dir.resolve("ca"));
@@ -84,6 +95,7 @@ final class Plane implements AutoCloseable {
     args.addAll(List.of("--name", name, "--dir", folder.toString(), "--roots", members(roots)));
     args.addAll(List.of("--credentials", credentialsDir(Role.CONTROL, name).toString()));
     args.addAll(List.of("--lease-ms", "" + term.toMillis()));
+    args.addAll(List.of("--reserve-ms", "" + reserve.toMillis()));
     args.addAll(List.of("--longest-lease-ms", "" + term.toMillis()));
     cells.forEach(
         (cell, wardens) -> {

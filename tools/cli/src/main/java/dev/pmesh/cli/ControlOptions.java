@@ -44,8 +44,9 @@ public final class ControlOptions {
 
   /** A client of the control plane that keeps trying for the time given, or else for the usual. */
   public AdminClient client(Credentials as, Duration usual) {
-    Duration patience = timeoutSeconds == null ? usual : Duration.ofSeconds(timeoutSeconds);
-    return new AdminClient(as, addresses(), patience);
+    return timeoutSeconds == null
+        ? new AdminClient(as, addresses(), usual, AdminClient.FOR_FENCES)
+        : new AdminClient(as, addresses(), Duration.ofSeconds(timeoutSeconds));
   }
 
   /** A client of the control plane. */

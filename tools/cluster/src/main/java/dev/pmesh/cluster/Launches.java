@@ -26,6 +26,9 @@ record Launches(Topology topology, ClusterFolder folder) {
     args.add("--credentials=" + credentials(Role.CONTROL, node).dir());
     args.add("--roots=" + members(topology.roots()));
     args.add("--lease-ms=" + topology.shape().leaseMs());
+    if (topology.shape().reserveMs() != Shape.DEFAULT_RESERVE_MS) {
+      args.add("--reserve-ms=" + topology.shape().reserveMs());
+    }
     args.add("--web-port=" + node.ports().get(1));
     if (node.group() >= 0) {
       args.add("--cell=cell" + node.group());

@@ -3,6 +3,7 @@ package dev.pmesh.cluster;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.Strings;
+import dev.pmesh.control.NodeConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param brokers of each queue. Three of them hold each partition.
  * @param shards PostgreSQL primaries
  * @param standby whether each shard has three copies, which fail over by themselves
+ * @param reserveMs how long services go on without the control plane
  * @param firstPort the first of the ports used on each host, or 0 to take free ones on loopback
  */
 public record Shape(
@@ -28,9 +30,11 @@ public record Shape(
     int shards,
     boolean standby,
     int leaseMs,
+    int reserveMs,
     int firstPort) {
   public static final List<String> LOOPBACK = List.of("127.0.0.1");
-  public static final int DEFAULT_LEASE_MS = 5000;
+  public static final int DEFAULT_LEASE_MS = (int) NodeConfig.DEFAULT_TERM.toMillis();
+  public static final int DEFAULT_RESERVE_MS = (int) NodeConfig.DEFAULT_RESERVE.toMillis();
   private static final int LEAST_BROKERS = 3;
 
   public Shape {
@@ -44,11 +48,12 @@ public record Shape(
     require(Math.max(cells, Math.max(queues, shards)) <= 1000, "a count is over 1000");
     require(brokers >= LEAST_BROKERS && brokers <= 1000, "brokers must be in 3..1000");
     require(leaseMs >= 500 && leaseMs <= 60_000, "lease_ms must be in 500..60000");
+    require(reserveMs >= 0 && reserveMs <= 3_600_000, "reserve_ms must be in 0..3600000");
     require(firstPort >= 0 && firstPort < 65_000, "first_port must be below 65000");
     require(firstPort > 0 || hosts.equals(LOOPBACK), "first_port must be given with hosts");
   }
 
-  /** With three brokers in each queue. */
+  /** With three brokers in each queue, and the default reserve. */
   public Shape(
       List<String> hosts,
       int roots,
@@ -58,7 +63,17 @@ public record Shape(
       boolean standby,
       int leaseMs,
       int firstPort) {
-    this(hosts, roots, cells, queues, LEAST_BROKERS, shards, standby, leaseMs, firstPort);
+    this(
+        hosts,
+        roots,
+        cells,
+        queues,
+        LEAST_BROKERS,
+        shards,
+        standby,
+        leaseMs,
+        DEFAULT_RESERVE_MS,
+        firstPort);
   }
 
   /** One machine, on loopback and free ports. */
@@ -80,6 +95,7 @@ public record Shape(
       @JsonProperty("shards") @Nullable Integer shards,
       @JsonProperty("standby") boolean standby,
       @JsonProperty("lease_ms") @Nullable Integer leaseMs,
+      @JsonProperty("reserve_ms") @Nullable Integer reserveMs,
       @JsonProperty("first_port") @Nullable Integer firstPort) {
     return new Shape(
         Objects.requireNonNullElse(hosts, LOOPBACK),
@@ -90,12 +106,18 @@ public record Shape(
         Objects.requireNonNullElse(shards, 1),
         standby,
         Objects.requireNonNullElse(leaseMs, DEFAULT_LEASE_MS),
+        Objects.requireNonNullElse(reserveMs, DEFAULT_RESERVE_MS),
         Objects.requireNonNullElse(firstPort, hosts == null ? 0 : 7000));
   }
 
   /** The same machines and stores with no control plane, as a baseline runs. */
   public Shape withoutControl() {
-    return new Shape(hosts, 0, 0, queues, brokers, shards, standby, leaseMs, firstPort);
+    return new Shape(hosts, 0, 0, queues, brokers, shards, standby, leaseMs, reserveMs, firstPort);
+  }
+
+  public Shape withLeases(int termMs, int reserveMs) {
+    return new Shape(
+        hosts, roots, cells, queues, brokers, shards, standby, termMs, reserveMs, firstPort);
   }
 
   private static void require(boolean holds, String otherwise) {

@@ -3,6 +3,7 @@ package dev.pmesh.enforcer.link;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.internal.link.PeerMarks;
 import dev.pmesh.protocol.internal.link.RegistryClient;
 import io.grpc.Context;
@@ -10,6 +11,7 @@ import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +19,19 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteRegistry implements Registry {
   private final RegistryClient client;
   private final RegistryClient forLists;
+  private final @Nullable HeldReserve reserve;
 
   public RemoteRegistry(RegistryClient client) {
-    this(client, client);
+    this(client, client, null);
   }
 
   /** Lists of labels can be long, and must not share a connection with leases. */
   public RemoteRegistry(RegistryClient client, RegistryClient forLists) {
+    this(client, forLists, null);
+  }
+
+  RemoteRegistry(RegistryClient client, RegistryClient forLists, @Nullable HeldReserve reserve) {
+    this.reserve = reserve;
     this.forLists = forLists;
     this.client = client;
   }
@@ -46,7 +54,21 @@ public final class RemoteRegistry implements Registry {
 
   @Override
   public Optional<byte[]> get(String key, Duration maxAge) {
+    if (reserve != null) {
+      reserve.follow(key);
+    }
     return orRefuse(() -> client.get(key, maxAge));
+  }
+
+  @Override
+  public boolean isReserved(String key, long sinceNanos) {
+    return reserve != null && reserve.covers(key, sinceNanos);
+  }
+
+  @Override
+  public BooleanSupplier announce(String key) {
+    long announcement = orRefuse(client::announce);
+    return () -> orRefuse(() -> client.heard(key)) >= announcement;
   }
 
   @Override
@@ -65,7 +87,10 @@ public final class RemoteRegistry implements Registry {
   }
 
   /** Apart from the caller's context, whose deadline is not that of all who share the answer. */
-  private static <T> T orRefuse(Supplier<T> call) {
+  private <T> T orRefuse(Supplier<T> call) {
+    if (reserve != null && reserve.isDrawnOn()) {
+      throw new RefusedException(RefusedException.Reason.NO_CONTROL, "no warden hears the roots");
+    }
     Context callers = Context.ROOT.attach();
     try {
       return call.get();

@@ -28,6 +28,7 @@ final class WardenLines {
   private final List<LeaseLine> windingDown = new ArrayList<>();
   private final Backoff backoff = new Backoff();
   private volatile List<String> answering = List.of();
+  private volatile boolean paired;
   private int resting;
   private int shortReviews;
   private long dialledNanos;
@@ -80,6 +81,11 @@ final class WardenLines {
     return answering;
   }
 
+  /** Whether two wardens were answering promptly at the last review. For any thread. */
+  boolean isPaired() {
+    return paired;
+  }
+
   List<String> inUse() {
     return lines.stream().map(LeaseLine::address).toList();
   }
@@ -106,6 +112,7 @@ final class WardenLines {
   }
 
   private void drop(LeaseLine line) {
+    paired = false;
     lines.remove(line);
     windingDown.removeIf(LeaseLine::ended);
     windingDown.add(line);
@@ -115,6 +122,7 @@ final class WardenLines {
   /** Changes at most one line, so that the others go on serving. */
   private void review() {
     answering = lines.stream().filter(LeaseLine::answered).map(LeaseLine::address).toList();
+    paired = lines.stream().filter(l -> l.answered() && !l.silentFor(REVIEW)).count() >= LINES;
     if (lines.stream().anyMatch(LeaseLine::generous)) {
       barrenReviews = 0;
       shortReviews = 0;

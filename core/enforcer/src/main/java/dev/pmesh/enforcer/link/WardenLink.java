@@ -8,6 +8,8 @@ import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.HolderClock;
+import dev.pmesh.protocol.internal.lease.Drift;
+import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.internal.lease.Holder;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.Directories;
@@ -16,18 +18,22 @@ import dev.pmesh.protocol.internal.link.LeaseLine;
 import dev.pmesh.protocol.internal.link.LeaseThread;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.internal.link.RegistryClient;
+import dev.pmesh.protocol.internal.will.Wills;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.PolicyUpdate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The link to a real control plane: leases from two wardens, found through any control node. */
 public final class WardenLink implements ControlLink {
   private static final Duration BETWEEN_EARLY_RENEWALS = Duration.ofMillis(500);
+
+  private static final Duration BETWEEN_SLICES = Duration.ofNanos(HeldReserve.SLICE_NANOS / 6);
 
   /** Outlasts an election among the roots. See journal/peer-memory.md before you change it. */
   private static final Duration PEER_NOTICE = Duration.ofSeconds(2);
@@ -40,10 +46,12 @@ public final class WardenLink implements ControlLink {
   private final Channels leaseChannels;
   private final Registry registry;
   private final Holder holder;
+  private final Wills wills;
   private final Discovery discovery;
   private final WardenLines lines;
   private @Nullable Leaseholder enforcer;
   private long revision;
+  private boolean running = true;
 
   /** {@code seeds} are the {@code host:port} of some control nodes. */
   public WardenLink(Credentials credentials, List<String> seeds) {
@@ -55,10 +63,10 @@ public final class WardenLink implements ControlLink {
 
     holder = new Holder(incarnation, HolderClock::nanos, Holder.Quorum.ANY_WARDEN, new Relay());
     leaseChannels = thread.channels(credentials);
-    registry =
-        new RemoteRegistry(
-            new RegistryClient(new Failover(leaseChannels, choice::addresses)),
-            new RegistryClient(new Failover(channels, choice::addresses)));
+    var client = new RegistryClient(new Failover(leaseChannels, choice::addresses));
+    var forLists = new RegistryClient(new Failover(channels, choice::addresses));
+    registry = new RemoteRegistry(client, forLists, holder.reserve());
+    wills = new Wills(client::file);
     var origin = new LeaseLine.Origin(holder, thread, leaseChannels, LeaseLine.Level.WARDEN);
     discovery = new Discovery(thread, leaseChannels, seeds, this::learn, this::isInUse);
     lines = new WardenLines(origin, choice, discovery::askAgain);
@@ -76,6 +84,7 @@ public final class WardenLink implements ControlLink {
           enforcer = leaseholder;
           discovery.start();
         });
+    thread.repeat(() -> BETWEEN_SLICES, () -> running, holder::extend);
   }
 
   @Override
@@ -97,6 +106,16 @@ public final class WardenLink implements ControlLink {
    */
   public List<Cell> connectedCells() {
     return choice.cellsOf(lines.answering());
+  }
+
+  /** Whether it is plain that no two wardens of a cell would answer. */
+  public boolean reachesNoCell() {
+    return !lines.isPaired()
+        && (holder.reserve().isDrawnOn() || cells().stream().allMatch(this::isMostlyDown));
+  }
+
+  private boolean isMostlyDown(Cell cell) {
+    return cell.wardens().stream().filter(w -> !leaseChannels.isDown(w.address())).count() < 2;
   }
 
   /** Whether each warden that it leases from is of its home cell. */
@@ -123,10 +142,12 @@ public final class WardenLink implements ControlLink {
 
   @Override
   public void close() {
+    wills.close();
     channels.close();
     thread
         .ask(
             () -> {
+              running = false;
               discovery.stop();
               holder.release();
               return lines.finish();
@@ -150,6 +171,7 @@ public final class WardenLink implements ControlLink {
 
   private final class Relay implements Holder.User {
     private PolicyUpdate shadowed = PolicyUpdate.getDefaultInstance();
+    private boolean testate;
 
     @Override
     public void hold(Policy policy, long deadlineNanos) {
@@ -163,12 +185,22 @@ public final class WardenLink implements ControlLink {
 
     @Override
     public void drain(long version) {
-      var unused = enforcer().drain().thenRunAsync(() -> holder.drained(version), thread);
+      CompletableFuture<Void> drained = enforcer().drain();
+      if (!drained.isDone()) {
+        // A transfer that is never closed has no effect after its deadline.
+        Duration span = Duration.ofNanos(Drift.lengthen(holder.longestSpanNanos()));
+        thread.after(span, () -> drained.complete(null));
+      }
+      var unused = drained.thenRunAsync(() -> holder.drained(version), thread);
       updateShadow();
     }
 
     @Override
     public void directory(Directory directory) {
+      if (directory.getReserveMillis() > 0 && !testate) {
+        testate = true;
+        wills.make(holder.lineage(), incarnation);
+      }
       learn(directory);
       updateShadow();
       enforcer().rollCall(directory.getRollCall());

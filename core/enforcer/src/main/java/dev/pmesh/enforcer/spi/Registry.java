@@ -4,6 +4,7 @@ import dev.pmesh.policy.Label;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,26 @@ public interface Registry {
    */
   default Optional<byte[]> get(String key, Duration maxAge) {
     return get(key);
+  }
+
+  /**
+   * Whether a copy may stay in use although it cannot be read again, since whoever has changed the
+   * key after that time still waits to be {@linkplain #announce heard}. It does not block, and
+   * holds only for a key that this process has been polling with {@link #get(String, Duration)}.
+   *
+   * @param sinceNanos the earliest {@code HolderClock} reading at which the copy can have been made
+   */
+  default boolean isReserved(String key, long sinceNanos) {
+    return false;
+  }
+
+  /**
+   * Call after changing a key whose copies may be {@linkplain #isReserved reserved}. The result
+   * asks the roots whether no earlier copy is any more. A silent enforcer delays that by its
+   * reserve.
+   */
+  default BooleanSupplier announce(String key) {
+    return () -> true;
   }
 
   /**

@@ -57,6 +57,9 @@ import org.jspecify.annotations.Nullable;
  * fails. A failure is a {@link StatusRuntimeException} whose description is meant for people.
  */
 public final class AdminClient implements AutoCloseable {
+  /** Enough for a fence that waits out a reserve of the default length. */
+  public static final Duration FOR_FENCES = Duration.ofMinutes(2);
+
   private static final Duration ONE_ROUND = Duration.ofSeconds(1);
   private static final Duration QUICK = Duration.ofSeconds(5);
   private static final Duration SLOW = Duration.ofSeconds(30);
@@ -68,15 +71,23 @@ public final class AdminClient implements AutoCloseable {
   private final Failover nodes;
   private final Failover roots;
   private final Duration patience;
+  private final Duration forFences;
   private volatile List<String> rootAddresses;
 
-  /** A client that waits up to a minute for the control plane. */
+  /** A client that waits a minute for the control plane, and two for a fence. */
   public AdminClient(Credentials credentials, List<String> addresses) {
-    this(credentials, addresses, Duration.ofMinutes(1));
+    this(credentials, addresses, Duration.ofMinutes(1), FOR_FENCES);
   }
 
   /** A client that stops trying, or waiting for a fence, after {@code patience}. */
   public AdminClient(Credentials credentials, List<String> addresses, Duration patience) {
+    this(credentials, addresses, patience, patience);
+  }
+
+  /** A fence may need the longer patience, as a silent enforcer delays it by its reserve. */
+  public AdminClient(
+      Credentials credentials, List<String> addresses, Duration patience, Duration forFences) {
+    this.forFences = forFences;
     List<String> given = List.copyOf(addresses);
     this.channels = new Channels(credentials);
     this.seeds = new Failover(channels, () -> given);
@@ -124,11 +135,11 @@ public final class AdminClient implements AutoCloseable {
    */
   public void fence(long version, Consumer<FenceProgress> progress) {
     FenceRequest request = FenceRequest.newBuilder().setVersion(version).build();
-    long end = System.nanoTime() + patience.toNanos();
+    long end = System.nanoTime() + forFences.toNanos();
     // A root ends each stream after a second, so that a frozen root is soon told from a slow fence.
     while (!call(
         Duration.ofMillis(2_500),
-        Duration.ofNanos(end - System.nanoTime()),
+        Duration.ofNanos(Math.min(patience.toNanos(), end - System.nanoTime())),
         admin -> follow(admin.fence(request), progress))) {
       if (System.nanoTime() - end > 0) {
         throw Status.DEADLINE_EXCEEDED

@@ -40,15 +40,16 @@ final class Layout {
     firstPort = options.firstPort == 0 && !options.alone() ? FIRST_PORT : options.firstPort;
     topology =
         Topology.of(
-            new Shape(
-                hosts,
-                options.roots,
-                options.cells,
-                1,
-                0,
-                false,
-                Shape.DEFAULT_LEASE_MS,
-                firstPort));
+            options.withLeases(
+                new Shape(
+                    hosts,
+                    options.roots,
+                    options.cells,
+                    1,
+                    0,
+                    false,
+                    Shape.DEFAULT_LEASE_MS,
+                    firstPort)));
     topology.nodes().forEach(node -> addresses.put(node.name(), node.address()));
     for (String name : Stream.concat(DATABASES.stream(), Rules.SERVICES.stream()).toList()) {
       place(name, hosts.get(addresses.size() % hosts.size()));

@@ -1,5 +1,6 @@
 package dev.pmesh.promisecheck.run;
 
+import dev.pmesh.cluster.Shape;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -61,6 +62,11 @@ public final class Options {
   @Option(names = "--faketime", description = "The library that steps wall clocks.")
   Path faketime = Path.of("/usr/lib/x86_64-linux-gnu/faketime/libfaketime.so.1");
 
+  @Option(
+      names = "--reserves",
+      description = "Use the default term and reserve, which outlast every freeze.")
+  boolean reserves;
+
   @Option(names = "--roots")
   int roots = 3;
 
@@ -111,6 +117,9 @@ public final class Options {
     if ((faults == Faults.RESTORES || faults == Faults.OVERLOAD) && roots == 3 && cells == 1) {
       throw new IllegalArgumentException(faults + " needs --roots 5 or --cells 2");
     }
+    if (faults == Faults.RESTORES && reserves) {
+      throw new IllegalArgumentException("Restores are judged by a lease of 5 s: drop --reserves");
+    }
     if (faults == Faults.CLOCKS && !Files.isRegularFile(faketime)) {
       throw new IllegalArgumentException("Install libfaketime, or name it with --faketime");
     }
@@ -121,6 +130,11 @@ public final class Options {
       throw new IllegalArgumentException(
           "A database restored during an upgrade must be migrated again: use --faults processes");
     }
+  }
+
+  /** Freezes are timed to outlast a lease of 5 s. Older builds take no option for reserves. */
+  Shape withLeases(Shape usual) {
+    return reserves ? usual : usual.withLeases(5000, upgrades() ? usual.reserveMs() : 0);
   }
 
   boolean upgrades() {

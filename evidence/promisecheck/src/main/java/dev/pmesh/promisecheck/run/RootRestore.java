@@ -1,6 +1,5 @@
 package dev.pmesh.promisecheck.run;
 
-import dev.pmesh.cluster.Shape;
 import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.jdbc.Vouching;
@@ -43,7 +42,8 @@ record RootRestore(Machine machine, Admin admin) {
     return command.contains(flag)
         ? command
         : Stream.concat(
-                command.stream(), Stream.of(flag, "--longest-lease-ms=" + Shape.DEFAULT_LEASE_MS))
+                command.stream(),
+                Stream.of(flag, "--longest-lease-ms=" + machine.layout.topology.shape().leaseMs()))
             .toList();
   }
 

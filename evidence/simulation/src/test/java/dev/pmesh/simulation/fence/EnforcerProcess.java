@@ -1,8 +1,10 @@
 package dev.pmesh.simulation.fence;
 
 import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.internal.lease.Holder;
 import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.Filing;
 import dev.pmesh.simulation.world.Mark;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,12 +22,15 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
     }
   }
 
+  private final long incarnation = world.random().nextLong();
   private final Holder holder =
-      new Holder(world.random().nextLong(), clock::read, Holder.Quorum.ANY_WARDEN, this);
+      new Holder(incarnation, clock::read, Holder.Quorum.ANY_WARDEN, this);
   private final List<Flight> flights = new ArrayList<>();
   private Policy policy = Policy.EMPTY;
   private long deadline;
   private long deliveredUnder;
+  private long copy;
+  private @Nullable Long copiedAt;
   private @Nullable Runnable exit;
 
   EnforcerProcess(Mesh mesh, String address) {
@@ -39,6 +44,40 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
           .start(mesh.term / 4);
     }
     every(mesh.term / 3, () -> begin(world.random().nextInt(Policies.FLOWS)));
+    if (mesh.reserving.isOn()) {
+      mesh.reserving.born(this);
+      every(HeldReserve.SLICE_NANOS / 6, holder::extend);
+      every(3 * mesh.term, this::copy);
+    }
+  }
+
+  Filing will() {
+    return Filing.newBuilder().setLineage(holder.lineage()).addDeparted(incarnation).build();
+  }
+
+  void deliverFlights() {
+    flights.forEach(this::deliver);
+  }
+
+  /** Reads a value of the registry, which stands for the last announcement. */
+  private void copy() {
+    holder.reserve().follow(Reserving.KEY);
+    copiedAt = clock.read();
+    copy = Long.MAX_VALUE;
+    // A pause may have put the reading of the clock into the future.
+    after(0, () -> copy = mesh.reserving.announced);
+  }
+
+  void useCopy() {
+    if (alive()
+        && !suspended()
+        && copiedAt != null
+        && holder.reserve().covers(Reserving.KEY, copiedAt)) {
+      mark(Mark.COPY_ON_RESERVE);
+      if (copy < mesh.reserving.heard) {
+        world.fail("stale copy: " + address() + " uses one from before an announcement");
+      }
+    }
   }
 
   /** The newest version under which a transfer has got through. */
@@ -49,7 +88,7 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
   /** The worst schedule: all that the process could deliver right now, it does. */
   void deliverAll() {
     if (alive() && !suspended()) {
-      flights.forEach(this::deliver);
+      deliverFlights();
       for (int flow = 0; flow < Policies.FLOWS; flow++) {
         Flight flight = new Flight(flow);
         if (check(flight)) {
@@ -127,6 +166,9 @@ final class EnforcerProcess extends HolderProcess implements Holder.User {
       return false;
     }
     mesh.checker.delivered(this, flight.flow, flight.version);
+    if (holder.reserve().isDrawnOn()) {
+      mark(Mark.DELIVERY_ON_RESERVE);
+    }
     deliveredUnder = Math.max(deliveredUnder, flight.version);
     return true;
   }

@@ -26,9 +26,9 @@ public final class FenceScenario {
   private final Map<String, List<SimulatedDisk>> copies = new HashMap<>();
   private boolean changing = true;
 
-  public FenceScenario(World world) {
+  public FenceScenario(World world, int termsOfReserve) {
     this.world = world;
-    mesh = new Mesh(world);
+    mesh = new Mesh(world, termsOfReserve);
     network = mesh.network;
   }
 
@@ -100,6 +100,10 @@ public final class FenceScenario {
     chaos.ambush(Mark.ACKNOWLEDGEMENT, () -> outage(""));
     chaos.ambush(Mark.ROOT_ADMITTED, this::change);
     chaos.ambush(Mark.ROOT_ADMITTED, this::strandMinority);
+    if (mesh.reserving.isOn()) {
+      chaos.sometimes(this::strandEnforcer);
+      chaos.ambush(Mark.PARTITION, mesh.reserving::announce);
+    }
     return chaos;
   }
 
@@ -131,6 +135,13 @@ public final class FenceScenario {
     side.add(world.pick(mesh.wardens).name());
     mesh.enforcers.stream().filter(e -> world.chance(0.7)).forEach(e -> side.add(e.name()));
     network.isolate(network.faultLength() + mesh.term, side);
+    change();
+  }
+
+  /** For longer than a grant lasts, and perhaps than its reserve. */
+  private void strandEnforcer() {
+    network.isolate(
+        world.between(mesh.term, 10 * mesh.term), Set.of(world.pick(mesh.enforcers).name()));
     change();
   }
 

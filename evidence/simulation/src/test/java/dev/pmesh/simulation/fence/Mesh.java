@@ -22,6 +22,7 @@ final class Mesh {
   final int size;
   final Network network;
   final FenceChecker checker;
+  final Reserving reserving;
   final List<Post<RootProcess>> roots = new ArrayList<>();
   final List<Post<WardenProcess>> wardens = new ArrayList<>();
   final List<Post<EnforcerProcess>> enforcers = new ArrayList<>();
@@ -41,11 +42,12 @@ final class Mesh {
   /** The highest version that was ever proposed. */
   long proposed;
 
-  Mesh(World world) {
+  Mesh(World world, int termsOfReserve) {
     this.world = world;
     term = world.pick(List.of(1, 2, 5)) * SECOND;
     network = new Network(world, term);
     checker = new FenceChecker(world);
+    reserving = new Reserving(this, termsOfReserve);
     size = world.pick(List.of(3, 5));
     for (int i = 1; i <= size; i++) {
       String name = "root" + i;
@@ -77,6 +79,7 @@ final class Mesh {
   void acknowledge(RootProcess root, long version) {
     if (checker.acknowledge(root, version)) {
       enforcers.forEach(post -> post.node().deliverAll());
+      reserving.deliverForTheDead();
     }
   }
 

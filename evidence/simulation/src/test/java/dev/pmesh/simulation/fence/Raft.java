@@ -2,6 +2,7 @@ package dev.pmesh.simulation.fence;
 
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.protocol.wire.Command;
+import dev.pmesh.protocol.wire.Outcome;
 import dev.pmesh.protocol.wire.RootState;
 import dev.pmesh.protocol.wire.Roster;
 import dev.pmesh.protocol.wire.Seat;
@@ -26,6 +27,7 @@ final class Raft {
   private final Set<Seat> votes = new HashSet<>();
   private final Set<Seat> heard = new HashSet<>();
   private final List<LogEntry> uncommitted = new ArrayList<>();
+  private final Map<Long, Runnable> answers = new HashMap<>();
   private @Nullable LogEntry last;
   private @Nullable LogEntry applied;
   private @Nullable Seat votedFor;
@@ -72,6 +74,15 @@ final class Raft {
   void submit(Command command) {
     if (isLeader()) {
       append(last.then(term, command, mesh.checker.newest()));
+    }
+  }
+
+  /** Gives the outcome once this leader has committed the command, if it does. */
+  void submit(Command command, Consumer<Outcome> answer) {
+    if (isLeader()) {
+      Outcome outcome = new Ledger(last.state()).apply(command);
+      submit(command);
+      answers.put(last.index(), () -> answer.accept(outcome));
     }
   }
 
@@ -201,6 +212,10 @@ final class Raft {
         mesh.checker.committed(entry.view().policy().version(), entry.publishedBefore());
       }
       apply(entry);
+      Runnable answer = answers.remove(entry.index());
+      if (answer != null) {
+        answer.run();
+      }
     }
     if (applied.isNewerThan(before)) {
       replicate();
@@ -234,6 +249,7 @@ final class Raft {
       votes.clear();
       copied.clear();
       uncommitted.clear();
+      answers.clear();
     }
     return seen == term;
   }

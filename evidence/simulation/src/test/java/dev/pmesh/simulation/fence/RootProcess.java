@@ -2,15 +2,20 @@ package dev.pmesh.simulation.fence;
 
 import static dev.pmesh.simulation.world.World.MILLI;
 
+import com.google.protobuf.Empty;
 import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Seeds;
+import dev.pmesh.control.ledger.Timekeeper;
 import dev.pmesh.control.raft.RootDisk.Remains;
 import dev.pmesh.protocol.internal.lease.LeaderWatch;
 import dev.pmesh.protocol.internal.lease.Membership;
 import dev.pmesh.protocol.internal.lease.Root;
 import dev.pmesh.protocol.internal.lease.Rosters;
+import dev.pmesh.protocol.wire.Filing;
 import dev.pmesh.protocol.wire.Founding;
 import dev.pmesh.protocol.wire.RaftGroupName;
+import dev.pmesh.protocol.wire.Receipt;
+import dev.pmesh.protocol.wire.RegistryRequest;
 import dev.pmesh.protocol.wire.RootReport;
 import dev.pmesh.protocol.wire.RootReport.Phase;
 import dev.pmesh.protocol.wire.RootState;
@@ -25,6 +30,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Hosts the real {@link Root} and {@link Membership}, in the way that a control node does. */
@@ -38,6 +44,7 @@ final class RootProcess extends Node {
   private final Map<String, RootReport> reports = new TreeMap<>();
   private final Map<String, RootReport> clearReports = new TreeMap<>();
   private final Set<String> probing = new HashSet<>();
+  private final Timekeeper timekeeper = new Timekeeper(this::nanos);
   private RootReport self = RootReport.getDefaultInstance();
   private Remains remains = Remains.NONE;
   private @Nullable RootState seed;
@@ -60,6 +67,56 @@ final class RootProcess extends Node {
     incarnate();
     every(mesh.term / 4, root::tick);
     poll();
+    if (mesh.reserving.isOn()) {
+      every(mesh.term / 3, this::keepTime);
+    }
+  }
+
+  boolean leads() {
+    return isMember() && raft.isLeader();
+  }
+
+  void file(Filing filing, Consumer<@Nullable Receipt> reply) {
+    if (leads()) {
+      raft.submit(
+          Ledger.command().setFiling(filing).build(),
+          outcome ->
+              reply.accept(outcome.getCode() == 0 ? outcome.getRegistry().getReceipt() : null));
+    }
+  }
+
+  void announce() {
+    if (leads() && !raft.view().suspended() && !mesh.restore.isUnderWay()) {
+      raft.submit(Ledger.command().setAnnounce(Empty.getDefaultInstance()).build());
+    }
+  }
+
+  private void keepTime() {
+    if (leads()) {
+      Raft led = raft;
+      timekeeper
+          .next(new Ledger(raft.state()).reserveClock())
+          // Later, since a pause may have put the reading of the clock into the future.
+          .ifPresent(tick -> after(0, () -> led.submit(Ledger.command().setTick(tick).build())));
+    }
+  }
+
+  private void publishReserves() {
+    Ledger ledger = new Ledger(raft.state());
+    root.reservesClear(ledger.reservesClear());
+    if (ledger.reservesClear() < published.policy().version()) {
+      mark(Mark.FENCE_AWAITS_RESERVE);
+    }
+    var ask =
+        RegistryRequest.newBuilder().setKey(Reserving.KEY).setHeard(Empty.getDefaultInstance());
+    long heard = ledger.read(ask.build()).getAnnouncement();
+    Reserving reserving = mesh.reserving;
+    reserving.announced = Math.max(reserving.announced, published.directory().getAnnouncement());
+    if (heard > reserving.heard) {
+      reserving.heard = heard;
+      mark(Mark.ANNOUNCEMENT_HEARD);
+      mesh.enforcers.forEach(post -> post.node().useCopy());
+    }
   }
 
   Root grantor() {
@@ -242,6 +299,9 @@ final class RootProcess extends Node {
   private void publish() {
     published = raft.view();
     mesh.restore.published(this, published);
+    if (mesh.reserving.isOn()) {
+      publishReserves();
+    }
     if (published.suspended()) {
       serving = false;
       root.suspend(published.lineage(), published.directory());
@@ -303,6 +363,7 @@ final class RootProcess extends Node {
             .setBeganMillis(millis())
             .setSeatedAt(seatedAt)
             .setTermMillis(mesh.term / MILLI)
+            .setReserveMillis(mesh.reserving.millis)
             .build();
     mesh.hosts.put(self.getSeat(), this);
   }

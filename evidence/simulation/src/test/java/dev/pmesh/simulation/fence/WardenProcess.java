@@ -7,7 +7,12 @@ import java.util.function.Supplier;
 
 /** Hosts the real {@link Warden}. */
 final class WardenProcess extends HolderProcess {
-  private final Warden warden = new Warden(world.random().nextLong(), clock::read, this::nanos);
+  private final Warden warden =
+      new Warden(
+          world.random().nextLong(),
+          clock::read,
+          this::nanos,
+          (filing, answer) -> mesh.reserving.file(this, filing, answer));
 
   WardenProcess(Mesh mesh, String address) {
     super(mesh, address);

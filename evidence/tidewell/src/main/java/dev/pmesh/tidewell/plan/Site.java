@@ -50,6 +50,7 @@ public record Site(
             shape.shards(),
             shape.standby(),
             shape.leaseMs(),
+            shape.reserveMs(),
             shape.firstPort() + others * PORTS_A_CLUSTER);
     return new Site(moved, host, authority, startAt, linger);
   }

@@ -5,14 +5,18 @@ import com.google.protobuf.Empty;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyException;
 import dev.pmesh.protocol.internal.lease.Drift;
+import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.internal.link.Inventory;
 import dev.pmesh.protocol.wire.Approval;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.CommitReply;
 import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.Filing;
+import dev.pmesh.protocol.wire.LeaseInfo;
 import dev.pmesh.protocol.wire.NewVersion;
 import dev.pmesh.protocol.wire.Outcome;
 import dev.pmesh.protocol.wire.PolicyUpdate;
+import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.RegistryReply;
 import dev.pmesh.protocol.wire.RegistryRequest;
 import dev.pmesh.protocol.wire.RootState;
@@ -27,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -61,6 +66,7 @@ public final class Ledger {
 
   private final long epoch;
   private final Records records;
+  private final Reserves reserves;
   private final Set<Approval> approvals;
   private final Map<Long, Outcome> done = new LinkedHashMap<>();
   private History history;
@@ -73,6 +79,7 @@ public final class Ledger {
     requireFormat(state.getFormat());
     epoch = state.getEpoch();
     records = new Records(state);
+    reserves = new Reserves(state);
     history = new History(state.getHistoryList());
     approvals = new LinkedHashSet<>(state.getApprovalsList());
     state.getDoneList().forEach(entry -> done.put(entry.getId(), entry.getOutcome()));
@@ -113,6 +120,21 @@ public final class Ledger {
         : command();
   }
 
+  /** No reserve allows anything older than this version. */
+  public synchronized long reservesClear() {
+    return reserves.clear(view.policy.version());
+  }
+
+  /** The reserves that hold up the fence of the current version. */
+  public synchronized List<LeaseInfo> laggingReserves() {
+    return reserves.below(view.policy.version());
+  }
+
+  /** For a {@link Timekeeper}. Empty if there is no reserve to age. */
+  public synchronized OptionalLong reserveClock() {
+    return reserves.isEmpty() ? OptionalLong.empty() : OptionalLong.of(reserves.clockNanos());
+  }
+
   /** See {@link Seeds#branch}. */
   public synchronized long branch() {
     return branch;
@@ -148,6 +170,11 @@ public final class Ledger {
   }
 
   public synchronized RegistryReply read(RegistryRequest request) {
+    if (request.hasHeard()) {
+      long follows = HeldReserve.bit(request.getKey());
+      long heard = reserves.heard(follows, view.directory.getAnnouncement());
+      return RegistryReply.newBuilder().setAnnouncement(heard).build();
+    }
     return records.read(request);
   }
 
@@ -204,6 +231,7 @@ public final class Ledger {
     }
     done.forEach((id, outcome) -> state.addDoneBuilder().setId(id).setOutcome(outcome));
     records.save(state);
+    reserves.save(state);
     return state.build();
   }
 
@@ -238,6 +266,9 @@ public final class Ledger {
         case ROLL_CALL ->
             publish(
                 view.directory.toBuilder().setRollCall(view.directory.getRevision() + 1).build());
+        case FILING -> outcome.getRegistryBuilder().setReceipt(file(command.getFiling()));
+        case TICK -> reserves.age(command.getTick());
+        case ANNOUNCE -> outcome.getRegistryBuilder().setAnnouncement(announce());
         case OUTLASTED -> forgetLongerTerms(command.getOutlasted());
         case SETTLED -> settled = Math.max(settled, command.getSettled());
         case KIND_NOT_SET -> {}
@@ -274,6 +305,23 @@ public final class Ledger {
         .build();
   }
 
+  private Receipt file(Filing filing) {
+    if (view.suspended) {
+      throw Seeds.suspended();
+    }
+    if (filing.getLineage() != view.lineage) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription("these holders belong to another control plane")
+          .asRuntimeException();
+    }
+    return reserves.file(filing, view.policy.version(), view.directory);
+  }
+
+  private long announce() {
+    publish(view.directory.toBuilder().setAnnouncement(view.directory.getRevision() + 1).build());
+    return view.directory.getAnnouncement();
+  }
+
   /** Whatever a holder has was committed before this command, unless commits have been lost. */
   private void suspendIfBehind(long witnessed, long millis, long lostTerm) {
     if (witnessed > view.policy.version() && !view.suspended) {
@@ -283,6 +331,9 @@ public final class Ledger {
       long revision = millis == 0 ? Seeds.pastAllLost(next) : Math.max(next, millis);
       Seeds.revise(directory.setRestored(revision), revision);
       branch += millis + 1;
+      if (directory.getReserveMillis() > 0) {
+        reserves.assumeForgotten(Math.max(directory.getReserveMillis(), lostTerm));
+      }
       view =
           new View(
               view.lineage,

@@ -31,8 +31,12 @@ public final class Seeds {
       // Such a founding's epoch is the time of day at least.
       revision = Math.max(revision, founding.getGroup().getEpoch());
       directory.setRestored(revision);
+      long reserve = Math.max(directory.getReserveMillis(), founding.getReserveMillis());
+      if (reserve > 0) {
+        seed.addReserves(Reserves.forgotten(Math.max(reserve, longestTerm.toMillis())));
+      }
     }
-    directory.setTermMillis(founding.getTermMillis());
+    directory.setTermMillis(founding.getTermMillis()).setReserveMillis(founding.getReserveMillis());
     directory.getRosterBuilder().clear().addAllSeats(founding.getSeatsList());
     revise(directory, revision);
     return seed.setEpoch(founding.getGroup().getEpoch())

@@ -64,9 +64,13 @@ final class Consensus {
     if (local().orElseThrow(Consensus::notMember).view().suspended() && read().view().suspended()) {
       throw Seeds.suspended();
     }
-    return request.hasRaise() || request.hasSwap()
-        ? write(Ledger.command().setId(request.getId()).setRegistry(request)).getRegistry()
-        : registryReads.get().read(request);
+    Command.Builder command = Ledger.command();
+    return switch (request.getOperationCase()) {
+      case RAISE, SWAP -> write(command.setId(request.getId()).setRegistry(request)).getRegistry();
+      case FILING -> write(command.setFiling(request.getFiling())).getRegistry();
+      case ANNOUNCE -> write(command.setAnnounce(request.getAnnounce())).getRegistry();
+      default -> registryReads.get().read(request);
+    };
   }
 
   static Outcome accepted(Outcome outcome) {

@@ -86,8 +86,12 @@ final class ConsensusService extends ConsensusGrpc.ConsensusImplBase {
     Replies.one(
         out,
         () -> {
-          // All that a warden may commit is what it knows of cells.
-          require(callerIsRoot() || command.hasCell() || command.hasRecalled());
+          // All that a warden may commit is what it knows of cells, and what its disk has seen.
+          require(
+              callerIsRoot()
+                  || command.hasCell()
+                  || command.hasRecalled()
+                  || command.hasWitnessed());
           return replica().submit(command);
         });
   }

@@ -80,8 +80,13 @@ final class Granting {
   }
 
   private void publish() {
-    Ledger.View view = replica == null ? null : replica.ledger().orElseThrow().view();
-    if (view == null || (serving && view.equals(published))) {
+    if (replica == null) {
+      return;
+    }
+    Ledger ledger = replica.ledger().orElseThrow();
+    Ledger.View view = ledger.view();
+    root.reservesClear(ledger.reservesClear());
+    if (serving && view.equals(published)) {
       return;
     }
     if (view.suspended() && (published == null || !published.suspended())) {

@@ -2,8 +2,10 @@ package dev.pmesh.control.root;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.ledger.Timekeeper;
 import dev.pmesh.control.raft.Replica;
 import dev.pmesh.protocol.internal.link.Chores;
+import dev.pmesh.protocol.wire.Command;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -36,6 +38,7 @@ final class Pulse implements AutoCloseable {
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-pulse").build());
   private final Supplier<Incarnation> current;
   private final Consensus consensus;
+  private Timekeeper timekeeper = new Timekeeper(System::nanoTime);
   private volatile @Nullable Replica watched;
   private volatile long progressNanos;
   private long servingNanos;
@@ -74,6 +77,7 @@ final class Pulse implements AutoCloseable {
     if (!replica.equals(watched)) {
       servingNanos = System.nanoTime();
       progressNanos = servingNanos;
+      timekeeper = new Timekeeper(System::nanoTime);
       applied = -1;
       failures = 0;
       watched = replica;
@@ -83,7 +87,11 @@ final class Pulse implements AutoCloseable {
       failures = 0;
     }
     try {
-      consensus.write(ledger.upkeep(Duration.ofNanos(System.nanoTime() - servingNanos)));
+      Command.Builder command = ledger.upkeep(Duration.ofNanos(System.nanoTime() - servingNanos));
+      if (replica.isLeader() && !command.hasOutlasted()) {
+        timekeeper.next(ledger.reserveClock()).ifPresent(command::setTick);
+      }
+      consensus.write(command);
       failures = 0;
       if (replica.applied() > applied) {
         applied = replica.applied();

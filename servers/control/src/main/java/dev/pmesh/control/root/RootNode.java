@@ -1,5 +1,6 @@
 package dev.pmesh.control.root;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.control.NodeConfig;
 import dev.pmesh.control.ledger.Ledger;
@@ -12,6 +13,7 @@ import dev.pmesh.control.rpc.LeaseEndpoint;
 import dev.pmesh.control.rpc.RegistryService;
 import dev.pmesh.policy.PolicyCompiler;
 import dev.pmesh.protocol.Member;
+import dev.pmesh.protocol.internal.lease.Grantor;
 import dev.pmesh.protocol.internal.lease.LeaderWatch;
 import dev.pmesh.protocol.internal.lease.Membership;
 import dev.pmesh.protocol.internal.lease.Rosters;
@@ -21,6 +23,8 @@ import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
 import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.GrantorStatus;
+import dev.pmesh.protocol.wire.LeaseInfo;
 import dev.pmesh.protocol.wire.ProbeRequest;
 import dev.pmesh.protocol.wire.RootReport;
 import dev.pmesh.protocol.wire.Seat;
@@ -117,6 +121,16 @@ public final class RootNode implements Closeable {
 
   public LeaseEndpoint leases() {
     return granting.endpoint();
+  }
+
+  /** Its grants to wardens, and the reserves that a fence waits for. */
+  public GrantorStatus status() {
+    GrantorStatus grants = leases().status();
+    List<LeaseInfo> reserves = current.ledger().map(Ledger::laggingReserves).orElse(List.of());
+    return grants.toBuilder()
+        .addAllLagging(Iterables.limit(reserves, Grantor.LAGGARDS_LISTED))
+        .setLaggingTotal(grants.getLaggingTotal() + reserves.size())
+        .build();
   }
 
   public RootReport report() {
@@ -322,6 +336,7 @@ public final class RootNode implements Closeable {
     RootReport.Builder report =
         RootReport.newBuilder().setDisk(remains.position()).setTermMillis(config.term().toMillis());
     report
+        .setReserveMillis(config.reserve().toMillis())
         .setPledgedEpoch(disk.pledgedEpoch())
         .setSeatedAt(seatedAt)
         .setBeganMillis(System.currentTimeMillis())

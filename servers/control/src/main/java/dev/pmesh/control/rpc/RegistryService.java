@@ -57,6 +57,11 @@ public final class RegistryService extends RegistryGrpc.RegistryImplBase {
                   .formatted(MAX_KEY_CHARS, MAX_REQUEST_BYTES >> 10))
           .asRuntimeException();
     }
+    if (request.getFiling().getReportsCount() > 0 && Access.caller().role() != Role.CONTROL) {
+      throw Status.PERMISSION_DENIED
+          .withDescription("only a warden may report for enforcers")
+          .asRuntimeException();
+    }
     if (request.hasSwap()
         && request.getKey().startsWith(ADMINS_PREFIX)
         && Access.caller().role() == Role.SERVICE) {

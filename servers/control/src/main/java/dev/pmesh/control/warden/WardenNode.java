@@ -1,5 +1,6 @@
 package dev.pmesh.control.warden;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.control.NodeConfig;
 import dev.pmesh.control.ledger.Suspension;
@@ -14,10 +15,14 @@ import dev.pmesh.protocol.internal.link.Failover;
 import dev.pmesh.protocol.internal.link.LeaseLine;
 import dev.pmesh.protocol.internal.link.LeaseThread;
 import dev.pmesh.protocol.internal.link.RandomIds;
+import dev.pmesh.protocol.internal.link.RegistryClient;
+import dev.pmesh.protocol.internal.will.Wills;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
 import dev.pmesh.protocol.wire.Directory;
+import dev.pmesh.protocol.wire.Filing;
+import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.RegistryGrpc;
 import dev.pmesh.protocol.wire.RegistryReply;
 import dev.pmesh.protocol.wire.RegistryRequest;
@@ -28,6 +33,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,11 +54,17 @@ public final class WardenNode implements Closeable {
   private final Duration longestTerm;
   private final List<Member> configuredRoots;
   private final LeaseThread thread = new LeaseThread();
-  private final Warden warden = new Warden(RandomIds.draw(), HolderClock::nanos, System::nanoTime);
+  private final Warden warden =
+      new Warden(RandomIds.draw(), HolderClock::nanos, System::nanoTime, this::file);
   private final LeaseEndpoint endpoint = new LeaseEndpoint(warden, thread);
   private final LeaseLine.Origin origin;
   private final Map<String, LeaseLine> lines = new HashMap<>();
   private final Failover roots;
+  private final RegistryClient registry;
+  private final Wills wills;
+  private final Executor filings =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-clerk").build());
   private volatile boolean running = true;
 
   public WardenNode(Cell cell, NodeConfig config, Credentials credentials, Channels channels) {
@@ -62,6 +77,8 @@ public final class WardenNode implements Closeable {
             warden.holder(), thread, thread.channels(credentials), LeaseLine.Level.ROOT);
     this.roots =
         new Failover(channels, () -> configuredRoots.stream().map(this::addressOf).toList());
+    this.registry = new RegistryClient(roots);
+    this.wills = new Wills(registry::file);
   }
 
   public void start() {
@@ -102,11 +119,18 @@ public final class WardenNode implements Closeable {
   @Override
   public void close() {
     running = false;
+    wills.close();
     endpoint.close();
     thread
         .ask(() -> lines.values().stream().map(LeaseLine::finish).toList())
         .forEach(CompletableFuture::join);
     origin.channels().close();
+  }
+
+  private void file(Filing filing, Consumer<@Nullable Receipt> answer) {
+    var unused =
+        CompletableFuture.supplyAsync(() -> registry.file(filing), filings)
+            .whenComplete((receipt, failure) -> thread.execute(() -> answer.accept(receipt)));
   }
 
   private String addressOf(Member root) {
@@ -169,8 +193,9 @@ public final class WardenNode implements Closeable {
     if (!running) {
       return;
     }
-    HighestVersion highest =
-        new HighestVersion(dir, thread.ask(warden.holder()::lineage), directory());
+    long lineage = thread.ask(warden.holder()::lineage);
+    wills.watch(lineage);
+    HighestVersion highest = new HighestVersion(dir, lineage, directory());
     long before = highest.version();
     thread.execute(() -> warden.handDownFrom(before));
     boolean told = before == 0;

@@ -2,7 +2,6 @@ package dev.pmesh.cli.control;
 
 import dev.pmesh.cluster.ClusterFolder;
 import dev.pmesh.cluster.StoreAccess;
-import dev.pmesh.control.NodeConfig;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.PolicyException;
@@ -11,11 +10,11 @@ import dev.pmesh.protocol.wire.Change;
 import dev.pmesh.protocol.wire.CommitReply;
 import dev.pmesh.protocol.wire.CommitRequest;
 import dev.pmesh.protocol.wire.FenceProgress;
+import dev.pmesh.protocol.wire.LeaseInfo;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.KafkaException;
@@ -24,6 +23,8 @@ import picocli.CommandLine.Option;
 
 /** A command that commits a new version and waits for its fence. */
 abstract class CommitCommand extends AdminCommand {
+  private static final int SHOWN_IN_A_ROW = 5;
+
   record Result(long version, long replaced, long fenceMillis, List<String> notes) {}
 
   @Option(
@@ -47,13 +48,9 @@ abstract class CommitCommand extends AdminCommand {
       description = "On a local cluster, leave broker ACLs and database roles as they are.")
   private boolean keepAccess;
 
-  abstract Change change() throws IOException;
+  private int waits;
 
-  /** A resume waits out the longest lease that there can be. */
-  @Override
-  Duration patience() {
-    return resume ? super.patience().plus(NodeConfig.MAX_TERM) : super.patience();
-  }
+  abstract Change change() throws IOException;
 
   @Override
   int run(AdminClient admin) throws IOException {
@@ -117,13 +114,17 @@ abstract class CommitCommand extends AdminCommand {
   private void show(FenceProgress progress) {
     if (progress.getCheckingCopies()) {
       output.note("Looking for copies that were made meanwhile");
-    } else if (!progress.getFenced()) {
+    } else if (!progress.getFenced()
+        && (++waits <= SHOWN_IN_A_ROW || waits % SHOWN_IN_A_ROW == 0)) {
       output.note("Waiting for roots " + String.join(", ", progress.getWaitingRootsList()));
       progress.getWaitingForList().stream()
           .limit(StatusText.LEASES_SHOWN)
           .forEach(lease -> output.note("  " + StatusText.lease(lease, lease.getGrantor())));
       if (progress.getWaitingForCount() > StatusText.LEASES_SHOWN) {
         output.note("  and more: " + progress.getWaitingLeases() + " enforcer leases are behind");
+      }
+      if (progress.getWaitingForList().stream().anyMatch(LeaseInfo::getReserve)) {
+        output.note("  Enforcers that answer obey the new version already.");
       }
     }
   }

@@ -8,9 +8,11 @@ import dev.pmesh.protocol.wire.LeaseInfo;
 import dev.pmesh.protocol.wire.NodeStatus;
 import dev.pmesh.protocol.wire.RootReport;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -67,7 +69,7 @@ final class StatusText {
               + " See 'pmesh policy diff', and apply again.");
     }
     if (!status.getSuspended() && noWardenGrants(status)) {
-      lines.add("No warden can grant a lease, so all traffic is refused.");
+      lines.add("No warden can grant a lease, so all traffic is refused once reserves run out.");
     }
     status.getNodesList().stream()
         .filter(node -> !status.getSuspended() && hasNoPolicy(node, status))
@@ -102,7 +104,7 @@ final class StatusText {
     if (!refusals.isEmpty()) {
       lines.add("\nRefused since the wardens started: " + refusals);
     }
-    List<String> late = new ArrayList<>();
+    Set<String> late = new LinkedHashSet<>();
     for (NodeStatus node : status.getNodesList()) {
       for (GrantorStatus grantor : List.of(node.getAsWarden(), node.getAsRoot())) {
         grantor.getLaggingList().stream()
@@ -118,14 +120,14 @@ final class StatusText {
   }
 
   static String lease(LeaseInfo lease, String grantor) {
-    return "%s (%x%s) may use version %d for %d ms more, by a grant from %s"
+    return "%s (%x%s) may use version %d for %d ms more, by %s"
         .formatted(
             lease.getHolder(),
             lease.getIncarnation(),
-            lease.getConnected() ? "" : ", not connected",
+            lease.getConnected() || lease.getReserve() ? "" : ", not connected",
             lease.getFloor(),
             lease.getExpiresInMillis(),
-            grantor);
+            lease.getReserve() ? "its reserve" : "a grant from " + grantor);
   }
 
   private static String headline(ClusterStatus status) {
@@ -138,11 +140,12 @@ final class StatusText {
     if (status.getVersion() == 0) {
       return "No policy has been applied yet, so enforcers get no leases.";
     }
-    return "Policy version %d is %s. Leases last %d ms."
+    return "Policy version %d is %s. Leases last %d ms, and reserves %d ms."
         .formatted(
             status.getVersion(),
             status.getFenced() == status.getVersion() ? "fenced" : "not yet fenced",
-            status.getDirectory().getTermMillis());
+            status.getDirectory().getTermMillis(),
+            status.getDirectory().getReserveMillis());
   }
 
   private static String row(NodeStatus node) {

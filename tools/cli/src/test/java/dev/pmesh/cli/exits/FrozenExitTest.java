@@ -35,6 +35,9 @@ class FrozenExitTest {
   /** Enough that the write sticks in the pipe, with the secret still to come. */
   private static final String RECORD = " ".repeat(1 << 20) + "faith";
 
+  /** So that the fence ends as early as it can. */
+  private static final Shape NO_RESERVES = Shape.local(3, 1, 0, 0, false).withLeases(5000, 0);
+
   private static final String POLICY =
       """
       purposes: [analytics]
@@ -53,7 +56,7 @@ class FrozenExitTest {
     Path pipe = dir.resolve("pipe");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
     ClusterFolder folder = new ClusterFolder(dir.resolve("cluster"));
-    try (Cluster cluster = new Cluster(Topology.of(Shape.local(3, 1, 0, 0, false)), 0, folder)) {
+    try (Cluster cluster = new Cluster(Topology.of(NO_RESERVES), 0, folder)) {
       cluster.start();
       cluster.awaitReady();
       List<String> control = folder.controlAddresses();

@@ -45,6 +45,9 @@ class FrozenEngineTest {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
   private static final int SSL_REQUEST = 80877103;
 
+  /** So that the fence ends as early as it can. */
+  private static final Shape NO_RESERVES = Shape.local(3, 1, 0, 0, false).withLeases(5000, 0);
+
   private static final String POLICY =
       """
       purposes: [analytics]
@@ -65,7 +68,7 @@ class FrozenEngineTest {
   @Test
   void aNodeStoppedInAHandOverDoesNotWakeAfterTheFence(@TempDir Path dir) throws Exception {
     ClusterFolder folder = new ClusterFolder(dir.resolve("cluster"));
-    try (Cluster cluster = new Cluster(Topology.of(Shape.local(3, 1, 0, 0, false)), 0, folder)) {
+    try (Cluster cluster = new Cluster(Topology.of(NO_RESERVES), 0, folder)) {
       cluster.start();
       cluster.awaitReady();
       Credentials store = folder.credentials(new Identity(Role.STORE, "db"));

@@ -2,6 +2,7 @@ package dev.pmesh.jdbc.internal.store;
 
 import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.policy.Policy;
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,6 +20,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>One value in the control plane has a random number for each slot, and a takeover changes the
  * number in its database's slot. A number that was read counts for one term from the earliest time
  * at which the roots can have given it, and a new primary waits longer than that. So one call
- * renews the lease for all databases.
+ * renews the lease for all databases. While the roots cannot be asked, a number counts for as long
+ * as the enforcer's reserve covers it, and a new primary waits for that too.
  */
 final class Takeovers {
   /** After this long, every guard has seen an announcement or has stopped. */
@@ -70,12 +74,12 @@ final class Takeovers {
 
   /** A restore may bring back old numbers, so the version that followed it is added to them. */
   private record Reading(long sinceNanos, ByteBuffer numbers, long version, long restoredIn) {
-    boolean isValid() {
-      return HolderClock.nanos() - sinceNanos < TERM_NANOS;
+    long number(int slot) {
+      return numbers.getLong(slot) + restoredIn;
     }
   }
 
-  private record Announced(String token, long nanos) {}
+  private record Announced(String token, long nanos, BooleanSupplier heard) {}
 
   private Takeovers(Registry registry) {
     this.registry = registry;
@@ -97,15 +101,32 @@ final class Takeovers {
   long announceOnce(String database, String token) throws SQLException {
     Announced known = announced.get(database);
     if (known == null || !known.token.equals(token)) {
-      announce(registry, database);
-      known = new Announced(token, System.nanoTime());
+      BooleanSupplier heard = announce(registry, database);
+      known = new Announced(token, System.nanoTime(), heard);
       announced.put(database, known);
     }
     return known.nanos;
   }
 
-  /** Has all guards of a database look at its mark again. */
-  static void announce(Registry registry, String database) throws SQLException {
+  /** Call after the wait that follows {@link #announceOnce}. */
+  void requireHeard(String database) {
+    if (!Objects.requireNonNull(announced.get(database)).heard.getAsBoolean()) {
+      throw new RefusedException(
+          RefusedException.Reason.NO_CONTROL,
+          "a silent enforcer may use the former primary of "
+              + database
+              + " until its reserve ends");
+    }
+  }
+
+  /** Has all guards of a database look at its mark again. See {@link Registry#announce}. */
+  @CanIgnoreReturnValue
+  static BooleanSupplier announce(Registry registry, String database) throws SQLException {
+    changeNumber(registry, database);
+    return registry.announce(KEY);
+  }
+
+  private static void changeNumber(Registry registry, String database) throws SQLException {
     int slot = slot(database);
     byte[] kept = registry.get(KEY).orElse(null);
     long before = numbers(kept).getLong(slot);
@@ -131,15 +152,28 @@ final class Takeovers {
    * @throws RefusedException if the lease has run out and cannot be renewed
    */
   long number(int slot, Policy held) {
+    Reading known = current(held);
+    return (known == null ? renewed() : known).number(slot);
+  }
+
+  /** Whether a slot is known to have this number now. It never waits. */
+  boolean has(int slot, long number, Policy held) {
+    Reading known = current(held);
+    return known != null && known.number(slot) == number;
+  }
+
+  private @Nullable Reading current(Policy held) {
     // One test for both, so that the JIT has seen it pass before the first change of policy.
     if (wantedIn != held.version()) {
       want(held.version());
     }
     Reading known = reading;
-    if (known == null || !known.isValid()) {
-      known = renewed();
-    }
-    return known.numbers.getLong(slot) + known.restoredIn;
+    return known != null && isValid(known) ? known : null;
+  }
+
+  private boolean isValid(Reading known) {
+    return HolderClock.nanos() - known.sinceNanos < TERM_NANOS
+        || registry.isReserved(KEY, known.sinceNanos);
   }
 
   private synchronized void want(long version) {
@@ -154,7 +188,7 @@ final class Takeovers {
   private synchronized Reading renewed() {
     want(policyVersion);
     Reading known;
-    while ((known = reading) == null || !known.isValid()) {
+    while ((known = reading) == null || !isValid(known)) {
       if (failure != null) {
         throw failure;
       }
@@ -192,7 +226,9 @@ final class Takeovers {
     } catch (SQLException e) {
       stop(new RefusedException(RefusedException.Reason.NO_CONTROL, e.toString()));
     } catch (RuntimeException e) {
-      stop(e);
+      if (last == null || !registry.isReserved(KEY, last.sinceNanos)) {
+        stop(e);
+      }
     }
   }
 

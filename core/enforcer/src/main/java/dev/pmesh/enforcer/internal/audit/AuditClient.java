@@ -77,12 +77,17 @@ public final class AuditClient implements AuditSink {
 
   @Override
   public CompletableFuture<AuditId> append(AuditEvent event) {
-    return writer.append(event);
+    return environment.isCutOff() ? refusal() : writer.append(event);
   }
 
   @Override
   public CompletableFuture<AuditId> gather(AuditEvent event) {
-    return writer.gather(event);
+    return environment.isCutOff() ? refusal() : writer.gather(event);
+  }
+
+  /** Allowed work goes on in an outage, and needs the threads that a wait would hold. */
+  private static CompletableFuture<AuditId> refusal() {
+    return CompletableFuture.failedFuture(new AuditUnavailableException("no cell is in reach"));
   }
 
   @Override

@@ -136,6 +136,10 @@ final class NetworkEnvironment implements AuditEnvironment, AutoCloseable {
     proxied.close();
   }
 
+  boolean isCutOff() {
+    return link != null && link.reachesNoCell();
+  }
+
   private AppendLine line(Member warden, AppendRequest request) {
     WardenLink leases = link;
     if (leases == null

@@ -112,6 +112,9 @@ public final class ColdStart {
             .setSource(source.getSeat().getName())
             .setLossy(lossy)
             .setTermMillis(source.getTermMillis())
+            // The least, since a root of 0.2.0 reports none, and would not wait for reserves.
+            .setReserveMillis(
+                founders.stream().mapToLong(RootReport::getReserveMillis).min().orElseThrow())
             .build());
   }
 }

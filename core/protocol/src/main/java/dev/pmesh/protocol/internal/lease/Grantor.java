@@ -21,19 +21,21 @@ import java.util.function.LongSupplier;
  * grant comes from, and in what follows from being clear.
  */
 public abstract class Grantor {
-  private static final int LAGGARDS_LISTED = 20;
+  public static final int LAGGARDS_LISTED = 20;
 
   /** One holder's connection. */
   public static final class Session {
     private final String name;
     private final Consumer<LeaseNotice> out;
+    private final Clerk.Client client;
     private long holder;
     private long held;
     private long drained;
     private long askedAt;
 
-    private Session(String name, Consumer<LeaseNotice> out) {
+    private Session(String name, Consumer<LeaseNotice> out, Clerk.Client client) {
       this.name = name;
+      this.client = client;
       this.out = out;
     }
   }
@@ -59,8 +61,12 @@ public abstract class Grantor {
   /** Called whenever {@link #clear} may have risen. */
   abstract void progress();
 
+  /** Called with each request of this lineage. */
+  void note(Clerk.Client client, LeaseRequest request) {}
+
   public final Session open(String name, Consumer<LeaseNotice> out) {
-    Session session = new Session(name, out);
+    var client = new Clerk.Client(name, given -> out.accept(notice().setReserve(given).build()));
+    Session session = new Session(name, out, client);
     sessions.add(session);
     return session;
   }
@@ -79,6 +85,7 @@ public abstract class Grantor {
       witnessed = Math.max(witnessed, request.getWitnessed());
       long revision = Math.max(request.getDirectoryRevision(), request.getWitnessedRevision());
       witnessedRevision = Math.max(witnessedRevision, revision);
+      note(session.client, request);
     }
     if (request.getRelease()) {
       book.release(session.holder);
@@ -229,7 +236,7 @@ public abstract class Grantor {
     return LeaseNotice.newBuilder().setLineage(lineage());
   }
 
-  private void broadcast(LeaseNotice notice) {
+  final void broadcast(LeaseNotice notice) {
     sessions.forEach(session -> session.out.accept(notice));
   }
 }

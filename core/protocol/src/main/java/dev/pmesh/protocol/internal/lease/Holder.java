@@ -35,11 +35,16 @@ public final class Holder {
     void drain(long version);
 
     void directory(Directory directory);
+
+    /** A grantor belongs to another control plane, which has no record of this one's reserves. */
+    default void foundedAnew(long lineage) {}
   }
 
   private final long incarnation;
   private final LongSupplier clock;
   private final Holdings holdings;
+  private final HeldReserve reserve;
+  private final boolean reserving;
   private final User user;
   private final Map<String, Consumer<LeaseRequest>> grantors = new LinkedHashMap<>();
   private Policy policy = Policy.EMPTY;
@@ -49,6 +54,7 @@ public final class Holder {
   private long witnessed;
   private long witnessedRevision;
   private long nextFetch;
+  private long longestSpan;
   private Fetch fetch = Fetch.DELTA;
   private boolean released;
 
@@ -62,6 +68,8 @@ public final class Holder {
     this.incarnation = incarnation;
     this.clock = clock;
     this.holdings = new Holdings(quorum);
+    this.reserve = new HeldReserve(clock);
+    this.reserving = quorum == Quorum.ANY_WARDEN;
     this.user = user;
     this.nextFetch = clock.getAsLong();
   }
@@ -92,17 +100,39 @@ public final class Holder {
     if (notice.hasGrant() && grant.getHolder() == incarnation) {
       holdings.add(grant, clock.getAsLong());
     }
-    boolean installed = notice.hasUpdate() && install(notice.getUpdate());
-    if (!installed && policy.version() > 0) {
-      user.hold(policy, deadline(policy));
+    if (notice.hasReserve() && notice.getReserve().getHolder() == incarnation) {
+      reserve.add(notice.getReserve());
+    }
+    if (!notice.hasUpdate() || !install(notice.getUpdate())) {
+      extend();
     }
     if (notice.getDirectory().getRevision() > directory.getRevision()) {
       directory = notice.getDirectory();
+      boolean announced = reserving && reserve.hear(directory);
       user.directory(directory);
+      if (announced) {
+        broadcast(request().build());
+      }
     }
     if (Math.max(grant.getFloor(), notice.getUpdate().getVersion()) > policy.version()) {
       fetchFrom(grantor);
     }
+  }
+
+  /** Gives the user the latest deadline that it can have. Call it several times in each slice. */
+  public void extend() {
+    if (policy.version() > 0 && !released) {
+      user.hold(policy, deadline(policy));
+    }
+  }
+
+  /** No deadline has been further off than this when the user was given it. */
+  public long longestSpanNanos() {
+    return longestSpan;
+  }
+
+  public HeldReserve reserve() {
+    return reserve;
   }
 
   /** Rule 4: reports that nothing which the version forbids can still be delivered. */
@@ -117,6 +147,7 @@ public final class Holder {
   public void release() {
     released = true;
     holdings.clear();
+    reserve.forfeit();
     broadcast(request().setRelease(true).build());
   }
 
@@ -132,7 +163,7 @@ public final class Holder {
     return lineage;
   }
 
-  /** How much longer the version may be used; zero if not at all. */
+  /** How much longer grants cover the version, without the reserve; zero if not at all. */
   public long remainingNanos(long version) {
     return holdings.remaining(version, clock.getAsLong());
   }
@@ -145,7 +176,13 @@ public final class Holder {
 
   private long deadline(Policy of) {
     long now = clock.getAsLong();
-    return now + holdings.remaining(of.version(), now);
+    boolean wasDrawnOn = reserve.isDrawnOn();
+    long span = reserve.stretch(holdings.remaining(of.version(), now), now);
+    if (reserve.isDrawnOn() && !wasDrawnOn) {
+      LOG.warn("No warden grants a lease. Allowed work goes on until the reserve runs out.");
+    }
+    longestSpan = Math.max(longestSpan, span);
+    return now + span;
   }
 
   private boolean sameLineage(String grantor, long theirs) {
@@ -153,6 +190,8 @@ public final class Holder {
       lineage = theirs;
     } else if (theirs != 0 && theirs != lineage) {
       LOG.error("{} belongs to a control plane founded anew; restart to join it", grantor);
+      reserve.forfeit();
+      user.foundedAnew(theirs);
     }
     return theirs != 0 && theirs == lineage;
   }
@@ -189,7 +228,15 @@ public final class Holder {
   }
 
   private LeaseRequest.Builder request() {
-    return LeaseRequest.newBuilder()
+    LeaseRequest.Builder request = LeaseRequest.newBuilder();
+    if (reserving && !released && directory.getReserveMillis() > 0) {
+      request.setHeard(directory.getAnnouncement()).setFollows(reserve.follows());
+      long now = clock.getAsLong();
+      if (reserve.isDue(now)) {
+        request.setReserveNanos(now);
+      }
+    }
+    return request
         .setHolder(incarnation)
         .setHeld(policy.version())
         .setDrained(drained)

@@ -16,12 +16,21 @@ public final class Root extends Grantor {
   private long lineage;
   private long quietUntil;
   private long announced;
+  private long reservesClear = Long.MAX_VALUE;
 
   /** {@code onClear} hears of each change of {@link #clear}. */
   public Root(LongSupplier clock, LongConsumer onClear) {
     super(clock);
     this.clock = clock;
     this.onClear = onClear;
+  }
+
+  /**
+   * Rule 8: no reserve allows anything older than this version. Call it before {@link #applied}.
+   */
+  public void reservesClear(long version) {
+    reservesClear = version;
+    progress();
   }
 
   /** Takes in what Raft has applied. */
@@ -60,7 +69,7 @@ public final class Root extends Grantor {
 
   @Override
   public long clear() {
-    long onRecord = super.clear();
+    long onRecord = Math.min(super.clear(), reservesClear);
     // Rule 7: the grants of earlier incarnations are on no record, so they have to run out first.
     return serving && clock.getAsLong() - quietUntil >= 0 ? onRecord : 0;
   }

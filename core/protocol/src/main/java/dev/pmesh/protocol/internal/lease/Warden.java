@@ -3,13 +3,18 @@ package dev.pmesh.protocol.internal.lease;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.Grant;
+import dev.pmesh.protocol.wire.LeaseNotice;
+import dev.pmesh.protocol.wire.LeaseRequest;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** A warden: holds grants from a majority of the roots, and hands them down to enforcers. */
 public final class Warden extends Grantor {
   private final long incarnation;
   private final Holder holder;
+  private final Clerk clerk;
   private long lowestVersion;
+  private long otherLineage;
   private boolean leaving;
   private boolean left;
 
@@ -19,11 +24,18 @@ public final class Warden extends Grantor {
    * @param holderClock may jump ahead, which only shortens what it holds
    * @param grantorClock must not jump ahead, which would forget what it gave
    */
-  public Warden(long incarnation, LongSupplier holderClock, LongSupplier grantorClock) {
+  public Warden(
+      long incarnation, LongSupplier holderClock, LongSupplier grantorClock, Clerk.Courier roots) {
     super(grantorClock);
     this.incarnation = incarnation;
     this.holder =
         new Holder(incarnation, holderClock, Holder.Quorum.MAJORITY_OF_ROOTS, new Relay());
+    this.clerk =
+        new Clerk(
+            grantorClock,
+            (filing, answer) ->
+                roots.file(filing.toBuilder().setLineage(lineage()).build(), answer),
+            this::progress);
   }
 
   /** The side that talks to the roots. */
@@ -61,9 +73,19 @@ public final class Warden extends Grantor {
   }
 
   @Override
+  void note(Clerk.Client client, LeaseRequest request) {
+    if (directory().getReserveMillis() > 0) {
+      clerk.note(client, request);
+    }
+  }
+
+  @Override
   void progress() {
     holder.witness(witnessed(), witnessedRevision());
-    holder.drained(clear());
+    long clear = clear();
+    holder.drained(clear);
+    long reserveNanos = TimeUnit.MILLISECONDS.toNanos(directory().getReserveMillis());
+    clerk.work(reserveNanos, clear == version(), version() >= lowestVersion);
     // Rule 6: only after all that it handed down has ended.
     if (leaving && !left && !hasUnexpiredGrants()) {
       left = true;
@@ -86,6 +108,14 @@ public final class Warden extends Grantor {
     @Override
     public void directory(Directory directory) {
       announce(directory);
+    }
+
+    @Override
+    public void foundedAnew(long lineage) {
+      if (lineage != otherLineage) {
+        otherLineage = lineage;
+        broadcast(LeaseNotice.newBuilder().setLineage(lineage).build());
+      }
     }
   }
 }

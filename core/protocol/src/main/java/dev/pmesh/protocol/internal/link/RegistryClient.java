@@ -1,8 +1,11 @@
 package dev.pmesh.protocol.internal.link;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.wire.Filing;
+import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.RegistryGrpc;
 import dev.pmesh.protocol.wire.RegistryReply;
 import dev.pmesh.protocol.wire.RegistryRequest;
@@ -64,6 +67,21 @@ public final class RegistryClient {
   /** The same, but not while the key may be outdated. */
   public boolean compareAndSetIfCurrent(String key, byte @Nullable [] expected, byte[] value) {
     return swap(key, expected, value, true);
+  }
+
+  /** Has all enforcers doubt their copies of values, and gives the announcement's number. */
+  public long announce() {
+    return call(request("").setAnnounce(Empty.getDefaultInstance())).getAnnouncement();
+  }
+
+  /** The last announcement that all who follow the key have heard. */
+  public long heard(String key) {
+    return call(request(key).setHeard(Empty.getDefaultInstance())).getAnnouncement();
+  }
+
+  @CanIgnoreReturnValue
+  public Receipt file(Filing filing) {
+    return call(request("").setFiling(filing)).getReceipt();
   }
 
   private boolean swap(String key, byte @Nullable [] expected, byte[] value, boolean ifCurrent) {

@@ -31,7 +31,7 @@ class LeaseTest {
   private long now = Long.MAX_VALUE - 3 * SECOND;
   private final List<Root> roots =
       IntStream.range(0, 3).mapToObj(i -> new Root(() -> now, v -> {})).toList();
-  private final Warden warden = new Warden(10, () -> now, () -> now);
+  private final Warden warden = new Warden(10, () -> now, () -> now, (filing, answer) -> {});
   private final Enforcer user = new Enforcer();
   private final Holder enforcer = new Holder(20, () -> now, Holder.Quorum.ANY_WARDEN, user);
   private final List<Wire> wires = new ArrayList<>();

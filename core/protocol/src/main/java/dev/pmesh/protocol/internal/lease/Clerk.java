@@ -1,0 +1,141 @@
+package dev.pmesh.protocol.internal.lease;
+
+import dev.pmesh.protocol.wire.Filing;
+import dev.pmesh.protocol.wire.LeaseRequest;
+import dev.pmesh.protocol.wire.Receipt;
+import dev.pmesh.protocol.wire.Reserve;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Carries enforcers' requests from a warden to the roots' log in batches, and reserves back. */
+public final class Clerk {
+  private static final long PACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int LARGEST_BATCH = 2_000;
+
+  /** Mere renewals wait for company, for this part of a reserve. */
+  private static final int ROUNDS_A_RESERVE = 30;
+
+  /** The way to the roots. */
+  public interface Courier {
+    /** Answers once, later, on the warden's thread: with null if the filing may have failed. */
+    void file(Filing filing, Consumer<@Nullable Receipt> answer);
+  }
+
+  /** One connection's last request, and how much of it the roots have. */
+  static final class Client {
+    private final String name;
+    private final Consumer<Reserve> out;
+    private LeaseRequest latest = LeaseRequest.getDefaultInstance();
+    private LeaseRequest filed = latest;
+
+    Client(String name, Consumer<Reserve> out) {
+      this.name = name;
+      this.out = out;
+    }
+
+    private boolean hasNews() {
+      return latest.getDrained() != filed.getDrained()
+          || latest.getHeard() != filed.getHeard()
+          || latest.getFollows() != filed.getFollows();
+    }
+  }
+
+  private final LongSupplier clock;
+  private final Courier courier;
+  private final Runnable onIdle;
+  private final Set<Client> waiting = new LinkedHashSet<>();
+  private final Set<Long> departed = new LinkedHashSet<>();
+  private boolean urgent;
+  private boolean busy;
+  private boolean failed;
+  private @Nullable Long answeredAt;
+
+  Clerk(LongSupplier clock, Courier courier, Runnable onIdle) {
+    this.clock = clock;
+    this.courier = courier;
+    this.onIdle = onIdle;
+  }
+
+  void note(Client client, LeaseRequest request) {
+    client.latest = request;
+    if (request.getRelease()) {
+      waiting.remove(client);
+      departed.add(request.getHolder());
+      urgent = true;
+    } else if (request.getDrained() > 0 && (client.hasNews() || request.hasReserveNanos())) {
+      waiting.add(client);
+      urgent |= client.hasNews();
+    }
+  }
+
+  /**
+   * Sends a batch if one is due.
+   *
+   * @param complete whether all enforcers have reported the newest version
+   * @param granting whether this warden may give anything now
+   */
+  void work(long reserveNanos, boolean complete, boolean granting) {
+    if (busy || (waiting.isEmpty() && departed.isEmpty())) {
+      return;
+    }
+    long pause = !urgent ? reserveNanos / ROUNDS_A_RESERVE : complete && !failed ? 0 : PACE_NANOS;
+    if (answeredAt == null || clock.getAsLong() - answeredAt >= pause) {
+      send(granting);
+    }
+  }
+
+  private void send(boolean granting) {
+    Filing.Builder filing = Filing.newBuilder().addAllDeparted(departed);
+    List<Client> clients = waiting.stream().limit(LARGEST_BATCH).toList();
+    for (Client client : clients) {
+      LeaseRequest request = client.latest;
+      client.filed = granting ? request : request.toBuilder().clearReserveNanos().build();
+      Filing.Report.Builder report = filing.addReportsBuilder().setHolder(request.getHolder());
+      report.setDrained(request.getDrained()).setHeard(request.getHeard());
+      if (client.filed.hasReserveNanos()) {
+        report.setName(client.name).setFollows(request.getFollows());
+      }
+    }
+    clients.forEach(waiting::remove);
+    departed.clear();
+    urgent = !waiting.isEmpty();
+    busy = true;
+    courier.file(filing.build(), receipt -> answered(clients, filing.getDepartedList(), receipt));
+  }
+
+  private void answered(List<Client> clients, List<Long> gone, @Nullable Receipt receipt) {
+    busy = false;
+    failed = receipt == null;
+    answeredAt = clock.getAsLong();
+    if (receipt == null) {
+      waiting.addAll(clients);
+      departed.addAll(gone);
+      urgent = true;
+    } else {
+      clients.forEach(client -> deliver(client, receipt));
+    }
+    onIdle.run();
+  }
+
+  private static void deliver(Client client, Receipt receipt) {
+    LeaseRequest asked = client.filed;
+    if (asked.hasReserveNanos()
+        && asked.getDrained() == receipt.getVersion()
+        && asked.getHeard() == receipt.getAnnouncement()) {
+      client.out.accept(
+          Reserve.newBuilder()
+              .setHolder(asked.getHolder())
+              .setSentNanos(asked.getReserveNanos())
+              .setFollows(asked.getFollows())
+              .setDurationNanos(receipt.getDurationNanos())
+              .setRestored(receipt.getRestored())
+              .build());
+    }
+  }
+}

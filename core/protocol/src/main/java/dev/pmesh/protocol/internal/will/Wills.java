@@ -1,0 +1,135 @@
+package dev.pmesh.protocol.internal.will;
+
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.protocol.internal.lease.Drift;
+import dev.pmesh.protocol.internal.lease.HeldReserve;
+import dev.pmesh.protocol.wire.Filing;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An enforcer's or warden's part in telling the roots of deaths on its machine. One thread does it
+ * for the whole process.
+ */
+public final class Wills implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Wills.class);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(400);
+  private static final Duration WHILE_MOURNING = Duration.ofMillis(50);
+  private static final Duration UNCLAIMED = Duration.ofMinutes(2);
+
+  /** A commit that the dead process sent may take effect until its deadline. */
+  private static final long MOURNING_NANOS = Drift.lengthen(HeldReserve.SLICE_NANOS);
+
+  private static final Map<Wills, Long> LINEAGES = new ConcurrentHashMap<>();
+  private static final Supplier<Optional<WillFolder>> FOLDER = Suppliers.memoize(Wills::begin);
+
+  private final Consumer<Filing> roots;
+  private boolean closed;
+
+  /** {@code roots} blocks until they have the filing, and otherwise throws. */
+  public Wills(Consumer<Filing> roots) {
+    this.roots = roots;
+  }
+
+  /** Has a holder's death with this process reported, and reports those of others. */
+  public void make(long lineage, long holder) {
+    watch(lineage);
+    try {
+      if (FOLDER.get().isPresent()) {
+        FOLDER.get().get().add(lineage, holder);
+      }
+    } catch (IOException e) {
+      warn(e);
+    }
+  }
+
+  /** Reports the deaths of this control plane's holders. */
+  public synchronized void watch(long lineage) {
+    if (!closed && FOLDER.get().isPresent()) {
+      LINEAGES.put(this, lineage);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    LINEAGES.remove(this);
+  }
+
+  private static Optional<WillFolder> begin() {
+    try {
+      WillFolder folder = WillFolder.ofThisMachine();
+      Thread thread = new Thread(() -> keepWatch(folder), "pmesh-wills");
+      thread.setDaemon(true);
+      thread.start();
+      return Optional.of(folder);
+    } catch (IOException | LinkageError e) {
+      warn(e);
+      return Optional.empty();
+    }
+  }
+
+  private static void warn(Throwable cause) {
+    LOG.warn(
+        "A crash here cannot be proved, so a tightening after one waits for its reserve: {}",
+        cause.toString());
+  }
+
+  private static void keepWatch(WillFolder folder) {
+    Map<String, Long> foundDead = new HashMap<>();
+    // Those of control planes that are gone would else stay until the machine restarts.
+    Set<String> unclaimed = new HashSet<>(folder.list());
+    unclaimed.removeIf(will -> folder.open(will).isEmpty());
+    long began = System.nanoTime();
+    while (true) {
+      Map<Long, Wills> reporters = new HashMap<>();
+      LINEAGES.forEach((wills, lineage) -> reporters.put(lineage, wills));
+      Map<String, Long> earlier = Map.copyOf(foundDead);
+      foundDead.clear();
+      reporters.forEach((lineage, wills) -> wills.look(folder, lineage, earlier, foundDead));
+      if (System.nanoTime() - began > UNCLAIMED.toNanos()) {
+        unclaimed.forEach(folder::delete);
+        unclaimed.clear();
+      }
+      Uninterruptibles.sleepUninterruptibly(foundDead.isEmpty() ? BETWEEN_LOOKS : WHILE_MOURNING);
+    }
+  }
+
+  private void look(
+      WillFolder folder, long lineage, Map<String, Long> earlier, Map<String, Long> foundDead) {
+    Map<String, List<Long>> due = new HashMap<>();
+    for (String will : folder.list(lineage)) {
+      Optional<List<Long>> holders = folder.open(will);
+      if (holders.isPresent()) {
+        long since = earlier.getOrDefault(will, System.nanoTime());
+        foundDead.put(will, since);
+        if (System.nanoTime() - since > MOURNING_NANOS) {
+          due.put(will, holders.get());
+        }
+      }
+    }
+    if (!due.isEmpty()) {
+      Filing.Builder filing = Filing.newBuilder().setLineage(lineage);
+      due.values().forEach(filing::addAllDeparted);
+      try {
+        roots.accept(filing.build());
+        due.keySet().forEach(folder::delete);
+      } catch (RuntimeException e) {
+        LOG.debug("Cannot yet report a death", e);
+        Uninterruptibles.sleepUninterruptibly(BETWEEN_LOOKS);
+      }
+    }
+  }
+}

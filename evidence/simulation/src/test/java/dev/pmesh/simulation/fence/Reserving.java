@@ -1,0 +1,84 @@
+package dev.pmesh.simulation.fence;
+
+import static dev.pmesh.simulation.world.World.MILLI;
+
+import dev.pmesh.protocol.internal.lease.Drift;
+import dev.pmesh.protocol.internal.lease.HeldReserve;
+import dev.pmesh.protocol.wire.Filing;
+import dev.pmesh.protocol.wire.Receipt;
+import dev.pmesh.simulation.world.Mark;
+import dev.pmesh.simulation.world.Node;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What a run with reserves adds: the way to the roots' log, deaths, and announcements. */
+final class Reserving {
+  static final String KEY = "key";
+
+  /** Zero in a run without reserves. */
+  final long millis;
+
+  /** The last announcement that was committed, and the last that counted as heard by all. */
+  long announced;
+
+  long heard;
+
+  private final Mesh mesh;
+  private final List<EnforcerProcess> living = new ArrayList<>();
+  private final List<EnforcerProcess> all = new ArrayList<>();
+
+  Reserving(Mesh mesh, int terms) {
+    this.mesh = mesh;
+    millis = terms * mesh.term / MILLI;
+    if (isOn()) {
+      lookForTheDead();
+    }
+  }
+
+  boolean isOn() {
+    return millis > 0;
+  }
+
+  void born(EnforcerProcess enforcer) {
+    living.add(enforcer);
+    all.add(enforcer);
+  }
+
+  /** A commit that was sent takes effect until its deadline, even if its sender has died. */
+  void deliverForTheDead() {
+    all.stream().filter(enforcer -> !enforcer.alive()).forEach(EnforcerProcess::deliverFlights);
+  }
+
+  void file(Node from, Filing filing, Consumer<@Nullable Receipt> answer) {
+    RootProcess root = leader();
+    mesh.network.<Receipt>call(from, root, reply -> root.file(filing, reply), answer);
+  }
+
+  void announce() {
+    RootProcess root = leader();
+    root.after(0, root::announce);
+  }
+
+  private RootProcess leader() {
+    List<RootProcess> roots = mesh.roots.stream().map(post -> post.node()).toList();
+    List<RootProcess> leaders = roots.stream().filter(RootProcess::leads).toList();
+    return mesh.world.pick(leaders.isEmpty() ? roots : leaders);
+  }
+
+  /** Some die with their machine, and leave no witness. */
+  private void lookForTheDead() {
+    for (EnforcerProcess enforcer : List.copyOf(living)) {
+      if (!enforcer.alive() && living.remove(enforcer) && mesh.world.chance(0.8)) {
+        mesh.world.after(Drift.lengthen(HeldReserve.SLICE_NANOS), () -> report(enforcer.will()));
+      }
+    }
+    mesh.world.after(mesh.term / 10, this::lookForTheDead);
+  }
+
+  private void report(Filing will) {
+    RootProcess root = leader();
+    root.after(0, () -> root.file(will, receipt -> root.mark(Mark.DEATH_REPORTED)));
+  }
+}

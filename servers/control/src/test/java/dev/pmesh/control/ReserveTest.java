@@ -1,0 +1,77 @@
+package dev.pmesh.control;
+
+import static dev.pmesh.control.Policies.LOOSE;
+import static dev.pmesh.control.Policies.TIGHT;
+import static dev.pmesh.control.Policies.verdict;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.control.Policies.Outcome;
+import dev.pmesh.control.raft.StateFile;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.local.Child;
+import dev.pmesh.protocol.wire.FenceProgress;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a fence does about an enforcer that has a reserve and does not answer. */
+class ReserveTest extends FenceFaults {
+  @Test
+  void aFenceWaitsOutAFrozenEnforcersReserveThatNoRunningNodeHasGiven() throws Exception {
+    try (Plane plane = new Plane(dir, 3, SHORT_TERM, Duration.ofSeconds(25))) {
+      plane.admin.apply(LOOSE);
+      Child sender = senderWithReserve(plane);
+      sender.pause();
+      plane.roots.forEach(node -> plane.node(node).kill());
+      plane.roots.forEach(plane::start);
+
+      List<FenceProgress> seen = new ArrayList<>();
+      plane.admin.apply(TIGHTEN, seen::add);
+
+      assertSendsNothingMore(plane, sender);
+      assertThat(seen)
+          .flatMap(FenceProgress::getWaitingForList)
+          .anyMatch(lease -> lease.getReserve() && lease.getHolder().equals("gateway"));
+    }
+  }
+
+  @Test
+  void aLostConnectionIsNoDeathAndACrashIsOne() throws Exception {
+    try (Plane plane = new Plane(dir, 3, SHORT_TERM, ENDLESS)) {
+      plane.admin.apply(LOOSE);
+      plane.enforcer("ranker").close();
+      Child sender = senderWithReserve(plane);
+      sender.pause();
+      plane.roots.forEach(node -> plane.node(node).kill());
+      plane.roots.forEach(plane::start);
+      // The same service, on the same machine.
+      Enforcer successor = plane.enforcer("gateway");
+      long version = plane.admin.commit(TIGHT).getVersion();
+
+      for (String root : plane.roots) {
+        assertThatThrownBy(() -> plane.impatient(root).fence(version, progress -> {}))
+            .isInstanceOf(StatusRuntimeException.class);
+      }
+      sender.kill();
+      plane.node("c0").kill();
+      plane.admin.fence(version, progress -> {});
+      assertThat(verdict(successor, "ads")).isEqualTo(Outcome.BLOCKED);
+      assertThat(verdict(successor, "ranker")).isEqualTo(Outcome.ALLOWED);
+    }
+  }
+
+  private static Child senderWithReserve(Plane plane) {
+    Child sender = sender(plane);
+    await()
+        .atMost(Plane.LONG)
+        .until(
+            () ->
+                StateFile.decode(plane.admin.backup(), "a backup").getReservesList().stream()
+                    .anyMatch(entry -> entry.getName().equals("gateway")));
+    return sender;
+  }
+}
