@@ -135,6 +135,9 @@ public final class ControlNode implements Closeable {
     if (warden != null) {
       warden.leave();
     }
+    if (root != null) {
+      root.leave();
+    }
     close();
   }
 

@@ -24,6 +24,8 @@ public final class FenceScenario {
   private final Mesh mesh;
   private final Network network;
   private final Map<String, List<SimulatedDisk>> copies = new HashMap<>();
+  private @Nullable Post<RootProcess> leaver;
+  private @Nullable SimulatedDisk left;
   private boolean changing = true;
 
   public FenceScenario(World world, int termsOfReserve) {
@@ -102,6 +104,9 @@ public final class FenceScenario {
     chaos.ambush(Mark.ROOT_ADMITTED, this::strandMinority);
     if (mesh.reserving.isOn()) {
       chaos.sometimes(this::strandEnforcer);
+      chaos.sometimes(() -> stopInOrder(world.pick(mesh.roots)));
+      chaos.sometimes(this::restartBesideAnOutage);
+      chaos.ambush(Mark.COMMIT, this::bringBackTheDiskThatLeft);
       chaos.ambush(Mark.PARTITION, mesh.reserving::announce);
     }
     return chaos;
@@ -136,6 +141,34 @@ public final class FenceScenario {
     mesh.enforcers.stream().filter(e -> world.chance(0.7)).forEach(e -> side.add(e.name()));
     network.isolate(network.faultLength() + mesh.term, side);
     change();
+  }
+
+  private void stopInOrder(Post<RootProcess> post) {
+    RootProcess root = post.node();
+    Runnable exit =
+        () -> {
+          leaver = post;
+          left = mesh.restore.isUnderWay() ? null : mesh.disks.get(post.name()).copy();
+          post.restart(world.anyScale(MILLI, mesh.term));
+        };
+    root.after(0, () -> root.leave(root.equals(post.node()) ? exit : root::kill));
+  }
+
+  private void restartBesideAnOutage() {
+    network.isolate(6 * mesh.term, Set.of(world.pick(mesh.roots).node().address()));
+    Post<RootProcess> second = world.pick(mesh.roots);
+    change();
+    world.after(2 * mesh.term, () -> stopInOrder(second));
+  }
+
+  /** Its heir may still remember it, although the root has had a vote since. */
+  private void bringBackTheDiskThatLeft() {
+    if (left != null && maySpoil(leaver)) {
+      mesh.behind.add(leaver.name());
+      leaver.restart(MILLI);
+      mesh.disks.put(leaver.name(), left.copy());
+      world.pick(mesh.roots).restart(4 * mesh.term);
+    }
   }
 
   /** For longer than a grant lasts, and perhaps than its reserve. */

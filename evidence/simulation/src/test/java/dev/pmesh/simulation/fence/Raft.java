@@ -1,6 +1,7 @@
 package dev.pmesh.simulation.fence;
 
 import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.protocol.internal.lease.Farewells;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.Outcome;
 import dev.pmesh.protocol.wire.RootState;
@@ -57,6 +58,12 @@ final class Raft {
 
   void close() {
     closed = true;
+  }
+
+  Farewells.Ending ending() {
+    return last == null
+        ? Farewells.Ending.NONE
+        : new Farewells.Ending(last.voters().all(), last.index());
   }
 
   Ledger.@Nullable View view() {

@@ -7,10 +7,12 @@ import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.control.ledger.Timekeeper;
 import dev.pmesh.control.raft.RootDisk.Remains;
+import dev.pmesh.protocol.internal.lease.Farewells;
 import dev.pmesh.protocol.internal.lease.LeaderWatch;
 import dev.pmesh.protocol.internal.lease.Membership;
 import dev.pmesh.protocol.internal.lease.Root;
 import dev.pmesh.protocol.internal.lease.Rosters;
+import dev.pmesh.protocol.wire.Farewell;
 import dev.pmesh.protocol.wire.Filing;
 import dev.pmesh.protocol.wire.Founding;
 import dev.pmesh.protocol.wire.RaftGroupName;
@@ -69,6 +71,26 @@ final class RootProcess extends Node {
     poll();
     if (mesh.reserving.isOn()) {
       every(mesh.term / 3, this::keepTime);
+    }
+  }
+
+  /** Stops in good order, and then has the process exit. */
+  void leave(Runnable exit) {
+    RootReport last = report();
+    var heirs =
+        reports.values().stream().filter(other -> Farewells.mayInherit(other, last)).toList();
+    if (!heirs.isEmpty()) {
+      Seat heir = world.pick(heirs).getSeat();
+      RootProcess host = mesh.hosts.get(heir);
+      Farewells.write(last, raft.ending(), heir, disk.recover().position(), disk.pledgedEpoch)
+          .ifPresent(farewell -> network.send(this, host, () -> host.inherit(farewell)));
+    }
+    exit.run();
+  }
+
+  private void inherit(Farewell farewell) {
+    if (farewell.getHeir().equals(self.getSeat())) {
+      self = self.toBuilder().addFarewells(farewell).build();
     }
   }
 
@@ -257,7 +279,7 @@ final class RootProcess extends Node {
   private void startRaft(RaftGroupName group, @Nullable RootState state) {
     raft = new Raft(mesh, this, self.getSeat(), disk, this::applied);
     raft.start(state);
-    self = self.toBuilder().setPhase(Phase.STARTED).setGroup(group).build();
+    self = self.toBuilder().setPhase(Phase.STARTED).setGroup(group).clearFarewells().build();
     if (state != null) {
       log(() -> "epoch " + group.getEpoch() + " from " + self.getPledge().getSource());
       mesh.lastFounder = name;
@@ -282,6 +304,9 @@ final class RootProcess extends Node {
     } else if (!self.getPledge().getLossy()) {
       boolean all = self.getPledge().getSeatsCount() == mesh.size;
       mark(all ? Mark.COLD_START : Mark.COLD_START_WITHOUT_ALL);
+      if (self.getPledge().getSeatsCount() == 2) {
+        mark(Mark.REJOINED_WITH_HEIR);
+      }
     }
   }
 
@@ -349,7 +374,9 @@ final class RootProcess extends Node {
   }
 
   private void incarnate() {
-    long seatedAt = Rosters.seatedAt(report());
+    RootReport last = report();
+    long seatedAt = Rosters.seatedAt(last);
+    Farewells.Ending ending = raft == null ? Farewells.Ending.NONE : raft.ending();
     raft = null;
     seed = null;
     serving = false;
@@ -361,6 +388,7 @@ final class RootProcess extends Node {
             .setDisk(remains.position())
             .setPledgedEpoch(disk.pledgedEpoch)
             .setBeganMillis(millis())
+            .addAllFarewells(Farewells.kept(last, ending, remains.position()))
             .setSeatedAt(seatedAt)
             .setTermMillis(mesh.term / MILLI)
             .setReserveMillis(mesh.reserving.millis)

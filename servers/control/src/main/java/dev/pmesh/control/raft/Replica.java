@@ -3,6 +3,7 @@ package dev.pmesh.control.raft;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.protocol.internal.lease.Farewells;
 import dev.pmesh.protocol.internal.link.Birthmark;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.wire.Command;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -275,6 +277,15 @@ public final class Replica implements AutoCloseable {
     Roster.Builder roster = Roster.newBuilder().setRevision(now.getLogEntryIndex());
     peers.forEach(peer -> roster.addSeats(seat(peer)));
     submit(Ledger.command().setRoster(roster).build());
+  }
+
+  /** Call after {@link #close}. */
+  public Farewells.Ending ending() {
+    RaftConfiguration last = division.getRaftConf();
+    var voters = Stream.concat(last.getCurrentPeers().stream(), last.getPreviousPeers().stream());
+    return new Farewells.Ending(
+        voters.map(Replica::seat).toList(),
+        Math.max(applied(), division.getRaftLog().getFlushIndex()));
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.pmesh.protocol.Member;
 import dev.pmesh.protocol.wire.Chunk;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
+import dev.pmesh.protocol.wire.Farewell;
 import dev.pmesh.protocol.wire.Founding;
 import dev.pmesh.protocol.wire.Outcome;
 import dev.pmesh.protocol.wire.ProbeRequest;
@@ -68,6 +69,16 @@ final class ConsensusService extends ConsensusGrpc.ConsensusImplBase {
         () -> {
           require(callerIsRoot());
           return current.get().seed(founding);
+        });
+  }
+
+  @Override
+  public void leave(Farewell farewell, StreamObserver<Empty> out) {
+    Replies.none(
+        out,
+        () -> {
+          require(callerIsRoot() && Access.caller().name().equals(farewell.getSeat().getName()));
+          current.get().inherit(farewell);
         });
   }
 

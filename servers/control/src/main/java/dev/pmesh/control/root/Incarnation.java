@@ -7,9 +7,11 @@ import dev.pmesh.control.raft.Replica;
 import dev.pmesh.control.raft.RootDisk;
 import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.internal.lease.Farewells;
 import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
+import dev.pmesh.protocol.wire.Farewell;
 import dev.pmesh.protocol.wire.Founding;
 import dev.pmesh.protocol.wire.RaftGroupName;
 import dev.pmesh.protocol.wire.RootReport;
@@ -19,7 +21,9 @@ import dev.pmesh.protocol.wire.Roster;
 import dev.pmesh.protocol.wire.Seat;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +34,9 @@ final class Incarnation {
   private final Granting granting;
   private final RootState remains;
   private final Duration longestTerm;
+  private final Map<String, Farewell> farewells = new ConcurrentSkipListMap<>();
   private long pledgedAt;
+  private Farewells.Ending ending = Farewells.Ending.NONE;
   private volatile RootReport report;
   private volatile @Nullable ByteString seed;
   private volatile @Nullable Replica replica;
@@ -55,7 +61,7 @@ final class Incarnation {
   }
 
   RootReport report() {
-    RootReport.Builder now = report.toBuilder();
+    RootReport.Builder now = report.toBuilder().addAllFarewells(farewells.values());
     now.setLeader(replica().map(Replica::isLeader).orElse(false));
     if (now.getPhase() == Phase.MEMBER) {
       now.setRoster(granting.roster()).setClear(granting.clear());
@@ -135,12 +141,25 @@ final class Incarnation {
     replica = null;
     if (running != null) {
       running.close();
+      ending = running.ending();
     }
+  }
+
+  Farewells.Ending ending() {
+    return ending;
+  }
+
+  /** May be called from any thread. */
+  void inherit(Farewell farewell) throws IOException {
+    if (!farewell.getHeir().equals(seat())) {
+      throw new IOException("the heir has restarted");
+    }
+    farewells.put(farewell.getSeat().getName(), farewell);
   }
 
   private void start(RaftGroupName group, @Nullable RootState state) throws IOException {
     var store = disk.storeOf(seat().getIncarnation());
     replica = new Replica(seat(), group, state, store, channels, granting::ledgerChanged);
-    report = report.toBuilder().setPhase(Phase.STARTED).setGroup(group).build();
+    report = report.toBuilder().setPhase(Phase.STARTED).setGroup(group).clearFarewells().build();
   }
 }

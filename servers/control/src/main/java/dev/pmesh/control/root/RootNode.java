@@ -13,6 +13,7 @@ import dev.pmesh.control.rpc.LeaseEndpoint;
 import dev.pmesh.control.rpc.RegistryService;
 import dev.pmesh.policy.PolicyCompiler;
 import dev.pmesh.protocol.Member;
+import dev.pmesh.protocol.internal.lease.Farewells;
 import dev.pmesh.protocol.internal.lease.Grantor;
 import dev.pmesh.protocol.internal.lease.LeaderWatch;
 import dev.pmesh.protocol.internal.lease.Membership;
@@ -92,7 +93,7 @@ public final class RootNode implements Closeable {
     peers = new Peers(channels, others.toList(), news::release);
     peers.watchConnections();
     leaderWatch = new LeaderWatch(config.roots().size());
-    current = incarnate();
+    current = incarnate(RootReport.getDefaultInstance(), Farewells.Ending.NONE);
     consensus = new Consensus(() -> current, channels);
     pulse = new Pulse(() -> current, consensus);
     copies = new CopyDesk(consensus, new RollCall(consensus, credentials));
@@ -146,15 +147,27 @@ public final class RootNode implements Closeable {
     return current.ledger().map(ledger -> ledger.view().directory());
   }
 
+  /** Stops in good order, so that it can rejoin with one other root. Close it afterwards. */
+  public synchronized void leave() throws IOException {
+    if (running) {
+      halt();
+      new Leaving(disk, channels).bidFarewell(current, peers.reports());
+    }
+  }
+
   @Override
   public void close() throws IOException {
+    halt();
+    copies.close();
+    granting.endpoint().close();
+  }
+
+  private void halt() throws IOException {
     running = false;
     news.release();
     Uninterruptibles.joinUninterruptibly(thread);
     pulse.close();
-    copies.close();
     current.end();
-    granting.endpoint().close();
   }
 
   private void run() {
@@ -322,10 +335,10 @@ public final class RootNode implements Closeable {
 
   private void restart() throws IOException {
     current.end();
-    current = incarnate();
+    current = incarnate(report(), current.ending());
   }
 
-  private Incarnation incarnate() throws IOException {
+  private Incarnation incarnate(RootReport last, Farewells.Ending ending) throws IOException {
     Remains remains = disk.recover().orNewer(backup);
     if (remains.position().getUnreadable() && remains.position().getVersion() == 0) {
       LOG.error(
@@ -338,6 +351,7 @@ public final class RootNode implements Closeable {
     report
         .setReserveMillis(config.reserve().toMillis())
         .setPledgedEpoch(disk.pledgedEpoch())
+        .addAllFarewells(Farewells.kept(last, ending, remains.position()))
         .setSeatedAt(seatedAt)
         .setBeganMillis(System.currentTimeMillis())
         .getSeatBuilder()

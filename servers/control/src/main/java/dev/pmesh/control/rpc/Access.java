@@ -40,6 +40,7 @@ public final class Access implements ServerInterceptor {
           entry("Consensus/Probe", Set.of(CONTROL)),
           entry("Consensus/Raft", Set.of(CONTROL)),
           entry("Consensus/Seed", Set.of(CONTROL)),
+          entry("Consensus/Leave", Set.of(CONTROL)),
           entry("Consensus/Admit", Set.of(CONTROL)),
           entry("Consensus/Submit", Set.of(CONTROL)),
           entry("Node/Describe", READERS),

@@ -86,7 +86,8 @@ public final class ColdStart {
     // Rule 7: a mere majority is not enough, since its one copy of a commit may be an old disk.
     // Either all roots are heard, or so many that each commit is on two of the disks heard from.
     // With no policy yet there is nothing to serve, and the root not heard may have the backup.
-    if (reports.size() < roots && (witnesses < quorum(roots) || isBlank(from))) {
+    int needed = Farewells.arePair(roots, reports) ? majority : quorum(roots);
+    if (reports.size() < roots && (witnesses < needed || isBlank(from))) {
       return Optional.empty();
     }
     boolean lossy = witnesses < majority;

@@ -5,7 +5,6 @@ import dev.pmesh.protocol.wire.RootReport;
 import dev.pmesh.protocol.wire.RootReport.Phase;
 import dev.pmesh.protocol.wire.Roster;
 import dev.pmesh.protocol.wire.Seat;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -61,7 +60,7 @@ public final class Membership {
     if (self.getPhase() == Phase.MEMBER && others.stream().anyMatch(this::hasReplacedMe)) {
       return Action.REPLACED;
     }
-    if (groupIsOver()) {
+    if (groupIsOver() || Farewells.arePair(roots, all())) {
       return Action.RESTART;
     }
     if (self.getPhase() == Phase.MEMBER) {
@@ -79,8 +78,6 @@ public final class Membership {
 
   /** Present for {@code PLEDGE}. */
   public Optional<Founding> founding() {
-    List<RootReport> all = new ArrayList<>(others);
-    all.add(self);
     // A pledge that can still succeed is followed, even if more roots have turned up since: its
     // maker waits for this root, which would otherwise wait for the pledge to go.
     return others.stream()
@@ -89,7 +86,7 @@ public final class Membership {
         .filter(pledge -> pledge.getSeatsList().contains(self.getSeat()) && canSucceed(pledge))
         .findFirst()
         // Waiting for outdated pledges to go keeps two roots from outdating each other's forever.
-        .or(() -> ColdStart.plan(roots, all).filter(plan -> count(RootReport::hasPledge) == 0));
+        .or(() -> ColdStart.plan(roots, all()).filter(plan -> count(RootReport::hasPledge) == 0));
   }
 
   /** Present for {@code JOIN} and {@code ASK_ADMISSION}. */
@@ -188,6 +185,10 @@ public final class Membership {
         && Rosters.seat(other.getRoster(), self.getSeat().getName())
             .filter(seat -> !seat.getAddress().equals(self.getSeat().getAddress()))
             .isPresent();
+  }
+
+  private List<RootReport> all() {
+    return Stream.concat(others.stream(), Stream.of(self)).toList();
   }
 
   private boolean seatsMe(Roster roster) {
