@@ -15,8 +15,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A reader uses its copy of the {@link PeerMarks} for the {@linkplain ControlLink#peerNotice
  * notice}, counted from before it asked, and renews it in the background. A sender raises the mark,
- * and sends only when the notice has passed, so no copy without the rise is in use by then. Any
- * method that must ask the registry blocks, and throws a {@link RefusedException} if that fails.
+ * and sends only when the notice has passed, so no copy without the rise is in use by then. A copy
+ * that the reader's reserve covers lasts longer, so the sender also waits to be heard. Any method
+ * that must ask the registry blocks, and throws a {@link RefusedException} if that fails.
  */
 final class PeerMemory {
   private static final int RENEWALS_A_NOTICE = 5;
@@ -35,9 +38,11 @@ final class PeerMemory {
   private final Lease lease;
   private final Denials denials;
   private final Striped<Lock> announcing = Striped.lazyWeakLock(1024);
+  private final Map<List<?>, BooleanSupplier> unheard = new ConcurrentHashMap<>();
   private final AtomicBoolean renewing = new AtomicBoolean();
   private volatile Marks marks = new Marks(Map.of(), Policy.EMPTY);
   private volatile long deadlineNanos = HolderClock.nanos();
+  private volatile long copiedNanos = deadlineNanos;
   private volatile boolean read;
   private byte @Nullable [] change;
 
@@ -88,7 +93,8 @@ final class PeerMemory {
         read = true;
       }
       long arrived = HolderClock.nanos();
-      if (deadlineNanos - arrived <= 0) {
+      if (deadlineNanos - arrived <= 0
+          && !link.registry().isReserved(PeerMarks.CHANGE, copiedNanos)) {
         try {
           renewPast(arrived);
         } catch (RefusedException e) {
@@ -138,6 +144,21 @@ final class PeerMemory {
   }
 
   private void announce(Policy policy, Label label, String peer) {
+    String known = PeerMarks.KNOWN.key(policy, peer);
+    List<?> rise = List.of(known, label, policy.idsSetAside());
+    BooleanSupplier heard = unheard.get(rise);
+    if (heard == null) {
+      heard = giveNotice(policy, label, peer);
+      unheard.put(rise, heard);
+    }
+    if (!heard.getAsBoolean()) {
+      throw new RefusedException(RefusedException.Reason.NO_CONTROL);
+    }
+    registry().raise(known, label);
+    unheard.remove(rise);
+  }
+
+  private BooleanSupplier giveNotice(Policy policy, Label label, String peer) {
     Registry registry = registry();
     registry.raise(PeerMarks.SENT.key(policy, peer), label);
     // If this fails, another sender has changed the value since the rise, which does as well.
@@ -145,9 +166,10 @@ final class PeerMemory {
         PeerMarks.CHANGE,
         registry.get(PeerMarks.CHANGE).orElse(null),
         Longs.toByteArray(RandomIds.draw()));
+    BooleanSupplier heard = registry.announce(PeerMarks.CHANGE);
     Uninterruptibles.sleepUninterruptibly(
         Duration.ofNanos(Drift.lengthen(link.peerNotice().toNanos())));
-    registry.raise(PeerMarks.KNOWN.key(policy, peer), label);
+    return heard;
   }
 
   private Holdings holdings(Policy policy, Target peer) {
@@ -180,6 +202,7 @@ final class PeerMemory {
       load();
       change = latest;
     }
+    copiedNanos = asked - age.toNanos();
     deadlineNanos = asked + notice.minus(age).toNanos();
   }
 

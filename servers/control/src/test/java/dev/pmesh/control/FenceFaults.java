@@ -3,10 +3,12 @@ package dev.pmesh.control;
 import static dev.pmesh.control.Policies.TIGHT;
 import static dev.pmesh.control.Policies.send;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.control.Policies.Outcome;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.local.Child;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Role;
@@ -60,6 +62,16 @@ abstract class FenceFaults {
         .isNotEmpty()
         .allMatch(
             line -> Long.parseLong(line.substring(line.lastIndexOf(' ') + 1)) - acknowledged < 0);
+  }
+
+  /** Until no grant is left, which is when the registry stops trying. */
+  static void awaitReserve(Registry registry) {
+    await()
+        .atMost(Plane.LONG)
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> registry.get("key"))
+                    .hasMessageContaining("no warden hears"));
   }
 
   static long failures(List<Enforcer> fleet, AtomicBoolean running) {

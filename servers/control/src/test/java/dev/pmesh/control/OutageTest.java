@@ -5,7 +5,6 @@ import static dev.pmesh.control.Policies.TIGHT;
 import static dev.pmesh.control.Policies.send;
 import static dev.pmesh.control.Policies.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.control.Policies.Outcome;
@@ -57,15 +56,5 @@ class OutageTest extends FenceFaults {
       await().atMost(Plane.LONG).until(heard::getAsBoolean);
       assertThat(registry.isReserved("key", copied)).isFalse();
     }
-  }
-
-  /** Until no grant is left, which is when the registry stops trying. */
-  private static void awaitReserve(Registry registry) {
-    await()
-        .atMost(Plane.LONG)
-        .untilAsserted(
-            () ->
-                assertThatThrownBy(() -> registry.get("key"))
-                    .hasMessageContaining("no warden hears"));
   }
 }

@@ -7,6 +7,8 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Transfer;
 import dev.pmesh.policy.Label;
+import dev.pmesh.protocol.HolderClock;
+import dev.pmesh.protocol.internal.link.PeerMarks;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -54,6 +56,37 @@ class PeerMemoryTest {
       plane.roots.forEach(root -> plane.node(root).kill());
       plane.roots.forEach(plane::start);
       assertThat(heldBy(plane.enforcer("app-later").gate(), "cache")).isEqualTo(sent);
+    }
+  }
+
+  @Test
+  void aReaderGoesOnWithoutTheRootsAndStillHearsOfTheNextRise(@TempDir Path dir) throws Exception {
+    try (Plane plane = new Plane(dir, 3, FenceFaults.SHORT_TERM, FenceFaults.ENDLESS)) {
+      plane.admin.apply(POLICY);
+      Gate writer = plane.enforcer("app-writer").gate();
+      Gate reader = plane.enforcer("app-reader").gate();
+      long asked = HolderClock.nanos();
+      await()
+          .atMost(Plane.LONG)
+          .during(Duration.ofSeconds(1))
+          .until(
+              () ->
+                  heldBy(reader, "cache").equals(Label.PUBLIC)
+                      && reader.registry().isReserved(PeerMarks.CHANGE, asked));
+
+      plane.roots.forEach(root -> plane.node(root).kill());
+      FenceFaults.awaitReserve(reader.registry());
+      assertThat(reader.heldBy(reader.target("cache").asPeer())).isEqualTo(Label.PUBLIC);
+
+      plane.roots.forEach(plane::start);
+      Label label = writer.lastPolicy().label(List.of("religion"));
+      try (Transfer send =
+          unrefused(
+              () ->
+                  writer.begin(
+                      writer.open(label, "test", null), writer.target("cache").asPeer()))) {
+        assertThat(heldBy(reader, "cache")).isEqualTo(label);
+      }
     }
   }
 

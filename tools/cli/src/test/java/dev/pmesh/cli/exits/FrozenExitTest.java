@@ -47,7 +47,7 @@ class FrozenExitTest {
         writer: {kind: service, carrier: true}
         export: {kind: sink, purposes: [analytics]}
       sources:
-        entry: [religion]
+        route:entry: [religion]
       """;
 
   @Test
