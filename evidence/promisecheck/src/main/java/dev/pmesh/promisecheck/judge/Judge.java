@@ -271,5 +271,17 @@ public final class Judge {
         Promise.RUN_IS_SOUND,
         () -> "the upgrade did not reach its last step");
     stalls.report(verdict);
+    if (run.note().equals("BLACKOUTS")) {
+      evidence.faults("STOP").forEach(this::rejoined);
+    }
+  }
+
+  private void rejoined(Event stop) {
+    verdict.require(
+        evidence.faults("KILL").stream()
+            .filter(away -> away.from() < stop.from() && stop.to() < away.to())
+            .allMatch(away -> versions.tightenedDuring(stop.to(), away.to())),
+        Promise.ONE_FAILURE_IS_NO_OUTAGE,
+        () -> "no tightening before the third root was back, after " + stop);
   }
 }

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * Finds flows that stood still for longer than the faults explain. A flow is excused while a
- * process that it needs is down, or more than one control node or copy of the database.
+ * process that it needs is down, or more than one control node or copy of the database. In a run of
+ * blackouts, which are shorter than a reserve, control nodes excuse nothing.
  */
 final class Stalls {
   /** Each flow, and what it needs. Ads may read no row of a restored table, by design. */
@@ -78,6 +79,7 @@ final class Stalls {
 
   private final long start;
   private final int end;
+  private final boolean needsControl;
   private final Map<String, BitSet> moved = new TreeMap<>();
   private final Map<String, BitSet> down = new HashMap<>();
   private final Map<String, Integer> upgraded = new HashMap<>();
@@ -85,6 +87,7 @@ final class Stalls {
   Stalls(Evidence evidence, Event run) {
     start = run.from();
     end = tick(run.to());
+    needsControl = !run.note().equals("BLACKOUTS");
     FLOWS.keySet().forEach(flow -> moved.put(flow, new BitSet()));
     for (Event fault :
         Stream.concat(evidence.faults.stream(), evidence.returns.stream()).toList()) {
@@ -161,7 +164,8 @@ final class Stalls {
         (process, ticks) -> {
           if (needs.stream().anyMatch(process::startsWith)) {
             excused.or(process.startsWith("db") ? second(ticks, copies) : ticks);
-          } else if (Stream.of("control", "root", "cell").anyMatch(process::startsWith)) {
+          } else if (needsControl
+              && Stream.of("control", "root", "cell").anyMatch(process::startsWith)) {
             excused.or(second(ticks, control));
           }
         });

@@ -29,10 +29,12 @@ public final class Options {
     CRASHES,
     /** Surges of load, during which the wardens are starved of time. */
     OVERLOAD,
+    /** The control plane is lost for a minute, and roots restart while another is away. */
+    BLACKOUTS,
     NONE;
 
     boolean overlap() {
-      return this != OUTAGES && this != OVERLOAD && this != NONE;
+      return this != OUTAGES && this != OVERLOAD && this != BLACKOUTS && this != NONE;
     }
   }
 
@@ -134,7 +136,9 @@ public final class Options {
 
   /** Freezes are timed to outlast a lease of 5 s. Older builds take no option for reserves. */
   Shape withLeases(Shape usual) {
-    return reserves ? usual : usual.withLeases(5000, upgrades() ? usual.reserveMs() : 0);
+    return reserves || faults == Faults.BLACKOUTS
+        ? usual
+        : usual.withLeases(5000, upgrades() ? usual.reserveMs() : 0);
   }
 
   boolean upgrades() {

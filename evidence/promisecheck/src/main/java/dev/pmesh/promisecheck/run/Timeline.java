@@ -40,6 +40,8 @@ final class Timeline {
     } else if (options.faults == Options.Faults.OVERLOAD) {
       timeline.lane(
           20, 1, kind -> timeline.each(layout.wardens(), 0, Action.STARVE, Site.SURGE) + 20);
+    } else if (options.faults == Options.Faults.BLACKOUTS) {
+      timeline.lane(20, 3, timeline::blackout);
     } else if (options.faults.overlap()) {
       // Once on its own, since another fault can keep the admin from proposing anything meanwhile.
       timeline.now = WARDENS_FREEZE;
@@ -237,6 +239,15 @@ final class Timeline {
       case 5 -> add(0, Rules.ADS, Action.PAUSE, 8) + 8;
       default -> each(layout.control(), 0, Action.BLACKOUT, 8) + 22;
     };
+  }
+
+  private int blackout(int kind) {
+    if (kind < 2) {
+      return each(layout.control(), 0, kind == 0 ? Action.BLACKOUT : Action.PAUSE, 60) + 20;
+    }
+    List<String> roots = shuffled(layout.roots());
+    add(5, roots.get(1), Action.STOP, 0);
+    return add(0, roots.get(0), Action.KILL, 40) + 10;
   }
 
   private int each(List<String> targets, int gap, Action action, int lasts) {
