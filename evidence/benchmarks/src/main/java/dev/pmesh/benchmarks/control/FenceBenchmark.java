@@ -38,6 +38,9 @@ public final class FenceBenchmark implements Callable<Integer> {
   @Option(names = "--lease-ms")
   private long leaseMillis = 5_000;
 
+  @Option(names = "--reserve-ms", description = "Use it with --no-faults, which expect lapses.")
+  private long reserveMillis;
+
   @Option(names = "--changes", description = "How many tightenings to time.")
   private int changes = 200;
 
@@ -67,7 +70,7 @@ public final class FenceBenchmark implements Callable<Integer> {
     print(
         "%d enforcers, %d cells, %d ms leases, %d tables; logs in %s",
         enforcers, cells, leaseMillis, tables, dir);
-    try (Fleet fleet = new Fleet(dir, cells, leaseMillis);
+    try (Fleet fleet = new Fleet(dir, cells, leaseMillis, reserveMillis);
         var admin = new AdminClient(fleet.credentials(Role.ADMIN, "admin"), fleet.seeds())) {
       fleet.awaitCells(admin);
       print("first apply: %.0f ms", tighten(admin));

@@ -44,11 +44,22 @@ final class Fleet implements AutoCloseable {
   private final List<String> wardenAddresses = new ArrayList<>();
   private int each;
 
-  /** With no cells, the roots are also the wardens. */
+  /** With no reserves, so that leases lapse in an outage. */
   Fleet(Path dir, int cells, long leaseMillis) {
+    this(dir, cells, leaseMillis, 0);
+  }
+
+  /** With no cells, the roots are also the wardens. */
+  Fleet(Path dir, int cells, long leaseMillis, long reserveMillis) {
     this.dir = dir;
     authority = Authority.open(dir.resolve("ca"));
-    List<String> common = List.of("--roots", flag(rootAddresses), "--lease-ms", "" + leaseMillis);
+    List<String> common =
+        List.of(
+            "--roots",
+            flag(rootAddresses),
+            "--lease-ms",
+            "" + leaseMillis,
+            "--reserve-ms=" + reserveMillis);
     List<String> asRoot = cells == 0 ? asWarden(common, 0, rootAddresses) : common;
     rootAddresses.keySet().forEach(name -> roots.add(node(name, asRoot)));
     for (int i = 0; i < cells; i++) {

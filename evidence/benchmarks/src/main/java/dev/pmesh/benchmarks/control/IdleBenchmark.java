@@ -3,6 +3,7 @@ package dev.pmesh.benchmarks.control;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.pmesh.benchmarks.ThreadUse;
+import dev.pmesh.control.NodeConfig;
 import dev.pmesh.local.Child;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +24,9 @@ public final class IdleBenchmark {
 
   public static void main(String[] args) throws IOException, InterruptedException {
     Path dir = Files.createTempDirectory("pmesh-idle");
-    try (Fleet fleet = new Fleet(dir, 0, 5_000)) {
+    try (Fleet fleet =
+        new Fleet(
+            dir, 0, NodeConfig.DEFAULT_TERM.toMillis(), NodeConfig.DEFAULT_RESERVE.toMillis())) {
       long version = fleet.applyFirst(new Tightenings(Traffic.FLOWS, 1).text(1));
       fleet.startEnforcers(ENFORCERS, 0);
       var unused = fleet.awaitLeases(version, System.nanoTime());
