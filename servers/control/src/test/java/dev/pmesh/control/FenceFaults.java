@@ -37,11 +37,11 @@ abstract class FenceFaults {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path dir;
 
-  static Child sender(Plane plane) {
+  static Child sender(Plane plane, String... prefix) {
     plane.credentials(Role.SERVICE, "gateway");
     List<String> args = new ArrayList<>(plane.seeds());
     args.add(0, plane.credentialsDir(Role.SERVICE, "gateway").toString());
-    Child sender = plane.launch("sender", Sender.class, args);
+    Child sender = plane.launch("sender", Sender.class, args, prefix);
     sender.await("a first delivery", Plane.LONG, () -> sender.logTail().contains("ALLOWED"));
     return sender;
   }

@@ -9,6 +9,7 @@ import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Jvm;
+import dev.pmesh.local.Launch;
 import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.admin.AdminClient;
@@ -115,10 +116,11 @@ final class Plane implements AutoCloseable {
     addresses.putAll(real);
   }
 
-  Child launch(String name, Class<?> main, List<String> args) {
+  Child launch(String name, Class<?> main, List<String> args, String... prefix) {
     List<String> quickStart = List.of("-XX:TieredStopAtLevel=1");
-    return own(
-        Child.start(Jvm.launch(name, dir.resolve("logs"), 256, quickStart, main.getName(), args)));
+    Launch jvm = Jvm.launch(name, dir.resolve("logs"), 256, quickStart, main.getName(), args);
+    List<String> command = Stream.concat(Stream.of(prefix), jvm.command().stream()).toList();
+    return own(Child.start(new Launch(name, command, jvm.dir())));
   }
 
   Child node(String name) {

@@ -11,8 +11,11 @@ import dev.pmesh.control.Policies.Outcome;
 import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.local.Child;
+import dev.pmesh.local.ProcessTrees;
 import dev.pmesh.protocol.wire.FenceProgress;
 import io.grpc.StatusRuntimeException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,8 +67,24 @@ class ReserveTest extends FenceFaults {
     }
   }
 
-  private static Child senderWithReserve(Plane plane) {
-    Child sender = sender(plane);
+  @Test
+  void theCrashOfAProcessWithNoNeighbourIsReportedToo() throws Exception {
+    try (Plane plane = new Plane(dir, 3, SHORT_TERM, ENDLESS)) {
+      plane.admin.apply(LOOSE);
+      Path elsewhere = Files.createDirectory(dir.resolve("another-machine"));
+      Child sender = senderWithReserve(plane, "env", "PMESH_WILLS=" + elsewhere);
+      await().atMost(Plane.LONG).until(() -> sender.handle().children().count() == 1);
+      ProcessHandle undertaker = sender.handle().children().findAny().orElseThrow();
+
+      sender.handle().destroyForcibly();
+
+      assertThat(plane.admin.apply(TIGHT).getVersion()).isEqualTo(2);
+      await().atMost(Plane.LONG).until(() -> !ProcessTrees.running(undertaker));
+    }
+  }
+
+  private static Child senderWithReserve(Plane plane, String... prefix) {
+    Child sender = sender(plane, prefix);
     await()
         .atMost(Plane.LONG)
         .until(

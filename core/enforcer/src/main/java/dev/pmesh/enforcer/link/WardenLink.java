@@ -18,6 +18,7 @@ import dev.pmesh.protocol.internal.link.LeaseLine;
 import dev.pmesh.protocol.internal.link.LeaseThread;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.internal.link.RegistryClient;
+import dev.pmesh.protocol.internal.will.Undertaker;
 import dev.pmesh.protocol.internal.will.Wills;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Directory;
@@ -42,6 +43,7 @@ public final class WardenLink implements ControlLink {
   private final LeaseThread thread = new LeaseThread();
   private final WardenChoice choice = new WardenChoice(incarnation);
   private final AtomicBoolean renewedEarly = new AtomicBoolean();
+  private final Credentials credentials;
   private final Channels channels;
   private final Channels leaseChannels;
   private final Registry registry;
@@ -59,6 +61,7 @@ public final class WardenLink implements ControlLink {
     for (String seed : seeds) {
       Preconditions.checkArgument(HostAndPort.fromString(seed).hasPort(), "%s has no port", seed);
     }
+    this.credentials = credentials;
     channels = new Channels(credentials);
 
     holder = new Holder(incarnation, HolderClock::nanos, Holder.Quorum.ANY_WARDEN, new Relay());
@@ -199,7 +202,11 @@ public final class WardenLink implements ControlLink {
     public void directory(Directory directory) {
       if (directory.getReserveMillis() > 0 && !testate) {
         testate = true;
-        wills.make(holder.lineage(), incarnation);
+        long lineage = holder.lineage();
+        wills.make(
+            lineage,
+            incarnation,
+            () -> Undertaker.engage(credentials, choice.addresses(), lineage));
       }
       learn(directory);
       updateShadow();

@@ -1,6 +1,7 @@
 package dev.pmesh.protocol.internal.will;
 
 import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.sun.jna.Native;
 import com.sun.jna.Platform;
 import dev.pmesh.protocol.internal.link.RandomIds;
@@ -22,6 +23,7 @@ import java.util.Optional;
  * named after its own boot, device and inode.
  */
 final class WillFolder {
+  static final String VARIABLE = "PMESH_WILLS";
   private static final String BOOT_ID = "/proc/sys/kernel/random/boot_id";
   private static final int BOOT_ID_BYTES = 36;
   private static final int PRIVATE_FOLDER = 040700;
@@ -52,12 +54,21 @@ final class WillFolder {
     if (!Platform.isLinux() || !Platform.is64Bit()) {
       throw new IOException("that takes 64-bit Linux");
     }
-    String parent = System.getenv().getOrDefault("PMESH_WILLS", "/dev/shm");
-    return new WillFolder(Path.of(parent, "pmesh-wills-" + Libc.geteuid()));
+    return new WillFolder(Path.of(parent(), "pmesh-wills-" + Libc.geteuid()));
+  }
+
+  static String parent() {
+    return System.getenv().getOrDefault(VARIABLE, "/dev/shm");
   }
 
   /** Names a holder in this process's will. */
   synchronized void add(long lineage, long holder) throws IOException {
+    check(Libc.write(begin(lineage), Longs.toByteArray(holder), Long.BYTES) == Long.BYTES, dir);
+  }
+
+  /** Gives this process a will, which shows others that it is here even if it names nobody. */
+  @CanIgnoreReturnValue
+  synchronized int begin(long lineage) throws IOException {
     Integer file = own.get(lineage);
     if (file == null) {
       // Under no lineage's name until it is locked.
@@ -67,7 +78,7 @@ final class WillFolder {
       check(Libc.rename(draft.toString(), path(prefix(lineage) + identity(draft))) == 0, draft);
       own.put(lineage, file);
     }
-    check(Libc.write(file, Longs.toByteArray(holder), Long.BYTES) == Long.BYTES, dir);
+    return file;
   }
 
   /** The wills of one control plane's processes, living or dead. */

@@ -7,15 +7,19 @@ import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.wire.Filing;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,10 +36,14 @@ public final class Wills implements AutoCloseable {
   /** A commit that the dead process sent may take effect until its deadline. */
   private static final long MOURNING_NANOS = Drift.lengthen(HeldReserve.SLICE_NANOS);
 
-  private static final Map<Wills, Long> LINEAGES = new ConcurrentHashMap<>();
+  private static final Map<Wills, Long> LINEAGES =
+      Collections.synchronizedMap(new LinkedHashMap<>());
+  private static final Semaphore JOINED = new Semaphore(0);
   private static final Supplier<Optional<WillFolder>> FOLDER = Suppliers.memoize(Wills::begin);
 
   private final Consumer<Filing> roots;
+  private @Nullable Callable<Process> engage;
+  private @Nullable Process undertaker;
   private boolean closed;
 
   /** {@code roots} blocks until they have the filing, and otherwise throws. */
@@ -43,22 +51,45 @@ public final class Wills implements AutoCloseable {
     this.roots = roots;
   }
 
-  /** Has a holder's death with this process reported, and reports those of others. */
-  public void make(long lineage, long holder) {
-    watch(lineage);
+  /**
+   * Has a holder's death with this process reported, and reports those of others.
+   *
+   * @param engage starts an {@link Undertaker}, once this process is found to be alone
+   */
+  public synchronized void make(long lineage, long holder, Callable<Process> engage) {
+    this.engage = engage;
+    join(lineage, List.of(holder));
+  }
+
+  /** Reports the deaths of this control plane's holders. */
+  public void watch(long lineage) {
+    join(lineage, List.of());
+  }
+
+  private synchronized void join(long lineage, List<Long> holders) {
+    WillFolder folder = FOLDER.get().orElse(null);
+    if (closed || folder == null) {
+      return;
+    }
     try {
-      if (FOLDER.get().isPresent()) {
-        FOLDER.get().get().add(lineage, holder);
+      folder.begin(lineage);
+      for (long holder : holders) {
+        folder.add(lineage, holder);
       }
+      LINEAGES.put(this, lineage);
+      JOINED.release();
     } catch (IOException e) {
       warn(e);
     }
   }
 
-  /** Reports the deaths of this control plane's holders. */
-  public synchronized void watch(long lineage) {
-    if (!closed && FOLDER.get().isPresent()) {
-      LINEAGES.put(this, lineage);
+  private synchronized void engageUndertaker() {
+    Callable<Process> once = engage;
+    engage = null;
+    try {
+      undertaker = once == null || closed ? undertaker : once.call();
+    } catch (Exception e) {
+      warn(e);
     }
   }
 
@@ -66,6 +97,9 @@ public final class Wills implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     LINEAGES.remove(this);
+    if (undertaker != null) {
+      undertaker.destroyForcibly();
+    }
   }
 
   private static Optional<WillFolder> begin() {
@@ -95,7 +129,7 @@ public final class Wills implements AutoCloseable {
     long began = System.nanoTime();
     while (true) {
       Map<Long, Wills> reporters = new HashMap<>();
-      LINEAGES.forEach((wills, lineage) -> reporters.put(lineage, wills));
+      LINEAGES.forEach((wills, lineage) -> reporters.putIfAbsent(lineage, wills));
       Map<String, Long> earlier = Map.copyOf(foundDead);
       foundDead.clear();
       reporters.forEach((lineage, wills) -> wills.look(folder, lineage, earlier, foundDead));
@@ -103,22 +137,31 @@ public final class Wills implements AutoCloseable {
         unclaimed.forEach(folder::delete);
         unclaimed.clear();
       }
-      Uninterruptibles.sleepUninterruptibly(foundDead.isEmpty() ? BETWEEN_LOOKS : WHILE_MOURNING);
+      var unused =
+          Uninterruptibles.tryAcquireUninterruptibly(
+              JOINED, foundDead.isEmpty() ? BETWEEN_LOOKS : WHILE_MOURNING);
+      JOINED.drainPermits();
     }
   }
 
   private void look(
       WillFolder folder, long lineage, Map<String, Long> earlier, Map<String, Long> foundDead) {
     Map<String, List<Long>> due = new HashMap<>();
+    int living = 0;
     for (String will : folder.list(lineage)) {
       Optional<List<Long>> holders = folder.open(will);
-      if (holders.isPresent()) {
+      if (holders.isEmpty()) {
+        living++;
+      } else {
         long since = earlier.getOrDefault(will, System.nanoTime());
         foundDead.put(will, since);
         if (System.nanoTime() - since > MOURNING_NANOS) {
           due.put(will, holders.get());
         }
       }
+    }
+    if (living == 1) {
+      engageUndertaker();
     }
     if (!due.isEmpty()) {
       Filing.Builder filing = Filing.newBuilder().setLineage(lineage);
