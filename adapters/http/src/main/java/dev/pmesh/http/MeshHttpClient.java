@@ -73,7 +73,7 @@ public final class MeshHttpClient extends HttpClient {
     this.redirects = redirects;
     this.connectTimeout = connectTimeout;
     this.filter = filter;
-    this.settings = routes.values().iterator().next().client();
+    this.settings = routes.values().stream().findFirst().orElseGet(undeclared).client();
   }
 
   public static Routes newBuilder(Enforcer enforcer) {
@@ -262,7 +262,8 @@ public final class MeshHttpClient extends HttpClient {
     }
 
     public MeshHttpClient build() {
-      Preconditions.checkState(!routes.isEmpty(), "the client has no destination");
+      goesOutside |= enforcer.gate().observes();
+      Preconditions.checkState(goesOutside || !routes.isEmpty(), "the client has no destination");
       Map<String, Route> built = Map.copyOf(Maps.transformValues(routes, Supplier::get));
       Preconditions.checkArgument(
           goesOutside || !hasOwnTls,

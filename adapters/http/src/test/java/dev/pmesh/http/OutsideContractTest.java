@@ -11,6 +11,8 @@ import dev.pmesh.testkit.contract.TransferContract;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -78,6 +80,27 @@ class OutsideContractTest extends TransferContract {
   protected void transferWithRetry(String to, String payload, Step between) throws Exception {
     beforeReading = between;
     Web.post(receivers.client(), receivers.uri(MATCHMAKING).resolve("elsewhere?" + to), payload);
+  }
+
+  @Test
+  void anObserverReachesAnUndeclaredOriginAndTakesItsAnswerForAnything() throws Exception {
+    observe(SENDER);
+    HttpClient client = MeshHttpClient.newBuilder(sender).build();
+    URI uri = receivers.uri(ADS);
+    try (Scope scope = sender.enter("entry")) {
+      Web.post(client, uri, "weather");
+      assertThat(scope.zone().label()).isEqualTo(mesh.policy().anything());
+      Web.post(client, uri, "faith");
+      awaitArrival(ADS, "faith");
+      assertThat(observations())
+          .contains(
+              List.of("net:" + uri.getAuthority(), "unknown-destination"),
+              List.of(SENDER, "no source"));
+
+      tighten();
+      assertThat(catchThrowable(() -> Web.post(client, uri, "later")))
+          .isInstanceOf(BlockedException.class);
+    }
   }
 
   @Test

@@ -38,10 +38,12 @@ final class GuardedClients {
     this.enforcer = enforcer;
     this.settings = settings;
     this.usual =
-        settings.services() == null && settings.outside() == null ? null : build(client -> {});
+        settings.services() == null && settings.outside() == null && !enforcer.gate().observes()
+            ? null
+            : build(client -> {});
   }
 
-  /** Null if no origin is declared. The read timeout is left to the caller. */
+  /** Null if it could reach no origin. The read timeout is left to the caller. */
   @Nullable HttpClient client(HttpOptions options) {
     if (usual == null) {
       return null;
