@@ -14,6 +14,7 @@ import dev.pmesh.tidewell.load.GeneratorMain;
 import dev.pmesh.tidewell.plan.Layout;
 import dev.pmesh.tidewell.plan.PolicyText;
 import dev.pmesh.tidewell.plan.RunFolder;
+import dev.pmesh.tidewell.plan.Side;
 import dev.pmesh.tidewell.plan.Spot;
 import dev.pmesh.tidewell.service.EngineMain;
 import dev.pmesh.tidewell.service.ServiceMain;
@@ -166,8 +167,10 @@ final class Processes {
                 ? List.of(
                     "-Xms24m", "-Xmn12m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1")
                 : List.of("-Xms256m", "-Xmn64m"));
-    // It does nothing until an enforcer starts, and so nothing in the baseline.
-    options.add(AgentJar.option());
+    // The agent weaves its barriers even with no enforcer, which would slow the other sides.
+    if (layout.plan().options().side() == Side.GUARDED && main != GeneratorMain.class) {
+      options.add(AgentJar.option());
+    }
     return tuned(Jvm.launch(name, folder.process(name), HEAP_MB, options, main.getName(), args));
   }
 
