@@ -7,6 +7,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.exits.FileSink;
 import dev.pmesh.http.MeshFilter;
 import dev.pmesh.http.MeshHttpClient;
@@ -45,6 +46,7 @@ public final class HopThroughput {
         client: {kind: service, purposes: [matchmaking]}
         server: {kind: service, purposes: [matchmaking]}
         legacy: {kind: sink, purposes: [matchmaking]}
+        "log:client": {kind: sink, purposes: [matchmaking]}
       sources:
         entry: [profile, profile.religion, location.city]
         legacy: [profile]
@@ -121,7 +123,8 @@ public final class HopThroughput {
       throws Exception {
     Enforcer writer = mesh.enforcer("client");
     Path path = dir.resolve("sink");
-    try (FileSink sink = FileSink.open(writer, "legacy", path);
+    try (Exits exits = Exits.guard(writer.gate());
+        FileSink sink = FileSink.open(writer, "legacy", path);
         FileChannel channel = FileChannel.open(path, StandardOpenOption.APPEND);
         Scope scope = writer.enter("entry")) {
       for (int threads : List.of(1, 8)) {
