@@ -220,6 +220,10 @@ public final class RestoreToken {
         // A standby that has replayed this run's recovery confirms no other run's commits.
         Commits commits = judge(access, place, last, witness);
         if (staysFor(Takeovers.WAIT.minusNanos(System.nanoTime() - announced), last)) {
+          // Keepers have ended the last run of their own copies.
+          if (!(Place.isKept(place.server()) && place.sharesOrigin(last.server()))) {
+            Takeovers.of(registry).requireHeard(database);
+          }
           takeOver(access, last, commits, vouched);
         }
       } else if (last.claim().isEmpty() || !claimed || staysFor(ABANDONED, last)) {
