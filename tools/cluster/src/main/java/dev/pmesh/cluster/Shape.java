@@ -93,7 +93,7 @@ public record Shape(
       @JsonProperty("queues") @Nullable Integer queues,
       @JsonProperty("brokers") @Nullable Integer brokers,
       @JsonProperty("shards") @Nullable Integer shards,
-      @JsonProperty("standby") boolean standby,
+      @JsonProperty("standby") @Nullable Boolean standby,
       @JsonProperty("lease_ms") @Nullable Integer leaseMs,
       @JsonProperty("reserve_ms") @Nullable Integer reserveMs,
       @JsonProperty("first_port") @Nullable Integer firstPort) {
@@ -104,7 +104,7 @@ public record Shape(
         Objects.requireNonNullElse(queues, 1),
         Objects.requireNonNullElse(brokers, LEAST_BROKERS),
         Objects.requireNonNullElse(shards, 1),
-        standby,
+        Objects.requireNonNullElse(standby, hosts != null && hosts.size() > 1),
         Objects.requireNonNullElse(leaseMs, DEFAULT_LEASE_MS),
         Objects.requireNonNullElse(reserveMs, DEFAULT_RESERVE_MS),
         Objects.requireNonNullElse(firstPort, hosts == null ? 0 : 7000));

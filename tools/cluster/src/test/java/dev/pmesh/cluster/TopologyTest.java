@@ -7,6 +7,7 @@ import dev.pmesh.cluster.Place.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +86,15 @@ class TopologyTest {
     assertThat(stored.shard(0)).containsExactly("a:7000", "a:7001");
     assertThat(stored.copies(0)).isEmpty();
     assertThat(Topology.of(stored.shape()).copies(0)).isPresent();
+  }
+
+  @Test
+  void shardsHaveThreeCopiesOnSeveralMachinesUnlessTheFileSaysNo() throws IOException {
+    Path file = dir.resolve("topology.json");
+    assertThat(List.of("[\"a\"]", "[\"a\", \"b\"]", "[\"a\", \"b\"], \"standby\": false"))
+        .extracting(
+            rest -> Shape.read(Files.writeString(file, "{\"hosts\": " + rest + "}")).standby())
+        .containsExactly(false, true, false);
   }
 
   @Test
