@@ -129,7 +129,7 @@ final class OpenFile {
   /** As {@link #willHold}, for an adapter, whose own check is against its sink alone. */
   void willHoldAsSink(Zone zone, FileDescriptor descriptor, HandOver checked) throws IOException {
     Label label = checked.label();
-    if (!Exits.isPublic(label)) {
+    if (!Exits.isPublic(label) && Inode.names(descriptor) != 1) {
       HardLinks.requireNone(
           zone.gate(), StoredLabel.isAvailable() ? Contents.pathTo(descriptor) : key());
     }

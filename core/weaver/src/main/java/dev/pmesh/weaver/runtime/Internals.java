@@ -18,6 +18,7 @@ import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -57,7 +58,7 @@ public final class Internals {
         }
       };
 
-  private static final Field DESCRIPTOR;
+  private static final VarHandle DESCRIPTOR;
   private static final Field PATH;
   private static final Field CHANNEL_DESCRIPTOR;
   private static final Field CHANNEL_PATH;
@@ -90,7 +91,9 @@ public final class Internals {
             Set.of(),
             Map.of());
     try {
-      DESCRIPTOR = FileDescriptor.class.getDeclaredField("fd");
+      DESCRIPTOR =
+          MethodHandles.privateLookupIn(FileDescriptor.class, MethodHandles.lookup())
+              .findVarHandle(FileDescriptor.class, "fd", int.class);
       PATH = FileOutputStream.class.getDeclaredField("path");
       CHANNEL_DESCRIPTOR = Class.forName("sun.nio.ch.FileChannelImpl").getDeclaredField("fd");
       CHANNEL_PATH = CHANNEL_DESCRIPTOR.getDeclaringClass().getDeclaredField("path");
@@ -110,7 +113,6 @@ public final class Internals {
                   FileOutputStream.class);
       AccessibleObject.setAccessible(
           new AccessibleObject[] {
-            DESCRIPTOR,
             PATH,
             CHANNEL_DESCRIPTOR,
             CHANNEL_PATH,
@@ -136,7 +138,7 @@ public final class Internals {
 
   /** The operating system's number for an open file. */
   public static int number(FileDescriptor descriptor) {
-    return (Integer) requireNonNull(read(DESCRIPTOR, descriptor));
+    return (int) DESCRIPTOR.get(descriptor);
   }
 
   public static @Nullable String path(FileOutputStream file) {

@@ -7,6 +7,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.exits.FileSink;
 import dev.pmesh.http.MeshFilter;
@@ -46,7 +47,6 @@ public final class HopThroughput {
         client: {kind: service, purposes: [matchmaking]}
         server: {kind: service, purposes: [matchmaking]}
         legacy: {kind: sink, purposes: [matchmaking]}
-        "log:client": {kind: sink, purposes: [matchmaking]}
       sources:
         entry: [profile, profile.religion, location.city]
         legacy: [profile]
@@ -125,16 +125,15 @@ public final class HopThroughput {
     Path path = dir.resolve("sink");
     try (Exits exits = Exits.guard(writer.gate());
         FileSink sink = FileSink.open(writer, "legacy", path);
-        FileChannel channel = FileChannel.open(path, StandardOpenOption.APPEND);
-        Scope scope = writer.enter("entry")) {
+        FileChannel channel = FileChannel.open(path, StandardOpenOption.APPEND)) {
+      // Not this thread's, or the plain side's tasks would have it too.
+      Zone zone = writer.gate().open(writer.label("profile.religion"), "entry", null);
       for (int threads : List.of(1, 8)) {
         Duel.Load plain =
             Duel.onThreads(pool, threads, () -> channel.write(ByteBuffer.wrap(record)));
         Duel.Load guarded =
             Duel.onThreads(
-                pool,
-                threads,
-                scope.zone().wrap(() -> Denial.requireNone(sink.tryAppend(record)))::run);
+                pool, threads, zone.wrap(() -> Denial.requireNone(sink.tryAppend(record)))::run);
         Duel.run(
             "file " + record.length + " B, " + threads + " threads",
             counted(plain, channel, record.length),
