@@ -296,6 +296,7 @@ public final class Contents {
   /** Another process is about to write data with this label to a file. */
   static void give(String path, Label label) throws IOException {
     stamp(path, label.join(foreign(path)));
+    Seal.close(path);
   }
 
   static void stamp(String path, Label label) throws IOException {

@@ -239,8 +239,10 @@ class RepliesTest {
     String use = "matchmaking" + STATELESS;
     app = new GuardedProcess("process:sh", use, "file:" + file, "ads");
     Files.writeString(file, "home");
+    // A child has no enforcer, so its file is also judged by its place.
+    Label ofThePlace = app.mesh.policy().label(List.of(), List.of("ads"));
     assertThat(app.labelAfter(() -> start(way, file, "echo " + FAITH).run()))
-        .isEqualTo(Label.PUBLIC);
+        .isEqualTo(way.endsWith("file") ? ofThePlace : Label.PUBLIC);
 
     app.mesh.apply(GuardedProcess.policy("process:sh", "matchmaking", "file:" + file, "ads"));
     assertThatThrownBy(() -> app.inPublic(() -> start(way, file, "echo")))
