@@ -48,7 +48,7 @@ public final class LeaseEndpoint implements AutoCloseable {
   }
 
   private Duration tickDelay() {
-    long term = grantor.directory().getTermMillis();
+    long term = Math.min(grantor.directory().getTermMillis(), 5_000);
     return Duration.ofMillis(Math.max(SHORTEST_TICK_MILLIS, term / TICKS_A_TERM));
   }
 
