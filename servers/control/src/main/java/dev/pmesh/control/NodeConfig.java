@@ -31,10 +31,10 @@ public record NodeConfig(
     Duration longestTerm,
     @Nullable Path restore,
     Duration auditRetention) {
-  public static final Duration DEFAULT_TERM = Duration.ofSeconds(90);
-  public static final Duration DEFAULT_RESERVE = Duration.ZERO;
+  public static final Duration DEFAULT_TERM = Duration.ofSeconds(4);
+  public static final Duration DEFAULT_RESERVE = Duration.ofSeconds(90);
   public static final Duration MAX_RESERVE = Duration.ofHours(1);
-  public static final Duration MAX_TERM = Duration.ofSeconds(90);
+  public static final Duration MAX_TERM = Duration.ofSeconds(60);
 
   public NodeConfig {
     roots = List.copyOf(roots);
@@ -44,7 +44,7 @@ public record NodeConfig(
         roots.size());
     Preconditions.checkArgument(
         term.toMillis() >= 500 && term.compareTo(MAX_TERM) <= 0,
-        "a lease must last from 0.5 to 90 s");
+        "a lease must last from 0.5 to 60 s");
     Preconditions.checkArgument(
         !reserve.isNegative() && reserve.compareTo(MAX_RESERVE) <= 0,
         "a reserve must last from 0 to 3600 s");

@@ -200,7 +200,7 @@ public final class WardenLink implements ControlLink {
 
     @Override
     public void directory(Directory directory) {
-      if (!testate) {
+      if (directory.getReserveMillis() > 0 && !testate) {
         testate = true;
         long lineage = holder.lineage();
         wills.make(

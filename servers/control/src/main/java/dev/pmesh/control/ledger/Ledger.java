@@ -314,13 +314,6 @@ public final class Ledger {
           .withDescription("these holders belong to another control plane")
           .asRuntimeException();
     }
-    if (filing.getDepartedCount() > 0) {
-      publish(
-          view.directory.toBuilder()
-              .clearDeparted()
-              .addAllDeparted(filing.getDepartedList())
-              .build());
-    }
     return reserves.file(filing, view.policy.version(), view.directory);
   }
 

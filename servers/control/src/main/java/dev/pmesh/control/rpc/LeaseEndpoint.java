@@ -48,7 +48,7 @@ public final class LeaseEndpoint implements AutoCloseable {
   }
 
   private Duration tickDelay() {
-    long term = Math.min(grantor.directory().getTermMillis(), 5_000);
+    long term = grantor.directory().getTermMillis();
     return Duration.ofMillis(Math.max(SHORTEST_TICK_MILLIS, term / TICKS_A_TERM));
   }
 

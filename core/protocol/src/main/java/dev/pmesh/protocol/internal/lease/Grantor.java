@@ -176,7 +176,6 @@ public abstract class Grantor {
   final void announce(Directory newer) {
     if (newer.getRevision() > directory.getRevision()) {
       directory = newer;
-      newer.getDepartedList().forEach(book::release);
       broadcast(notice().setDirectory(newer).build());
     }
   }

@@ -181,7 +181,6 @@ public final class Holder {
     if (reserve.isDrawnOn() && !wasDrawnOn) {
       LOG.warn("No warden grants a lease. Allowed work goes on until the reserve runs out.");
     }
-    span = Math.min(span, HeldReserve.SLICE_NANOS);
     longestSpan = Math.max(longestSpan, span);
     return now + span;
   }

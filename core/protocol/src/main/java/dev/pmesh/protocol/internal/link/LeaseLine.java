@@ -156,7 +156,7 @@ public final class LeaseLine {
 
   private Duration term() {
     long millis = origin.holder.directory().getTermMillis();
-    return millis == 0 ? TERM_UNTIL_TOLD : Duration.ofMillis(Math.min(millis, 10_000));
+    return millis == 0 ? TERM_UNTIL_TOLD : Duration.ofMillis(millis);
   }
 
   /** A little uneven, so that holders that started together drift apart. */
