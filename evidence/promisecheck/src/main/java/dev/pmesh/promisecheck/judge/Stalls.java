@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /**
  * Finds flows that stood still for longer than the faults explain. A flow is excused while a
  * process that it needs is down, or more than one control node or copy of the database. In a run of
- * blackouts, which are shorter than a reserve, control nodes excuse nothing.
+ * blackouts, which are shorter than a reserve, control nodes excuse only what needs the audit.
  */
 final class Stalls {
   /** Each flow, and what it needs. Ads may read no row of a restored table, by design. */
@@ -71,6 +71,9 @@ final class Stalls {
           flow("BULK match", "match"),
           flow("STANDBY match", "match"));
 
+  /** This consumer must audit each forbidden record before it goes on to the next. */
+  private static final String BEHIND_BLOCKS = "TOPIC ads";
+
   private static final long TICK = Event.SECOND / 10;
 
   // Both in ticks. The second is four lease terms.
@@ -79,7 +82,7 @@ final class Stalls {
 
   private final long start;
   private final int end;
-  private final boolean needsControl;
+  private final boolean blackouts;
   private final Map<String, BitSet> moved = new TreeMap<>();
   private final Map<String, BitSet> down = new HashMap<>();
   private final Map<String, Integer> upgraded = new HashMap<>();
@@ -87,7 +90,7 @@ final class Stalls {
   Stalls(Evidence evidence, Event run) {
     start = run.from();
     end = tick(run.to());
-    needsControl = !run.note().equals("BLACKOUTS");
+    blackouts = run.note().equals("BLACKOUTS");
     FLOWS.keySet().forEach(flow -> moved.put(flow, new BitSet()));
     for (Event fault :
         Stream.concat(evidence.faults.stream(), evidence.returns.stream()).toList()) {
@@ -124,7 +127,8 @@ final class Stalls {
   }
 
   private void report(String flow, BitSet ticks, Verdict verdict) {
-    BitSet excused = excused(FLOWS.getOrDefault(flow, List.of()));
+    BitSet excused =
+        excused(FLOWS.getOrDefault(flow, List.of()), !blackouts || flow.equals(BEHIND_BLOCKS));
     for (String service : NEW_FLOWS.getOrDefault(flow, List.of())) {
       excused.set(0, upgraded.getOrDefault(service, 0));
     }
@@ -156,7 +160,7 @@ final class Stalls {
     return longest;
   }
 
-  private BitSet excused(List<String> needs) {
+  private BitSet excused(List<String> needs, boolean needsControl) {
     BitSet excused = new BitSet();
     BitSet control = new BitSet();
     BitSet copies = new BitSet();

@@ -201,6 +201,24 @@ class JudgeTest {
   }
 
   @Test
+  void aBlackoutExcusesNoStall() throws IOException {
+    faults = "BLACKOUTS";
+    end = 30 * Event.SECOND;
+    assertThat(broken(down("control-0"), down("control-1"))).containsExactly(Promise.STALLS_END);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, true", "250, false"})
+  void twoRootsMustTightenWithoutTheThird(long stopped, boolean kept) throws IOException {
+    faults = "BLACKOUTS";
+    assertThat(
+            broken(
+                new Event(Kind.FAULT, Hop.NONE, "control-0", 0, 0, 0, 10, 500, "KILL"),
+                new Event(Kind.FAULT, Hop.NONE, "control-1", 0, 0, 0, 20, stopped, "STOP")))
+        .isEqualTo(kept ? Set.of() : Set.of(Promise.ONE_FAILURE_IS_NO_OUTAGE));
+  }
+
+  @Test
   void earlyRefusalsShedAnOverload() throws IOException {
     assertThat(brokenInASurge(refusal("OVERLOAD", 10), refusal("OVERLOAD", 10))).isEmpty();
   }
