@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.pmesh.audit.AuditNode;
+import dev.pmesh.protocol.wire.Expiring;
 import dev.pmesh.protocol.wire.GrantorStatus;
 import dev.pmesh.protocol.wire.LeaseInfo;
 import dev.pmesh.protocol.wire.NodeStatus;
@@ -14,7 +15,9 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** One node's state as Prometheus metrics. */
 final class Metrics {
@@ -23,6 +26,15 @@ final class Metrics {
 
   void addNode(NodeStatus status, boolean ready) {
     gauge("ready", "1 if /health/ready finds no problem.", ready ? 1 : 0);
+    Set<Labels> listed = new HashSet<>();
+    for (Expiring soonest : status.getExpiringList()) {
+      Labels holder = Labels.of("role", soonest.getRole(), "name", soonest.getName());
+      if (listed.add(holder)) {
+        double left = (soonest.getAtMillis() - System.currentTimeMillis()) / 1e3;
+        gauge("certificate_left_seconds", "For those that expire soon.", holder, left);
+      }
+    }
+    gauge("certificates_expiring", "Holders whose credentials expire soon.", listed.size());
     if (status.hasRoot()) {
       gauge("root_leader", "1 if this root leads Raft.", status.getRoot().getLeader() ? 1 : 0);
       addGrantor("root", status.getAsRoot());

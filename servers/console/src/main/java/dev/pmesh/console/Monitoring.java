@@ -7,6 +7,7 @@ import dev.pmesh.protocol.wire.RootReport;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ record Monitoring(ControlNode node) {
     List<String> problems = new ArrayList<>();
     if (status.hasRoot() && status.getRoot().getPhase() != RootReport.Phase.MEMBER) {
       problems.add("the root has not caught up");
+    }
+    if (node.credentials().nearingEnd().filter(Instant.now()::isAfter).isPresent()) {
+      problems.add("the node's credentials have expired");
     }
     if (status.getStalled()) {
       problems.add("the root cannot commit");

@@ -6,6 +6,7 @@ import com.google.protobuf.Empty;
 import dev.pmesh.audit.AuditNode;
 import dev.pmesh.audit.store.LocalDisk;
 import dev.pmesh.control.root.RootNode;
+import dev.pmesh.control.rpc.Expiries;
 import dev.pmesh.control.rpc.RegistryService;
 import dev.pmesh.control.rpc.Replies;
 import dev.pmesh.control.warden.AuditHandover;
@@ -39,6 +40,7 @@ public final class ControlNode implements Closeable {
   private final NodeConfig config;
   private final Credentials credentials;
   private final Closer parts;
+  private final Expiries expiries;
   private final CompletableFuture<Void> replaced = new CompletableFuture<>();
   private final @Nullable RootNode root;
   private final @Nullable WardenNode warden;
@@ -49,6 +51,7 @@ public final class ControlNode implements Closeable {
     this.config = config;
     this.credentials = credentials;
     this.parts = parts;
+    expiries = new Expiries(credentials);
     lockFolder();
     Channels channels = new Channels(credentials);
     parts.register(channels::close);
@@ -119,7 +122,7 @@ public final class ControlNode implements Closeable {
     if (opened != null && handover != null) {
       status.setAudit(handover.status(opened));
     }
-    return status.build();
+    return status.addAllExpiring(expiries.list()).build();
   }
 
   /** Where the roots and cells are, once this node has heard. */
@@ -193,7 +196,7 @@ public final class ControlNode implements Closeable {
     }
     parts.register(this::closeAudit);
     Listener listener =
-        parts.register(new Listener(config, credentials, services, this::auditNode));
+        parts.register(new Listener(config, credentials, services, expiries, this::auditNode));
     if (root != null) {
       root.start();
     }

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.audit.AuditNode;
 import dev.pmesh.audit.SharedPort;
 import dev.pmesh.control.rpc.Access;
+import dev.pmesh.control.rpc.Expiries;
 import dev.pmesh.protocol.audit.wire.AuditGrpc;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.tls.Credentials;
@@ -43,6 +44,7 @@ final class Listener implements Closeable {
       NodeConfig config,
       Credentials credentials,
       List<BindableService> services,
+      Expiries expiries,
       Supplier<@Nullable AuditNode> audit)
       throws IOException {
     HostAndPort address = HostAndPort.fromString(config.address());
@@ -58,7 +60,8 @@ final class Listener implements Closeable {
             .callExecutor(new OffTheEventLoop())
             .fallbackHandlerRegistry(mounted);
     services.forEach(
-        service -> builder.addService(ServerInterceptors.intercept(service, new Access())));
+        service ->
+            builder.addService(ServerInterceptors.intercept(service, expiries, new Access())));
     server = builder.build().start();
   }
 

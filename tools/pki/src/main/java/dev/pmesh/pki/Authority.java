@@ -51,8 +51,10 @@ public final class Authority {
 
   private final X509Certificate certificate;
   private final PrivateKey key;
+  private final Duration certificateLife;
 
-  private Authority(X509Certificate certificate, PrivateKey key) {
+  private Authority(X509Certificate certificate, PrivateKey key, Duration certificateLife) {
+    this.certificateLife = certificateLife;
     this.certificate = certificate;
     this.key = key;
   }
@@ -95,13 +97,20 @@ public final class Authority {
       try (InputStream cert = Files.newInputStream(certFile);
           InputStream key = Files.newInputStream(keyFile)) {
         return new Authority(
-            CertificateUtils.getX509Certificates(cert)[0], CertificateUtils.getPrivateKey(key));
+            CertificateUtils.getX509Certificates(cert)[0],
+            CertificateUtils.getPrivateKey(key),
+            CERTIFICATE_LIFE);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the authority in " + dir + ": " + e, e);
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException("the authority in " + dir + " is damaged: " + e, e);
     }
+  }
+
+  /** The same authority, whose certificates last this long and not a year. */
+  public Authority issuingFor(Duration life) {
+    return new Authority(certificate, key, life);
   }
 
   /**
@@ -182,7 +191,7 @@ public final class Authority {
             .toArray(GeneralName[]::new);
     KeyPair pair = newKeyPair();
     X509v3CertificateBuilder draft =
-        draft(issuer, subject, pair.getPublic(), CERTIFICATE_LIFE)
+        draft(issuer, subject, pair.getPublic(), certificateLife)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
     if (!isTrustedBy(dir.resolve("ca.pem"))) {

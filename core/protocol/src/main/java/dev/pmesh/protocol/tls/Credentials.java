@@ -10,6 +10,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.CertificateExpiredException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
@@ -80,6 +81,11 @@ public final class Credentials {
 
   public Path keyFile() {
     return dir.resolve("key.pem");
+  }
+
+  /** When they expire, if the certificate or its authority is in the last twelfth of its life. */
+  public Optional<Instant> nearingEnd() {
+    return material.get().nearingEnd(Instant.now());
   }
 
   public X509ExtendedKeyManager keyManager() {

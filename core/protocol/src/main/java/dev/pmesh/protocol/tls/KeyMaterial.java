@@ -10,9 +10,15 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
+import javax.security.auth.x500.X500Principal;
 
 /** One reading of a credentials folder. */
 record KeyMaterial(PrivateKey key, List<X509Certificate> chain, X509TrustManager authorities) {
@@ -59,6 +65,26 @@ record KeyMaterial(PrivateKey key, List<X509Certificate> chain, X509TrustManager
       }
       return certificates;
     }
+  }
+
+  /** The first end of a certificate that the holder needs, among those that are near it. */
+  Optional<Instant> nearingEnd(Instant now) {
+    X500Principal issuer = chain.get(chain.size() - 1).getIssuerX500Principal();
+    Optional<X509Certificate> authority =
+        Stream.of(authorities.getAcceptedIssuers())
+            .filter(certificate -> certificate.getSubjectX500Principal().equals(issuer))
+            .max(Comparator.comparing(X509Certificate::getNotAfter));
+    return Stream.concat(chain.stream(), authority.stream())
+        .filter(certificate -> isNearItsEnd(certificate, now))
+        .map(certificate -> certificate.getNotAfter().toInstant())
+        .min(Comparator.naturalOrder());
+  }
+
+  /** A month of a year. Automatic renewals come earlier, so those that work cause no warning. */
+  private static boolean isNearItsEnd(X509Certificate certificate, Instant now) {
+    Instant end = certificate.getNotAfter().toInstant();
+    Duration life = Duration.between(certificate.getNotBefore().toInstant(), end);
+    return now.isAfter(end.minus(life.dividedBy(12)));
   }
 
   Identity identity() {

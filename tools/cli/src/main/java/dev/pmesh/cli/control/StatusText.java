@@ -31,6 +31,7 @@ final class StatusText {
         && status.getFenced() == status.getVersion()
         && !status.getUnsettled()
         && !noWardenGrants(status)
+        && !ExpiryWarnings.anyExpired(status)
         && status.getNodesList().stream()
             .allMatch(
                 node ->
@@ -85,6 +86,7 @@ final class StatusText {
                 lines.add(
                     "Warden %s is behind with the audit. Check its links to the other wardens."
                         .formatted(node.getNode().getName())));
+    lines.addAll(ExpiryWarnings.of(status));
     if (status.getDirectory().hasShadow()) {
       lines.add("A candidate runs in shadow.");
     }

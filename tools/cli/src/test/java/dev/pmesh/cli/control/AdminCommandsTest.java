@@ -14,6 +14,7 @@ import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.local.Ports;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.protocol.Member;
+import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
@@ -47,21 +48,9 @@ class AdminCommandsTest {
     var credentials =
         Authority.open(folder.authorityDir())
             .issue(new Identity(Role.CONTROL, "root"), dir.resolve("tls"));
-    List<Member> roots = List.of(new Member("root", address));
-    var config =
-        new NodeConfig(
-            "root",
-            dir.resolve("root"),
-            roots,
-            null,
-            null,
-            NodeConfig.DEFAULT_TERM,
-            NodeConfig.MAX_TERM,
-            null,
-            Duration.ofDays(1));
     assertThat(pmesh(3, "status", "--timeout=1").err()).contains(address);
 
-    try (ControlNode node = ControlNode.start(config, credentials)) {
+    try (ControlNode node = ControlNode.start(loneRoot(), credentials)) {
       assertThat(pmesh(0, "policy", "apply", tight, "-m", "first").out())
           .contains("Version 1 replaces version 0");
       assertThat(pmesh(1, "policy", "apply", wrong).err()).contains(wrong + ":3:", "adz");
@@ -99,6 +88,42 @@ class AdminCommandsTest {
       assertThat(pmesh(1, "control", "backup", backup).err()).contains("exists");
       assertThat(StateFile.read(Path.of(backup)).getHistoryCount()).isEqualTo(3);
     }
+  }
+
+  @Test
+  void statusNamesTheHoldersOfCertificatesThatExpireSoon() throws IOException {
+    Authority usual = Authority.open(new ClusterFolder(dir).authorityDir());
+    Authority brief = usual.issuingFor(Duration.ofHours(1));
+    var own = brief.issue(new Identity(Role.CONTROL, "root"), dir.resolve("tls"));
+    var late = brief.issue(new Identity(Role.SERVICE, "ads"), dir.resolve("ads"));
+    var renewed = usual.issue(new Identity(Role.SERVICE, "ranker"), dir.resolve("ranker"));
+
+    try (ControlNode node = ControlNode.start(loneRoot(), own)) {
+      pmesh(0, "policy", "history");
+      for (var service : List.of(late, renewed)) {
+        try (var client = new AdminClient(service, List.of(address))) {
+          assertThat(client.registry().get("key")).isEmpty();
+        }
+      }
+
+      assertThat(pmesh(0, "status").out())
+          .contains("certificate of control root", "certificate of service ads", "expires at")
+          .doesNotContain("ranker");
+    }
+  }
+
+  private NodeConfig loneRoot() {
+    List<Member> roots = List.of(new Member("root", address));
+    return new NodeConfig(
+        "root",
+        dir.resolve("root"),
+        roots,
+        null,
+        null,
+        NodeConfig.DEFAULT_TERM,
+        NodeConfig.MAX_TERM,
+        null,
+        Duration.ofDays(1));
   }
 
   private String file(String name, String text) throws IOException {

@@ -1,8 +1,10 @@
 package dev.pmesh.protocol.internal.link;
 
+import com.google.protobuf.Empty;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.GrpcTls;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.LeasesGrpc;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
@@ -27,6 +29,7 @@ public final class Channels implements AutoCloseable {
   private final Credentials credentials;
   private final UnaryOperator<NettyChannelBuilder> tuning;
   private final Map<String, ManagedChannel> channels = new HashMap<>();
+  private final NearingEnd nearingEnd;
   private final boolean watched;
   private boolean closed;
 
@@ -39,6 +42,7 @@ public final class Channels implements AutoCloseable {
     this.watched = watched;
     this.credentials = credentials;
     this.tuning = tuning;
+    this.nearingEnd = new NearingEnd(credentials);
   }
 
   /** Whether gRPC goes through a proxy, so that a plain socket may not reach the nodes. */
@@ -51,7 +55,7 @@ public final class Channels implements AutoCloseable {
         .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
         .maxInboundMessageSize(MAX_MESSAGE_BYTES)
         .flowControlWindow(WINDOW_BYTES)
-        .intercept(new OnBehalf())
+        .intercept(new OnBehalf(), nearingEnd)
         .idleTimeout(30, TimeUnit.SECONDS)
         .disableRetry();
   }
@@ -79,6 +83,16 @@ public final class Channels implements AutoCloseable {
       }
     } else {
       failed(address, failure);
+    }
+  }
+
+  /** Makes a call for the sake of its header, if the credentials expire soon. */
+  void remind(ManagedChannel node) {
+    if (nearingEnd.isDue()) {
+      var unused =
+          LeasesGrpc.newFutureStub(node)
+              .withDeadlineAfter(NearingEnd.PERIOD)
+              .discover(Empty.getDefaultInstance());
     }
   }
 

@@ -81,6 +81,8 @@ public final class LeaseLine {
     out = ClientCalls.asyncBidiStreamingCall(call, new Inbox());
     origin.holder.connect(id, out::onNext);
     origin.thread.repeat(this::renewalDelay, () -> renewing, this::renewOrGiveUp);
+    origin.thread.repeat(
+        () -> NearingEnd.PERIOD, () -> renewing, () -> origin.channels.remind(channel));
   }
 
   public String address() {
