@@ -3,16 +3,13 @@ package dev.pmesh.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.enforcer.Scope;
-import dev.pmesh.local.Ports;
 import dev.pmesh.protocol.tls.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Savepoint;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,61 +24,42 @@ class PoolerTest extends OnDatabase {
           + " current_setting('transaction_isolation'), (SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid())";
 
   private final PGSimpleDataSource pooled = new PGSimpleDataSource();
-  private Process pooler;
+  private Pooler pooler;
   private GuardedDataSource guarded;
 
   @BeforeEach
   void startPooler(@TempDir Path dir) throws Exception {
-    int port = Ports.free();
+
     Path keys = server.credentials(Role.SERVICE, "app").dir();
     for (String name : List.of("ca.pem", "cert.pem", "key.pem")) {
       Files.write(dir.resolve(name), Files.readAllBytes(keys.resolve(name)));
     }
-    Files.writeString(dir.resolve("users"), "\"service:app\" \"\"\n");
-    Files.writeString(
-        dir.resolve("pool.ini"),
-        """
-        [databases]
-        * = host=127.0.0.1 port=%d
-        [pgbouncer]
-        listen_addr = 127.0.0.1
-        listen_port = %d
-        unix_socket_dir =
+    pooler =
+        new Pooler(
+            dir,
+            site.plain(Role.SERVICE, "app").getPortNumbers()[0],
+            "service:app",
+            "",
+            """
         auth_type = trust
-        auth_file = users
-        pool_mode = transaction
         default_pool_size = 2
-        server_round_robin = 1
         server_tls_sslmode = verify-ca
         server_tls_ca_file = ca.pem
         server_tls_cert_file = cert.pem
-        server_tls_key_file = key.pem
-        """
-            .formatted(site.plain(Role.SERVICE, "app").getPortNumbers()[0], port));
-    List<String> command = new ArrayList<>(List.of("/usr/sbin/pgbouncer", "pool.ini"));
-    if (System.getProperty("user.name").equals("root")) {
-      Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxr-xr-x"));
-      command.add("--user=nobody");
-    }
-    pooler =
-        new ProcessBuilder(command)
-            .directory(dir.toFile())
-            .redirectErrorStream(true)
-            .redirectOutput(dir.resolve("log").toFile())
-            .start();
+        server_tls_key_file = key.pem""");
     pooled.setUrl(
         "jdbc:postgresql://127.0.0.1:%d/%s?user=service:app&sslmode=disable&prepareThreshold=0"
-            .formatted(port, site.database));
-    Site.patiently().ignoreExceptions().until(() -> !statesOfSessions().isEmpty());
+            .formatted(pooler.port, site.database));
+
     guarded = new GuardedDataSource(site.mesh.enforcer("app"), pooled);
   }
 
   @AfterEach
-  void stopPooler() throws InterruptedException {
+  void stopPooler() {
     try {
       guarded.close();
     } finally {
-      pooler.destroyForcibly().waitFor();
+      pooler.close();
     }
   }
 

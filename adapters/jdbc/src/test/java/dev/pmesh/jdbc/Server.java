@@ -26,7 +26,7 @@ import org.postgresql.ds.PGSimpleDataSource;
 
 /** Real PostgreSQL nodes under one authority, in a temporary folder. */
 public final class Server implements AutoCloseable {
-  static final String PASSWORD = "p@ss:w/rd &+%";
+  public static final String PASSWORD = "p@ss:w/rd &+%";
 
   private static final String PASSWORDS =
       """
@@ -69,7 +69,7 @@ public final class Server implements AutoCloseable {
     return single(new Server());
   }
 
-  static Server single(Server server) {
+  public static Server single(Server server) {
     PostgresNode node = server.node("db");
     node.create();
     server.start(node);
@@ -122,7 +122,7 @@ public final class Server implements AutoCloseable {
     return managed ? byPassword(database, "shop") : byCertificate(database, role, name);
   }
 
-  PGSimpleDataSource byPassword(String database, String user) {
+  public PGSimpleDataSource byPassword(String database, String user) {
     PGSimpleDataSource source = new PGSimpleDataSource();
     source.setUrl(
         "jdbc:postgresql://%s/%s?sslmode=disable&targetServerType=primary&hostRecheckSeconds=1"
@@ -132,7 +132,7 @@ public final class Server implements AutoCloseable {
     return source;
   }
 
-  PGSimpleDataSource byCertificate(String database, Role role, String name) {
+  public PGSimpleDataSource byCertificate(String database, Role role, String name) {
     PGSimpleDataSource source = Postgres.dataSource(addresses, credentials(role, name));
     source.setDatabaseName(database);
     return source;

@@ -3,26 +3,20 @@ package dev.pmesh.spring;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.jdbc.GuardedDataSource;
-import dev.pmesh.jdbc.Postgres;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import javax.sql.DataSource;
-import org.flywaydb.core.Flyway;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.springframework.beans.factory.ObjectProvider;
-import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.context.properties.ConfigurationProperties;
-import org.springframework.boot.context.properties.bind.Bindable;
 import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.context.annotation.Bean;
-import org.springframework.context.annotation.Configuration;
 import org.springframework.core.env.Environment;
 
-/** Makes the application's data source a pool over the guard, and lets Flyway migrate. */
+/** Makes the application's data source a pool over the guard, and lets its migrations run. */
 @AutoConfiguration(
     beforeName = {
       "org.springframework.boot.autoconfigure.jdbc.DataSourceAutoConfiguration",
@@ -31,12 +25,9 @@ import org.springframework.core.env.Environment;
 @ConditionalOnClass(name = "org.springframework.jdbc.core.JdbcTemplate")
 @ConditionalOnMissingBean(DataSource.class)
 public final class DatabaseGuards {
-  private static final String PREFIX = "spring.datasource.";
-  private static final String DRIVERS = "hikari.data-source-properties";
   private static final String OWN_BEAN = "declare a DataSource bean over a GuardedDataSource";
   private static final List<String> ADDRESSES =
       List.of(
-          "url",
           "jndi-name",
           "xa.data-source-class-name",
           "hikari.jdbc-url",
@@ -54,79 +45,43 @@ public final class DatabaseGuards {
   @ConfigurationProperties("spring.datasource.hikari")
   HikariDataSource dataSource(Enforcer enforcer, Environment environment) {
     refuseUnused(environment, enforcer);
-    List<String> servers = Settings.require(Settings.of(environment).postgres(), "postgres");
-    PGSimpleDataSource driver = Postgres.dataSource(servers, enforcer.credentials());
-    Binder binder = Binder.get(environment);
-    // The pool passes these on only to a data source that it makes itself.
-    binder
-        .bind(PREFIX + DRIVERS, Bindable.mapOf(String.class, String.class))
-        .ifBound(all -> all.forEach((name, value) -> set(driver, name, value)));
-    binder.bind(PREFIX + "password", String.class).ifBound(driver::setPassword);
+    Logins logins = new Logins(environment);
+    PGSimpleDataSource driver = logins.ofService(enforcer.credentials());
     GuardedPool pool = new GuardedPool(new GuardedDataSource(enforcer, driver));
-    binder.bind(PREFIX + "name", String.class).ifBound(pool::setPoolName);
+    // The pool does not use it, but Boot makes other data sources from it.
+    logins.byUrl().ifPresent(source -> pool.setJdbcUrl(source.getUrl()));
+    Binder.get(environment).bind(Logins.PREFIX + "name", String.class).ifBound(pool::setPoolName);
     return pool;
+  }
+
+  @Bean
+  static MigrationTools pmeshMigrationTools(
+      ObjectProvider<Enforcer> enforcer, Environment environment) {
+    return new MigrationTools(environment, enforcer::getObject);
   }
 
   private static void refuseUnused(Environment environment, Enforcer enforcer) {
     for (String name : ADDRESSES) {
       Settings.refuse(
           environment,
-          PREFIX + name,
+          Logins.PREFIX + name,
           any -> false,
-          "remove it and give the servers in pmesh.postgres, or " + OWN_BEAN);
+          "remove it and give the servers in spring.datasource.url or pmesh.postgres, or "
+              + OWN_BEAN);
     }
     Settings.refuse(
         environment,
-        PREFIX + "username",
-        enforcer.credentials().identity().toString()::equals,
-        "remove it, as the service logs in by its certificate");
+        Logins.PREFIX + "username",
+        name ->
+            new Logins(environment).byUrl().isPresent()
+                || name.equals(enforcer.credentials().identity().toString()),
+        "set spring.datasource.url too, or remove it and log in by the service's certificate");
     ONLY_VALUES.forEach(
         (name, only) ->
             Settings.refuse(
-                environment, PREFIX + name, only::equalsIgnoreCase, "remove it, or " + OWN_BEAN));
-  }
-
-  private static void set(PGSimpleDataSource driver, String name, String value) {
-    try {
-      driver.setProperty(name, value);
-    } catch (SQLException unknown) {
-      throw new IllegalStateException(
-          PREFIX + DRIVERS + "." + name + " is no setting of PostgreSQL's driver", unknown);
-    }
-  }
-
-  /** A pool that closes its guard, which is no bean so that nothing can be given it by mistake. */
-  static final class GuardedPool extends HikariDataSource {
-    private final GuardedDataSource guard;
-
-    GuardedPool(GuardedDataSource guard) {
-      this.guard = guard;
-      setDataSource(guard);
-    }
-
-    @Override
-    public void close() {
-      try (guard) {
-        super.close();
-      }
-    }
-  }
-
-  @Configuration(proxyBeanMethods = false)
-  @ConditionalOnClass(Flyway.class)
-  static class Migrations {
-    @Bean
-    static BeanPostProcessor pmeshFlyway(
-        ObjectProvider<Enforcer> enforcer, Environment environment) {
-      return new BeanPostProcessor() {
-        @Override
-        public Object postProcessAfterInitialization(Object bean, String name) {
-          return bean instanceof Flyway flyway
-                  && flyway.getConfiguration().getDataSource() instanceof GuardedPool
-              ? OperatorsFlyway.of(flyway, environment, enforcer::getObject)
-              : bean;
-        }
-      };
-    }
+                environment,
+                Logins.PREFIX + name,
+                only::equalsIgnoreCase,
+                "remove it, or " + OWN_BEAN));
   }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.testkit.TestMesh;
 import java.util.concurrent.CompletableFuture;
-import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
@@ -113,10 +112,12 @@ class RefusalsTest {
   @Test
   void aDatabaseUrlThatWouldBeIgnored() {
     var environment =
-        new MockEnvironment().withProperty("spring.datasource.url", "jdbc:postgresql:app");
+        new MockEnvironment()
+            .withProperty("spring.datasource.url", "jdbc:mysql://db/app?password=secret");
     assertThatThrownBy(
             () -> new DatabaseGuards().dataSource(mesh.enforcer("profiles"), environment))
-        .hasMessageContaining("pmesh.postgres");
+        .hasMessageContaining("spring.datasource.url")
+        .hasMessageNotContaining("secret");
   }
 
   @Test
@@ -129,7 +130,7 @@ class RefusalsTest {
   @Test
   void flywayWithoutAnOperator() {
     var none = new StandardEnvironment();
-    assertThatThrownBy(() -> OperatorsFlyway.of(Flyway.configure().load(), none, () -> null))
+    assertThatThrownBy(() -> new Logins(none).ofOperator("spring.flyway.", "enabled=false"))
         .hasMessageContaining("set pmesh.operator");
   }
 

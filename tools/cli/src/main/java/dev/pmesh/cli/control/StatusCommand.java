@@ -50,6 +50,9 @@ public final class StatusCommand extends AdminCommand {
     fields.put("brokerProblems", ofBrokers);
     problems.addAll(ofBrokers);
     String below = problems.isEmpty() ? "" : "\n\n" + String.join("\n", problems);
+    if (status.getObservingCount() > 0) {
+      below += "\n\nOnly observing: " + String.join(", ", status.getObservingList());
+    }
     output.result(fields, StatusText.of(status) + below);
     return StatusText.healthy(status) && problems.isEmpty() ? OK : FAILED;
   }
@@ -85,11 +88,11 @@ public final class StatusCommand extends AdminCommand {
   private List<String> problems(String servers, AdminClient admin) {
     return Databases.examine(
             servers,
-            operator(),
+            this::operator,
             admin,
             (shard, primary) -> StandbyCheck.problem(primary).stream().toList())
         .stream()
-        .map(problem -> "PostgreSQL at " + servers + ": " + problem)
+        .map(problem -> "PostgreSQL at " + Databases.name(servers) + ": " + problem)
         .toList();
   }
 }

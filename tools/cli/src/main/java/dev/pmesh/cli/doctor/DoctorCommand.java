@@ -102,21 +102,25 @@ public final class DoctorCommand implements Subcommand {
       List<String> problems =
           Databases.examine(
               servers,
-              kafka.operator(control),
+              () -> kafka.operator(control),
               admin,
               (shard, operator) -> {
                 List<DataSource> unguarded =
                     plainClients(policy).stream()
-                        .filter(client -> client.identity().role() == Role.SERVICE)
-                        .map(client -> shard.primary(Databases.source(servers, client)))
+                        .filter(
+                            client ->
+                                client.identity().role() == Role.SERVICE
+                                    && !Databases.isUrl(servers))
+                        .map(client -> shard.primary(Databases.source(servers, () -> client)))
                         .toList();
                 List<String> found =
                     DatabaseCheck.problems(
                         operator, policy, unguarded, new RemoteRegistry(admin.registry()));
                 unusable.addAll(UnusableTables.find(operator, policy));
+                unusable.addAll(DatabaseCheck.limits(operator));
                 return found;
               });
-      return new Finding("PostgreSQL at " + servers, problems, unusable);
+      return new Finding("PostgreSQL at " + Databases.name(servers), problems, unusable);
     }
   }
 

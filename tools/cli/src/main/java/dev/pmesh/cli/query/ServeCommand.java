@@ -5,6 +5,7 @@ import com.google.common.net.HostAndPort;
 import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
+import dev.pmesh.cli.sql.Databases;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.protocol.tls.Credentials;
@@ -16,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.ds.PGSimpleDataSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,6 +39,12 @@ public final class ServeCommand implements Subcommand {
       description =
           "The database's servers, of which the primary is used (default: the cluster's shard).")
   private @Nullable List<String> warehouse;
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      description = "In their place, " + Databases.URL_HELP)
+  private @Nullable String url;
 
   @Option(
       names = "--shard",
@@ -65,15 +73,17 @@ public final class ServeCommand implements Subcommand {
   public Integer call() throws IOException, InterruptedException {
     Preconditions.checkArgument(connections > 0, "--connections must be at least 1");
     HostAndPort at = HostAndPort.fromString(listen).withDefaultPort(6432);
-    List<String> servers = servers();
+    Preconditions.checkArgument(
+        url == null || (shard == null && warehouse == null),
+        "give --url without --shard or --warehouse");
+    List<String> servers = url == null ? servers() : List.of();
     Credentials credentials = control.credentials(new Identity(Role.SERVICE, service));
+    PGSimpleDataSource database =
+        url == null ? Postgres.dataSource(servers, credentials) : Databases.at(url);
     Enforcer enforcer = Enforcer.connect(credentials.dir(), control.addresses());
     QueryEngine engine =
         QueryEngine.start(
-            enforcer,
-            Postgres.dataSource(servers, credentials),
-            new InetSocketAddress(at.getHost(), at.getPort()),
-            connections);
+            enforcer, database, new InetSocketAddress(at.getHost(), at.getPort()), connections);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(

@@ -22,7 +22,7 @@ import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.util.HostSpec;
 import picocli.CommandLine.Option;
 
-/** A mixin that says which database a command works on, as its superuser. */
+/** A mixin that says which database a command works on, as its operator. */
 final class DatabaseOptions {
   @Option(
       names = "--shard",
@@ -39,10 +39,7 @@ final class DatabaseOptions {
           "In its place, a primary and its standbys that take the operator's certificate.")
   private @Nullable List<String> servers;
 
-  @Option(
-      names = "--url",
-      paramLabel = "JDBC_URL",
-      description = "In its place, any PostgreSQL database. A password is read from ~/.pgpass.")
+  @Option(names = "--url", paramLabel = "URL", description = "In its place, " + Databases.URL_HELP)
   private @Nullable String url;
 
   @Option(
@@ -81,6 +78,8 @@ final class DatabaseOptions {
       variables.put("PGSSLCERT", keys.certFile().toAbsolutePath().toString());
       variables.put("PGSSLKEY", keys.keyFile().toAbsolutePath().toString());
     } else {
+      Optional.ofNullable(source.getPassword())
+          .ifPresent(secret -> variables.put("PGPASSWORD", secret));
       Optional.ofNullable(source.getSslMode()).ifPresent(mode -> variables.put("PGSSLMODE", mode));
       Optional.ofNullable(source.getSslRootCert())
           .ifPresent(file -> variables.put("PGSSLROOTCERT", file));
@@ -94,14 +93,7 @@ final class DatabaseOptions {
 
   private PGSimpleDataSource servers(ControlOptions control) {
     if (url != null) {
-      PGSimpleDataSource source = new PGSimpleDataSource();
-      try {
-        source.setUrl(url);
-      } catch (IllegalArgumentException quotesThePassword) {
-        throw new IllegalArgumentException(
-            "--url is not like jdbc:postgresql://HOST:PORT/DATABASE");
-      }
-      return source;
+      return Databases.at(url);
     }
     List<String> addresses = servers != null ? servers : control.cluster().shard(shard);
     return Postgres.dataSource(addresses, credentials(control));

@@ -49,6 +49,15 @@ public final class EnrolCommand implements Subcommand {
   private List<String> services = List.of();
 
   @Option(
+      names = "--login",
+      paramLabel = "ROLE",
+      description = "Let guards log in as this role of yours, beside the owner. Repeatable.")
+  private List<String> logins = List.of();
+
+  @Option(names = "--shut-out", paramLabel = "ROLE", description = "Undo that. Repeatable.")
+  private List<String> formerLogins = List.of();
+
+  @Option(
       names = "--schema",
       paramLabel = "FILE",
       description = "First run this DDL as the operator, in one transaction.")
@@ -99,6 +108,12 @@ public final class EnrolCommand implements Subcommand {
         throw e;
       }
       Roles.admit(operator, services);
+      for (String login : logins) {
+        Roles.admitLogin(operator, login);
+      }
+      for (String login : formerLogins) {
+        Roles.shutOutLogin(operator, login);
+      }
       return new Report(
           tables.stream().map(Enrolled::table).toList(),
           tables.stream()

@@ -80,13 +80,21 @@ public final class WriteCommand implements Subcommand {
     try (Connection operator = database.connect(control)) {
       ProcessBuilder program = new ProcessBuilder(command).inheritIO();
       program.environment().putAll(database.environment(control, operator));
-      String option = "-c " + Loader.SETTING + "=" + declare(operator);
+      Loader loader = declare(operator);
+      String option = "-c " + Loader.SETTING + "=" + loader.declaration();
       program.environment().merge("PGOPTIONS", option, (given, own) -> given + " " + own);
-      return RunCommand.run(program);
+      int code = RunCommand.run(program);
+      try {
+        loader.end();
+      } catch (SQLException e) {
+        // As after a restore. The declaration still ends with this connection.
+        output.note("Columns that it rewrote stay refused: " + e.getMessage());
+      }
+      return code;
     }
   }
 
-  private String declare(Connection operator) throws SQLException {
+  private Loader declare(Connection operator) throws SQLException {
     Credentials credentials = control.credentials(Role.ADMIN);
     try (AdminClient admin = control.client(credentials)) {
       Policy policy = admin.policy();
@@ -107,7 +115,7 @@ public final class WriteCommand implements Subcommand {
         } else {
           loader.declare(labels);
         }
-        return loader.declaration();
+        return loader;
       }
     }
   }
