@@ -28,7 +28,7 @@ DECLARE
   owns boolean := pg_has_role(pmesh.owner(), 'USAGE');
   admitted boolean := owns OR EXISTS (SELECT FROM pmesh.admitted WHERE name = current_user);
 BEGIN
-  IF admitted AND current_setting('pmesh.guard', true) = 'on' OR owns
+  IF admitted AND current_setting('pmesh.guard', true) IN ('on', 'untraced') OR owns
     AND (current_setting('pmesh.operator', true) = 'on' OR current_setting('pmesh.declaration', true) <> '') THEN
     RETURN true;
   END IF;
