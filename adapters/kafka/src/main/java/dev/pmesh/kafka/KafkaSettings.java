@@ -13,6 +13,14 @@ import org.apache.kafka.clients.producer.ProducerConfig;
  * a client: with a service's certificate, brokers take it for a plain peer.
  */
 public final class KafkaSettings {
+  /**
+   * A producer's number among its service's instances. Its records with no key then go to one
+   * broker while that answers, which divides a fleet's connections by the number of brokers. It is
+   * unset because a few such producers would leave some partitions' consumers idle: set it if there
+   * are several for each broker. See journal/emits.md.
+   */
+  public static final String HOME_BROKER = "home.broker";
+
   /** Readers wait so long behind the open transaction of a producer that has died. */
   private static final int TRANSACTION_MILLIS = 10_000;
 

@@ -2,7 +2,9 @@ package dev.pmesh.kafka;
 
 import static dev.pmesh.kafka.internal.client.ClientFields.read;
 
+import dev.pmesh.kafka.internal.client.BrokerLags;
 import dev.pmesh.kafka.internal.client.ClientFields;
+import dev.pmesh.kafka.internal.client.PromptPartitions;
 import dev.pmesh.kafka.internal.client.SilentBootstrap;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -17,6 +19,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.internals.ClassicKafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * {@code request.timeout.ms}, and a timeout short enough would also drop brokers that are only
  * busy. So while a broker keeps it waiting, this asks the others whether that one is still among
  * them, and closes the connection if not. Kafka then retries as after any lost connection.
+ *
+ * <p>A producer also sends its records with no key past a broker that is only slow.
  *
  * <p>It stands between a producer or consumer and Kafka's network client, for which Kafka has no
  * setting. See journal/broker-failover.md.
@@ -44,6 +49,7 @@ public final class SilentBrokers {
   private final SilentBootstrap bootstrap;
   private final int patienceMillis;
   private final int askEveryMillis;
+  private final @Nullable BrokerLags lags;
 
   /** The connections that the client has wanted to use, by Kafka's id for each. */
   private final Map<String, Link> links = new HashMap<>();
@@ -65,7 +71,9 @@ public final class SilentBrokers {
     }
   }
 
-  private SilentBrokers(KafkaClient client, Metadata metadata, int patienceMillis) {
+  private SilentBrokers(
+      KafkaClient client, Metadata metadata, int patienceMillis, @Nullable BrokerLags lags) {
+    this.lags = lags;
     this.client = client;
     this.metadata = metadata;
     this.bootstrap = new SilentBootstrap(client, metadata::fetch);
@@ -75,7 +83,8 @@ public final class SilentBrokers {
 
   /** Returns the same producer. The adapter's own clients need no such call. */
   public static <K, V> KafkaProducer<K, V> leftBy(KafkaProducer<K, V> producer) {
-    insertInto(read(producer, "sender"), PRODUCER_PATIENCE_MILLIS);
+    insertInto(
+        read(producer, "sender"), PRODUCER_PATIENCE_MILLIS, PromptPartitions.insertInto(producer));
     return producer;
   }
 
@@ -86,16 +95,18 @@ public final class SilentBrokers {
         delegate instanceof ClassicKafkaConsumer<?, ?>
             ? read(delegate, "client")
             : read(delegate, "applicationEventHandler", "networkThread", "networkClientDelegate"),
-        CONSUMER_PATIENCE_MILLIS);
+        CONSUMER_PATIENCE_MILLIS,
+        null);
     return consumer;
   }
 
-  private static void insertInto(Object owner, int patienceMillis) {
+  private static void insertInto(Object owner, int patienceMillis, @Nullable BrokerLags lags) {
     SilentBrokers watch =
         new SilentBrokers(
             (KafkaClient) read(owner, "client"),
             (Metadata) read(owner, "metadata"),
-            patienceMillis);
+            patienceMillis,
+            lags);
     Object watched =
         Proxy.newProxyInstance(
             KafkaClient.class.getClassLoader(),
@@ -137,12 +148,21 @@ public final class SilentBrokers {
       Link link = links.get(response.destination());
       if (link != null) {
         link.waitingSince = response.receivedTimeMs();
+        if (lags != null && response.requestHeader().apiKey() == ApiKeys.PRODUCE) {
+          lags.answered(link.node.id(), response.requestLatencyMs(), link.waitingSince);
+        }
       }
     }
     boolean overdue = false;
     for (Link link : links.values()) {
       link.waiting &= client.hasInFlightRequests(link.node.idString()) || isConnecting(link, now);
       overdue |= link.waiting && now - link.waitingSince >= patienceMillis;
+      if (lags != null) {
+        lags.waiting(link.node.id(), link.waiting ? now - link.waitingSince : 0);
+      }
+    }
+    if (lags != null) {
+      lags.judge(metadata.fetch().nodes(), now);
     }
     if (overdue && !metadata.fetch().isBootstrapConfigured()) {
       // Now, because a producer would take every connection that has just become free.

@@ -2,6 +2,7 @@ package dev.pmesh.benchmarks.kafka;
 
 import com.google.common.base.Preconditions;
 import dev.pmesh.kafka.KafkaSettings;
+import dev.pmesh.kafka.SilentBrokers;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.protocol.tls.Credentials;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -32,7 +34,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  * brokers promise goes to a {@link Ledger}, to be checked after a power cut.
  *
  * <p>Arguments: {@code BOOTSTRAP OPERATOR-DIR TOPIC PARTITIONS PRODUCERS EVENTS-A-SECOND SECONDS
- * LEDGER [PRODUCER-SETTING=VALUE...]}. It prints the waits every five seconds.
+ * LEDGER [PRODUCER-SETTING=VALUE...]}. With {@code home.broker=0}, the producers are numbered. It
+ * prints the waits every five seconds.
  */
 public final class EmitLoad {
   private static final int BURST = 3;
@@ -43,11 +46,12 @@ public final class EmitLoad {
   private final Credentials operator;
   private final String topic;
   private final Ledger ledger;
-  private final Recorder waits = new Recorder(2);
-  private final LongAdder failed = new LongAdder();
+  private final AtomicInteger made = new AtomicInteger();
+  final Recorder waits = new Recorder(2);
+  final LongAdder failed = new LongAdder();
   private final LongAdder consumed = new LongAdder();
 
-  private EmitLoad(String bootstrap, Credentials operator, String topic, Ledger ledger) {
+  EmitLoad(String bootstrap, Credentials operator, String topic, Ledger ledger) {
     this.bootstrap = bootstrap;
     this.operator = operator;
     this.topic = topic;
@@ -57,15 +61,19 @@ public final class EmitLoad {
   public static void main(String[] args) throws IOException, InterruptedException {
     Preconditions.checkArgument(args.length >= 8, "see the class's comment for the arguments");
     int[] numbers = Stream.of(args).skip(3).limit(4).mapToInt(Integer::parseInt).toArray();
-    Map<String, Object> settings = new HashMap<>();
-    Stream.of(args).skip(8).map(s -> s.split("=", 2)).forEach(s -> settings.put(s[0], s[1]));
     Ledger ledger = new Ledger(Path.of(args[7]));
     EmitLoad load = new EmitLoad(args[0], Credentials.load(Path.of(args[1])), args[2], ledger);
-    load.start(numbers[0], numbers[1], numbers[2], settings);
+    load.start(numbers[0], numbers[1], numbers[2], settings(Stream.of(args).skip(8)));
     load.report(numbers[3]);
   }
 
-  private void start(int partitions, int producers, int rate, Map<String, Object> settings) {
+  static Map<String, Object> settings(Stream<String> pairs) {
+    Map<String, Object> settings = new HashMap<>();
+    pairs.map(s -> s.split("=", 2)).forEach(s -> settings.put(s[0], s[1]));
+    return settings;
+  }
+
+  void start(int partitions, int producers, int rate, Map<String, Object> settings) {
     try (Brokers brokers = Brokers.connect(operator, bootstrap)) {
       brokers.awaitReady(3, Duration.ofMinutes(3));
       brokers.createTopics(Map.of(topic, partitions));
@@ -173,7 +181,9 @@ public final class EmitLoad {
   private Producer<byte[], byte[]> producer(Map<String, Object> overrides) {
     Map<String, Object> settings = KafkaSettings.producer(operator, bootstrap);
     settings.putAll(overrides);
-    return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    settings.replace(KafkaSettings.HOME_BROKER, made.getAndIncrement());
+    return SilentBrokers.leftBy(
+        new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()));
   }
 
   private static void inBackground(Runnable task) {

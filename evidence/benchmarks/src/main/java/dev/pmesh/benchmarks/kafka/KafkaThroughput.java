@@ -152,7 +152,7 @@ public final class KafkaThroughput {
         Quantiles.median().compute(runs.stream().map(Result::cpuNanosPerRecord).toList()));
   }
 
-  private static String policy() {
+  static String policy() {
     return """
         purposes: [ranking]
         destinations:

@@ -8,6 +8,7 @@ import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SslAuthenticationContext;
 import org.apache.kafka.common.security.authenticator.DefaultKafkaPrincipalBuilder;
 import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
+import org.jspecify.annotations.Nullable;
 
 /** Who a broker takes each client for. Public only so that Kafka can create it. */
 public final class Principals extends DefaultKafkaPrincipalBuilder {
@@ -34,12 +35,20 @@ public final class Principals extends DefaultKafkaPrincipalBuilder {
   private static final KafkaPrincipal ADAPTER =
       new KafkaPrincipal(KafkaPrincipal.USER_TYPE, "service");
 
+  /** Kafka makes a builder for each connection, and asks it at every request. */
+  private @Nullable KafkaPrincipal known;
+
   public Principals() {
     super(null, MAPPER);
   }
 
   @Override
   public KafkaPrincipal build(AuthenticationContext context) {
+    known = known == null || Boolean.getBoolean("x.fat") ? workOut(context) : known;
+    return known;
+  }
+
+  private KafkaPrincipal workOut(AuthenticationContext context) {
     return context instanceof SslAuthenticationContext tls
             && KafkaAdapterMark.isOn(tls.session())
             && Identity.of(tls.session()).role() == Role.SERVICE

@@ -1,5 +1,7 @@
 package dev.pmesh.local.kafka.commit;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.local.kafka.commit.Group.Segment;
 import java.io.Closeable;
@@ -24,6 +26,8 @@ final class Journal implements Closeable {
 
   private static final long MOST_PACE_NANOS = 3_000_000;
 
+  static final boolean OLD = Boolean.getBoolean("x.old");
+  final Pace pace = new Pace(System.getProperty(Pace.FIXED));
   private final JournalFiles files;
   private final Consumer<Throwable> onFailure;
   private final Thread writer = new Thread(this::writeGroups, "journal-write");
@@ -83,7 +87,7 @@ final class Journal implements Closeable {
 
   /** Returns once all that was added before the call is durable, at the journal's own pace. */
   void awaitAll() {
-    await(lastUsed, false);
+    await(lastUsed, !OLD);
   }
 
   /** For a thread that others need, so its group is synced as soon as the disk is free. */
@@ -123,8 +127,13 @@ final class Journal implements Closeable {
     try {
       Group group = exchange(new Group(), System.nanoTime());
       while (group.entries() > 0) {
-        long pace = Math.min(MOST_PACE_NANOS, group.entries() * PACE_NANOS_AN_ENTRY);
-        long next = System.nanoTime() + pace;
+        long now = System.currentTimeMillis();
+        pace.appended(group.entries(), now);
+        long next =
+            System.nanoTime()
+                + (OLD
+                    ? Math.min(MOST_PACE_NANOS, group.entries() * PACE_NANOS_AN_ENTRY)
+                    : MILLISECONDS.toNanos(pace.millisToUnaskedSync(now)));
         writingSince = System.nanoTime();
         files.write(group);
         writingSince = null;

@@ -8,6 +8,7 @@ import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import dev.pmesh.local.kafka.KafkaClasses;
 import dev.pmesh.local.kafka.RetentionClock;
 import java.io.IOException;
+import java.util.Map;
 import kafka.server.BlockingSend;
 import net.bytebuddy.asm.Advice;
 import net.bytebuddy.asm.MemberSubstitution;
@@ -15,7 +16,9 @@ import net.bytebuddy.description.modifier.Visibility;
 import net.bytebuddy.description.type.TypeDescription;
 import net.bytebuddy.implementation.FieldAccessor;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.utils.internals.AppInfoParser;
 import org.apache.kafka.storage.internals.log.LogOffsetMetadata;
 import org.apache.kafka.storage.internals.log.LogSegments;
@@ -36,6 +39,7 @@ final class KafkaHooks {
 
   private static final String LOGS = "org.apache.kafka.storage.internals.log.";
   private static final String TAIL = "tail";
+  private static final String HAD_RECORDS = "hadRecords";
   private static boolean installed;
 
   private KafkaHooks() {}
@@ -87,6 +91,7 @@ final class KafkaHooks {
         BlockingSend.class,
         kafka
             .edit("kafka.server.RemoteLeaderEndPoint")
+            .defineField(HAD_RECORDS, boolean.class, Visibility.PRIVATE)
             .visit(Advice.to(Fetch.class).on(named("fetch"))));
   }
 
@@ -147,10 +152,20 @@ final class KafkaHooks {
     }
   }
 
+  @SuppressWarnings("UnusedVariable") // As in Open.
   private static final class Fetch {
     @Advice.OnMethodEnter
-    static void enter() {
-      GroupCommit.awaitAll();
+    static void enter(
+        @Advice.Argument(0) FetchRequest.Builder fetch,
+        @Advice.FieldValue(HAD_RECORDS) boolean hadRecords) {
+      GroupCommit.beforeFetch(fetch, hadRecords);
+    }
+
+    @Advice.OnMethodExit
+    static void exit(
+        @Advice.Return Map<TopicPartition, FetchResponseData.PartitionData> fetched,
+        @Advice.FieldValue(value = HAD_RECORDS, readOnly = false) boolean hadRecords) {
+      hadRecords = GroupCommit.hasRecords(fetched);
     }
   }
 }

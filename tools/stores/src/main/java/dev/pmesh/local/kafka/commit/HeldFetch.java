@@ -1,0 +1,34 @@
+package dev.pmesh.local.kafka.commit;
+
+import java.lang.reflect.Field;
+import org.apache.kafka.common.requests.FetchRequest;
+
+/** Changes for one fetch what Kafka's settings can only say for all. */
+final class HeldFetch {
+  /** So much is worth a round by itself, as in a bulk load or for a follower that catches up. */
+  private static final int ENOUGH_BYTES = 48 << 10;
+
+  private static final Field MAX_WAIT = field("maxWait");
+  private static final Field MIN_BYTES = field("minBytes");
+
+  private HeldFetch() {}
+
+  static void hold(FetchRequest.Builder fetch, int millis) {
+    try {
+      MAX_WAIT.setInt(fetch, millis);
+      MIN_BYTES.setInt(fetch, ENOUGH_BYTES);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot change Kafka's fetch", e);
+    }
+  }
+
+  private static Field field(String name) {
+    try {
+      Field field = FetchRequest.Builder.class.getDeclaredField(name);
+      field.setAccessible(true);
+      return field;
+    } catch (NoSuchFieldException e) {
+      throw new LinkageError("this is not the Kafka that the hooks were written for", e);
+    }
+  }
+}
