@@ -69,6 +69,8 @@ public final class KafkaSettings {
     // A broker serves one request of a connection at a time. More would only queue there, while
     // records that wait here can still share a batch.
     settings.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1);
+    // Enough for the records of one request to go together. Kafka's 5 ms mostly add to the wait.
+    settings.put(ProducerConfig.LINGER_MS_CONFIG, 1);
     settings.put(ProducerConfig.BATCH_SIZE_CONFIG, 64 << 10);
     return settings;
   }

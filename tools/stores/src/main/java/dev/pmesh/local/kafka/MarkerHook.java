@@ -17,7 +17,6 @@ final class MarkerHook {
   private MarkerHook() {}
 
   static void install() {
-    if (!Boolean.getBoolean("x.fat")) SampledHistograms.install();
     KafkaClasses kafka = new KafkaClasses();
     kafka.define(
         MetadataCache.class,

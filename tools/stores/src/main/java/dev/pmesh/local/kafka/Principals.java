@@ -44,7 +44,7 @@ public final class Principals extends DefaultKafkaPrincipalBuilder {
 
   @Override
   public KafkaPrincipal build(AuthenticationContext context) {
-    known = known == null || Boolean.getBoolean("x.fat") ? workOut(context) : known;
+    known = known == null ? workOut(context) : known;
     return known;
   }
 

@@ -69,7 +69,7 @@ public final class GroupCommit implements AutoCloseable {
     Journal journal = Objects.requireNonNull(current).journal;
     journal.awaitAll();
     int millis = journal.pace.millisToNextBeat(System.currentTimeMillis());
-    if (lastHadRecords && millis > 0 && !Journal.OLD) {
+    if (lastHadRecords && millis > 0) {
       HeldFetch.hold(fetch, millis);
     }
   }

@@ -18,15 +18,6 @@ import org.jspecify.annotations.Nullable;
  * is being synced the next one fills, so at most two are not yet durable.
  */
 final class Journal implements Closeable {
-  /**
-   * A sync puts off the next by so much for each of its entries. Below 2,000 appends a second that
-   * dies away. Above, it grows to the limit, and followers then fetch less often and more at once.
-   */
-  private static final long PACE_NANOS_AN_ENTRY = 500_000;
-
-  private static final long MOST_PACE_NANOS = 3_000_000;
-
-  static final boolean OLD = Boolean.getBoolean("x.old");
   final Pace pace = new Pace(System.getProperty(Pace.FIXED));
   private final JournalFiles files;
   private final Consumer<Throwable> onFailure;
@@ -85,23 +76,19 @@ final class Journal implements Closeable {
     awaitNow(add(segment, Group.VOID, ByteBuffer.allocate(0)));
   }
 
-  /** Returns once all that was added before the call is durable, at the journal's own pace. */
+  /** Returns once all that was added before the call is durable. */
   void awaitAll() {
-    await(lastUsed, !OLD);
+    awaitNow(lastUsed);
   }
 
-  /** For a thread that others need, so its group is synced as soon as the disk is free. */
+  /** Has the group synced as soon as the disk is free. */
   void awaitNow(long group) {
-    await(group, true);
-  }
-
-  private void await(long group, boolean now) {
     if (group <= lastDurable) {
       return;
     }
     lock.lock();
     try {
-      if (now && group == fillingNumber) {
+      if (group == fillingNumber) {
         hurry();
       }
       while (group > lastDurable) {
@@ -129,11 +116,7 @@ final class Journal implements Closeable {
       while (group.entries() > 0) {
         long now = System.currentTimeMillis();
         pace.appended(group.entries(), now);
-        long next =
-            System.nanoTime()
-                + (OLD
-                    ? Math.min(MOST_PACE_NANOS, group.entries() * PACE_NANOS_AN_ENTRY)
-                    : MILLISECONDS.toNanos(pace.millisToUnaskedSync(now)));
+        long next = System.nanoTime() + MILLISECONDS.toNanos(pace.millisToUnaskedSync(now));
         writingSince = System.nanoTime();
         files.write(group);
         writingSince = null;

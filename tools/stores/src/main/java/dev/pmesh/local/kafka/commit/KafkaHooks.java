@@ -48,6 +48,7 @@ final class KafkaHooks {
     if (!installed) {
       requireKnown(AppInfoParser.getVersion());
       defineAll(new KafkaClasses());
+      SampledHistograms.install();
       installed = true;
     }
   }

@@ -17,7 +17,7 @@ final class Pace {
    */
   static final String FIXED = "pmesh.brokerPace";
 
-  private static final int BEAT_MILLIS = Integer.getInteger("x.beat", 4);
+  private static final int BEAT_MILLIS = 4;
   private static final int WINDOW_MILLIS = 100;
   private static final int BUSY_APPENDS_A_WINDOW = 100;
 

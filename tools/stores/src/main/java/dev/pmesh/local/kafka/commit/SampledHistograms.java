@@ -1,5 +1,6 @@
-package dev.pmesh.local.kafka;
+package dev.pmesh.local.kafka.commit;
 
+import dev.pmesh.local.kafka.KafkaClasses;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 

@@ -1,0 +1,27 @@
+package dev.pmesh.local.kafka.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+
+class PaceTest {
+  @Test
+  void aBrokerKeepsABeatOnlyWhileItIsBusy() {
+    Pace pace = new Pace(null);
+    pace.appended(99, 1000);
+    assertThat(pace.millisToNextBeat(1001)).isZero();
+    assertThat(pace.millisToUnaskedSync(1001)).isZero();
+    pace.appended(1, 1001);
+    assertThat(pace.millisToNextBeat(1001)).isEqualTo(3);
+    assertThat(pace.millisToNextBeat(1104)).isEqualTo(4);
+    assertThat(pace.millisToNextBeat(1200)).isZero();
+    assertThat(pace.millisToNextBeat(500)).as("after the clock went back").isZero();
+  }
+
+  @Test
+  void aFixedBeatHoldsAtAnyLoad() {
+    assertThat(new Pace("10").millisToNextBeat(1003)).isEqualTo(7);
+    assertThatThrownBy(() -> new Pace("10ms")).hasMessageContaining(Pace.FIXED);
+  }
+}
