@@ -45,7 +45,7 @@ import reactor.core.scheduler.Schedulers;
 
 /** What a Kafka input learns of the tasks that its handler hands on. */
 @Timeout(60)
-@SuppressWarnings("FutureReturnValueIgnored")
+@SuppressWarnings({"FutureReturnValueIgnored", "CheckReturnValue"})
 class ErrandsTest extends MeshFixture {
   private final CountDownLatch hold = new CountDownLatch(1);
   private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(1);

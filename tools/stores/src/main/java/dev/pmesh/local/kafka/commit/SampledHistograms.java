@@ -1,9 +1,9 @@
 package dev.pmesh.local.kafka.commit;
 
-import dev.pmesh.local.kafka.KafkaClasses;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
+import dev.pmesh.local.kafka.KafkaClasses;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
