@@ -8,6 +8,7 @@ import java.lang.invoke.MethodType;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +23,24 @@ public final class Bridge {
   /** For each thread, the call that it last announced. */
   private static final ThreadLocal<@Nullable Bridge> CALLS = new ThreadLocal<>();
 
+  /**
+   * How many calls that may make a future class initialisers are in. One that throws stays counted.
+   */
+  private static final AtomicInteger INITIALISING = new AtomicInteger();
+
   private @Nullable Object receiver;
   private @Nullable Class<?> caller;
   private int kind;
 
   private Bridge() {}
+
+  public static void initialising(int change) {
+    INITIALISING.addAndGet(change);
+  }
+
+  public static boolean isAnyInitialising() {
+    return INITIALISING.get() > 0;
+  }
 
   /** Announces a call. Gives what {@link #called} takes once that has returned. */
   public static @Nullable Object calling(@Nullable Object receiver, Class<?> caller, int kind) {

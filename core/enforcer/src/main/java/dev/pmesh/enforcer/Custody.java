@@ -311,6 +311,21 @@ public final class Custody {
         && zone.label().join(zone.released()).covers(label);
   }
 
+  /** A number above zero that only the zones of this one's request have. */
+  public static long requestOf(Zone zone) {
+    return zone.number();
+  }
+
+  /**
+   * As {@link #wasReleased(Level, Label)}, for any writer of the {@linkplain #requestOf request}.
+   */
+  public static boolean wasReleased(long request, Label label) {
+    Zone zone = Scope.boundZone();
+    return zone != null
+        && zone.number() == request
+        && zone.label().join(zone.released()).covers(label);
+  }
+
   /** As {@link #gain}. A thread that has neither zone nor task keeps the label itself. */
   public static void gainOrKeep(Label label, String origin) {
     if (!Label.PUBLIC.covers(label) && !gain(label, origin)) {

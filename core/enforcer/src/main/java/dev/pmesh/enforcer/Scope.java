@@ -251,7 +251,11 @@ public final class Scope implements AutoCloseable {
 
   /** The zone of a context that was attached after the thread's innermost scope was opened. */
   private static @Nullable Zone carriedOver(@Nullable Scope scope) {
-    Zone carried = KEY.get();
+    Context now = Context.current();
+    if (scope != null && now == scope.context) {
+      return null;
+    }
+    Zone carried = KEY.get(now);
     return scope != null && carried == scope.given ? null : carried;
   }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +25,11 @@ public final class Zone {
   static final String ANOTHER_REQUEST = "another request";
 
   private static final Object NOBODY = new Object();
+  private static final AtomicLong NUMBERS = new AtomicLong();
 
   private final Gate gate;
   private final @Nullable Zone outer;
+  private volatile long number;
   private @Nullable String id;
   private volatile Rise last;
   private volatile int ends;
@@ -76,7 +79,8 @@ public final class Zone {
    * @throws RefusedException if there is none: no zone never means public
    */
   public static Zone current() {
-    Zone zone = Scope.boundZone();
+    Zone bound = Scope.boundZone();
+    Zone zone = bound == null ? Zoneless.ofNewest() : bound;
     if (zone == null) {
       throw new RefusedException(RefusedException.Reason.NO_ZONE);
     }
@@ -287,6 +291,21 @@ public final class Zone {
     if (shown != null) {
       shown.over = true;
     }
+  }
+
+  long number() {
+    if (outer != null && !succeeds) {
+      return outer.number();
+    }
+    long known = number;
+    return known == 0 ? firstNumber() : known;
+  }
+
+  private synchronized long firstNumber() {
+    if (number == 0) {
+      number = NUMBERS.incrementAndGet();
+    }
+    return number;
   }
 
   Level level() {

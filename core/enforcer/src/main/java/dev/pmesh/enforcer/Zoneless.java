@@ -17,6 +17,8 @@ final class Zoneless {
   private static final Pattern PLUMBING =
       Pattern.compile("(java|jdk|sun|dev\\.pmesh\\.(agent|enforcer|weaver))\\.");
 
+  private static volatile @Nullable Gate newest;
+
   private final Gate gate;
   private final ProcessLabel process;
   private final AtomicReference<Label> everHeld = new AtomicReference<>(Label.PUBLIC);
@@ -27,9 +29,17 @@ final class Zoneless {
 
   private volatile @Nullable Zone shared;
 
+  @SuppressWarnings("StaticAssignmentInConstructor")
   Zoneless(Gate gate, ProcessLabel process) {
     this.gate = gate;
     this.process = process;
+    newest = gate;
+  }
+
+  /** For code that names no enforcer: the shared zone, if the newest one only observes. */
+  static @Nullable Zone ofNewest() {
+    Gate last = newest;
+    return last == null || last.hasLostLease() ? null : last.findZone();
   }
 
   Label everHeld() {

@@ -19,6 +19,10 @@ public final class Label {
 
   final long[] categories;
   private final long occupied;
+
+  /** The first word of the categories, which is all that most labels have. */
+  private final long first;
+
   final @Nullable Declared declared;
 
   /** One more than the highest category id. */
@@ -35,6 +39,7 @@ public final class Label {
   private Label(long[] categories, long occupied, @Nullable Declared declared) {
     this.categories = categories;
     this.occupied = occupied;
+    this.first = categories.length == 0 ? 0 : categories[0];
     this.declared = declared;
     this.limit = Bits.limit(categories);
   }
@@ -73,6 +78,14 @@ public final class Label {
 
   /** Whether this label is at least as strict as the other, so that joining it changes nothing. */
   public boolean covers(Label other) {
+    return (other.first & ~first) == 0 && (other.isSmall() || coversTheRest(other));
+  }
+
+  private boolean isSmall() {
+    return limit <= Long.SIZE && declared == null;
+  }
+
+  private boolean coversTheRest(Label other) {
     return (other.occupied & ~occupied) == 0
         && Bits.containsAll(categories, other.categories)
         && (other.declared == null
@@ -128,8 +141,10 @@ public final class Label {
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Label label
-        && occupied == label.occupied
-        && Arrays.equals(categories, label.categories)
+        && first == label.first
+        && limit == label.limit
+        && (limit <= Long.SIZE
+            || (occupied == label.occupied && Arrays.equals(categories, label.categories)))
         && Objects.equals(declared, label.declared);
   }
 

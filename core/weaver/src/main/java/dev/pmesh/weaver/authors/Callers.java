@@ -1,7 +1,6 @@
 package dev.pmesh.weaver.authors;
 
 import dev.pmesh.weaver.runtime.Call;
-import dev.pmesh.weaver.runtime.Installer;
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
 import java.util.Optional;
@@ -19,8 +18,6 @@ public final class Callers {
   /** A method reference has only a hidden frame to tell whose it is. */
   private static final StackWalker STACK =
       StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
-
-  private static final long JUST_LOADED_NANOS = 200_000_000;
 
   private Callers() {}
 
@@ -129,11 +126,10 @@ public final class Callers {
 
   /**
    * Whether what is being made is a constant of a class, which is no data of the request that
-   * happens to load it. A class is nearly always initialised just after it is loaded, so only then
-   * is it worth a look.
+   * happens to load it.
    */
   public static boolean isInitialisingAClass() {
-    return Installer.nanosSinceAClassLoaded() < JUST_LOADED_NANOS
+    return Call.isAnyFromAnInitialiser()
         && walk(
             frames ->
                 frames

@@ -2,7 +2,6 @@ package dev.pmesh.weaver.heap;
 
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Gate;
-import dev.pmesh.enforcer.Level;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -30,8 +29,8 @@ final class Actor {
     return Initialisation.narrow(held);
   }
 
-  static @Nullable Level request(@Nullable Zone zone) {
-    return zone == null ? null : Level.of(zone).request();
+  static long request(@Nullable Zone zone) {
+    return zone == null ? Stamp.SEVERAL : Custody.requestOf(zone);
   }
 
   /** What a write at the site would leave now. */

@@ -67,11 +67,32 @@ final class Backing {
   private final boolean hashTable;
   private final boolean keepsKeys;
   private final boolean entry;
-  private final boolean reportsWrites;
+  private final boolean scratch;
+
   private final long link;
+  private final long[] shadows;
+
+  /** Zero unless it has barriers of its own for when it is {@link Shown}. */
+  final int kinds;
+
+  /** The effect of any call that only reads such an object as a whole. */
+  final Effect reading = new Reading();
 
   /** That of the first object that the link led to. */
   private @Nullable Backing usualNext;
+
+  private final class Reading implements Effect {
+    @Override
+    public Effect before(Object receiver, @Nullable Object first, @Nullable Object last) {
+      read(receiver);
+      return this;
+    }
+
+    @Override
+    public void after(Object receiver, @Nullable Object first, @Nullable Object result) {
+      read(receiver);
+    }
+  }
 
   private Backing(Class<?> type) {
     Class<?> base = type;
@@ -79,6 +100,8 @@ final class Backing {
       base = base.getSuperclass();
     }
     this.type = type;
+    this.scratch = Scratch.includes(type);
+    this.shadows = Shadows.of(type);
     this.ofJdk = base.getClassLoader() == null;
     this.container =
         holdsContents(base) || base.getPackageName().equals("java.util.concurrent.atomic");
@@ -90,7 +113,7 @@ final class Backing {
             || base == WeakHashMap.class;
     this.keepsKeys = ofJdk && !type.getName().contains("EntrySet");
     this.entry = Map.Entry.class.isAssignableFrom(type);
-    this.reportsWrites = type.isArray() || JdkWeaver.isAContainer(base);
+    this.kinds = JdkWeaver.kindsOf(base);
     Field field = container && !inert && !hashTable ? linkOf(base) : null;
     this.link = field == null ? NO_LINK : Memory.LINKED.offset(field);
   }
@@ -168,7 +191,10 @@ final class Backing {
     Backing backing = this;
     Object each = holder;
     for (int depth = 0; depth < MAX_DEPTH; depth++) {
-      Actor.take(Stamps.ofAll(each));
+      Actor.take(Stamps.inTheTable(each));
+      for (long shadow : backing.shadows) {
+        Actor.take(Shadows.read(each, shadow));
+      }
       each = backing.next(each);
       if (each == null) {
         return;
@@ -187,7 +213,9 @@ final class Backing {
         if (backing.entry) {
           Memory.LINKED.watch(ENTRY_VALUE);
         }
-        Scratch.noteIfEmpty(each);
+        if (backing.scratch) {
+          Scratch.noteIfEmpty(each);
+        }
         Stamps.write(each, site);
       }
       if (next == null) {
@@ -196,11 +224,6 @@ final class Backing {
       each = next;
       backing = backing.ofNext(next);
     }
-  }
-
-  /** Whether it has barriers of its own for when it is {@link Shown}. */
-  boolean reportsWrites() {
-    return reportsWrites;
   }
 
   Object innermost(Object holder) {

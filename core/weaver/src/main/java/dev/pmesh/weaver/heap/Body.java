@@ -17,7 +17,6 @@ import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LineNumberNode;
-import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
@@ -60,14 +59,20 @@ final class Body {
         steps.add(new Step(code, state, line));
       }
     }
-    this.changesZone = steps.stream().anyMatch(step -> mayChangeZone(step.code));
+    this.changesZone = mayChangeZone(method, loader);
   }
 
-  private static boolean mayChangeZone(AbstractInsnNode code) {
-    return code instanceof MethodInsnNode call
-        && (VariableWeaver.touchesAScope(call)
-            || (call.name.equals("close")
-                && (!call.owner.startsWith("java") || call.owner.endsWith("Closeable"))));
+  static boolean mayChangeZone(MethodNode method, ClassLoader loader) {
+    return VariableWeaver.isNeededBy(method, loader)
+        || VariableWeaver.calls(
+            method,
+            call ->
+                call.name.equals("close")
+                    && (!call.owner.startsWith("java") || call.owner.endsWith("Closeable")));
+  }
+
+  boolean changesZone() {
+    return changesZone;
   }
 
   /** Whether no other code has the object, so that it needs no barrier. */

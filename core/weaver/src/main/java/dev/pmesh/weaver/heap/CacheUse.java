@@ -163,7 +163,8 @@ record CacheUse(
         CacheAccess.require(stamp.label());
       }
       Actor.take(stamp);
-      use.library.ifPresent(own -> Actor.take(new Stamp(use.call, own.loadedApart(), null, null)));
+      use.library.ifPresent(
+          own -> Actor.take(new Stamp(use.call, own.loadedApart(), Stamp.SEVERAL, null)));
     }
   }
 }

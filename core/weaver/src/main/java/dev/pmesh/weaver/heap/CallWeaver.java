@@ -31,6 +31,9 @@ final class CallWeaver {
   private static final Pattern JDK_SETTING =
       Pattern.compile("[gs]etDefault|(get|set|clear)Property");
 
+  private static final Pattern MOVES_A_CURSOR =
+      Pattern.compile("position|limit|order|flip|rewind|mark|reset|clear");
+
   private final Body body;
   private final Body.Step step;
   private final Site.Position position;
@@ -71,7 +74,7 @@ final class CallWeaver {
     // A map that is bounded asks for its own size in each put.
     if (hasAnEffect(call)
         && !body.method.name.equals("removeEldestEntry")
-        && (isStatic() || !body.isPrivate(receiver()))) {
+        && (isStatic() || needsABarrier(receiver()))) {
       barriers.add(onReceiver());
     }
     if (barriers.size() > 0) {
@@ -119,6 +122,14 @@ final class CallWeaver {
         && !call.name.equals("getClass")
         && !call.name.equals("hasNext")
         && (Treatment.of(call.owner) != Treatment.PLUMBING || Role.names(call.owner));
+  }
+
+  private boolean needsABarrier(BasicValue receiver) {
+    return !body.isPrivate(receiver)
+        && !(Origins.isANewView(receiver) && MOVES_A_CURSOR.matcher(call.name).matches())
+        && Outline.find(
+                call.owner, body.loader, type -> type.supertypes().contains("java/lang/Enum"))
+            == null;
   }
 
   private boolean isStatic() {

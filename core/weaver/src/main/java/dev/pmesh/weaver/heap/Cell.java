@@ -1,6 +1,5 @@
 package dev.pmesh.weaver.heap;
 
-import dev.pmesh.enforcer.Level;
 import dev.pmesh.policy.Label;
 import java.lang.ref.WeakReference;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +10,8 @@ final class Cell extends WeakReference<Object> {
   /** Past this many, a map has one stamp for all its keys. A key takes about 150 bytes. */
   static final int MAX_KEYS = 100_000;
 
-  final int hash;
-
-  /** Of writes to the object as a whole. */
+  /** Of writes to the object as a whole, and to the fields that have no shadow. */
   private volatile @Nullable Stamp whole;
-
-  private volatile @Nullable Part fields;
 
   /** Of the writes under all keys. */
   private volatile @Nullable Stamp anyKey;
@@ -30,7 +25,7 @@ final class Cell extends WeakReference<Object> {
   /** Where a framework was last {@link Shown} the object, if one was. */
   volatile @Nullable Site shownAt;
 
-  /** A field or a key, by hash code, in a chain. */
+  /** A key, by hash code, in a chain. */
   private static final class Part {
     final int id;
     final @Nullable Part next;
@@ -43,9 +38,8 @@ final class Cell extends WeakReference<Object> {
     }
   }
 
-  Cell(Object holder, int hash) {
+  Cell(Object holder) {
     super(holder);
-    this.hash = hash;
   }
 
   private static @Nullable Part find(@Nullable Part first, int id) {
@@ -65,25 +59,16 @@ final class Cell extends WeakReference<Object> {
     return (key ^ (key >>> 16)) & (table.length - 1);
   }
 
-  @Nullable Stamp ofField(int name) {
-    Part part = find(fields, name);
-    return part == null ? null : part.stamp;
-  }
-
   @Nullable Stamp ofKey(int key) {
     Part part = findKey(key); // First, since a table that is dropped goes into the whole.
-    return Stamp.both(whole, part == null ? null : part.stamp);
+    return Stamp.both(Stamp.ofPart(whole, Site.WHOLE), part == null ? null : part.stamp);
   }
 
   @Nullable Stamp ofAll() {
-    Stamp all = Stamp.both(whole, anyKey);
-    for (Part field = fields; field != null; field = field.next) {
-      all = Stamp.both(all, field.stamp);
-    }
-    return all;
+    return Stamp.both(whole, anyKey);
   }
 
-  void write(Site site, Label label, @Nullable Level request) {
+  void write(Site site, Label label, long request) {
     if (!covers(whole, site, label, request)) {
       synchronized (this) {
         whole = Stamp.raised(whole, site, label, request);
@@ -91,26 +76,12 @@ final class Cell extends WeakReference<Object> {
     }
   }
 
-  void writeField(FieldSite site, Label label, @Nullable Level request) {
-    if (covers(ofField(site.name), site, label, request)) {
-      return;
-    }
-    synchronized (this) {
-      Part part = find(fields, site.name);
-      if (part == null) {
-        fields = new Part(site.name, new Stamp(site, label, request, null), fields);
-      } else {
-        part.stamp = Stamp.raised(part.stamp, site, label, request);
-      }
-    }
-  }
-
   /** For a write that shows only to those who list the keys. */
-  synchronized void writeKeys(Site site, Label label, @Nullable Level request) {
+  synchronized void writeKeys(Site site, Label label, long request) {
     anyKey = Stamp.raised(anyKey, site, label, request);
   }
 
-  void writeKey(int key, Site site, Label label, @Nullable Level request) {
+  void writeKey(int key, Site site, Label label, long request) {
     Part seen = findKey(key);
     if (covers(seen == null ? whole : seen.stamp, site, label, request)) {
       return;
@@ -157,8 +128,7 @@ final class Cell extends WeakReference<Object> {
     table[slot(key, table)] = new Part(key, stamp, table[slot(key, table)]);
   }
 
-  private static boolean covers(
-      @Nullable Stamp stamp, Site site, Label label, @Nullable Level request) {
+  private static boolean covers(@Nullable Stamp stamp, Site site, Label label, long request) {
     return stamp != null && Stamp.raised(stamp, site, label, request) == stamp;
   }
 

@@ -1,14 +1,17 @@
 package dev.pmesh.weaver.heap;
 
+import java.lang.invoke.VarHandle;
+import java.lang.ref.WeakReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds an object's cell. No class gains a field, so serialisation and mappers see each as it was
- * written, and one that was loaded before the agent is like any other.
+ * Finds the cell of an array, or of an object that has no {@link Shadows shadow}. The collector
+ * must copy each cell at least once, though its object has died, so the barriers make as few as
+ * they can.
  */
 final class Cells {
-  private static final int STRIPE_BITS = 6;
-  private static final int LEAST_SLOTS = 256;
+  private static final int STRIPE_BITS = 3;
+  private static final int LEAST_SLOTS = 64;
   private static final Cells[] STRIPES = new Cells[1 << STRIPE_BITS];
 
   static {
@@ -17,10 +20,44 @@ final class Cells {
     }
   }
 
-  /** Open addressing, at most half full. A cell leaves only when the table is rebuilt. */
-  private volatile @Nullable Cell[] slots = new Cell[LEAST_SLOTS];
-
+  private volatile Table table = new Table(LEAST_SLOTS);
   private int used;
+  private int usedAfterTheSweep;
+
+  /** The next collection clears it. */
+  private WeakReference<Object> canary = new WeakReference<>(new Object());
+
+  /**
+   * Open addressing, at most half full. A cell leaves only when the table is rebuilt.
+   *
+   * @param hashes beside the cells, so that a search touches no other object's
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Tables are never compared.
+  private record Table(int[] hashes, @Nullable Cell[] cells, int mask) {
+    Table(int slots) {
+      this(new int[slots], new Cell[slots], slots - 1);
+    }
+
+    @Nullable Cell find(Object holder, int hash) {
+      for (int i = (hash >>> STRIPE_BITS) & mask; hashes[i] != 0; i = (i + 1) & mask) {
+        Cell cell = hashes[i] == hash ? cells[i] : null;
+        if (cell != null && cell.get() == holder) {
+          return cell;
+        }
+      }
+      return null;
+    }
+
+    void insert(Cell cell, int hash) {
+      int i = (hash >>> STRIPE_BITS) & mask;
+      while (hashes[i] != 0) {
+        i = (i + 1) & mask;
+      }
+      VarHandle.storeStoreFence();
+      cells[i] = cell;
+      hashes[i] = hash;
+    }
+  }
 
   private Cells() {}
 
@@ -28,8 +65,8 @@ final class Cells {
     if (!Memory.LINKED.isHashed(holder)) {
       return null;
     }
-    int hash = System.identityHashCode(holder);
-    return stripe(hash).probe(holder, hash);
+    int hash = hash(holder);
+    return stripe(hash).table.find(holder, hash);
   }
 
   static Cell of(Object holder) {
@@ -37,57 +74,47 @@ final class Cells {
     if (known != null) {
       return known;
     }
-    int hash = System.identityHashCode(holder);
+    int hash = hash(holder);
     return stripe(hash).add(holder, hash);
+  }
+
+  /** It is never zero. */
+  private static int hash(Object holder) {
+    return System.identityHashCode(holder) | Integer.MIN_VALUE;
   }
 
   private static Cells stripe(int hash) {
     return STRIPES[hash & (STRIPES.length - 1)];
   }
 
-  private @Nullable Cell probe(Object holder, int hash) {
-    @Nullable Cell[] table = slots;
-    for (int i = hash >>> STRIPE_BITS; ; i++) {
-      Cell cell = table[i & (table.length - 1)];
-      if (cell == null || (cell.hash == hash && cell.get() == holder)) {
-        return cell;
-      }
-    }
-  }
-
   private synchronized Cell add(Object holder, int hash) {
-    Cell cell = probe(holder, hash);
+    Cell cell = table.find(holder, hash);
     if (cell == null) {
-      if (used * 2 >= slots.length) {
+      // Dead cells that stayed until a second collection would fill the old generation.
+      if (used * 2 > table.mask || (used > 2 * usedAfterTheSweep && canary.refersTo(null))) {
         dropTheDead();
       }
-      cell = new Cell(holder, hash);
-      insert(slots, cell);
+      cell = new Cell(holder);
+      table.insert(cell, hash);
       used++;
     }
     return cell;
   }
 
+  /** The new table has room for as many as the old one held, since as many will come again. */
   private void dropTheDead() {
-    Cell[] live = new Cell[used];
+    Table old = table;
+    Table next = new Table(Math.max(LEAST_SLOTS, Integer.highestOneBit(used * 6)));
     used = 0;
-    for (Cell cell : slots) {
+    for (int i = 0; i <= old.mask; i++) {
+      Cell cell = old.cells[i];
       if (cell != null && !cell.refersTo(null)) {
-        live[used++] = cell;
+        next.insert(cell, old.hashes[i]);
+        used++;
       }
     }
-    @Nullable Cell[] table = new Cell[Math.max(LEAST_SLOTS, Integer.highestOneBit(used * 6))];
-    for (int i = 0; i < used; i++) {
-      insert(table, live[i]);
-    }
-    slots = table;
-  }
-
-  private static void insert(@Nullable Cell[] table, Cell cell) {
-    int i = cell.hash >>> STRIPE_BITS;
-    while (table[i & (table.length - 1)] != null) {
-      i++;
-    }
-    table[i & (table.length - 1)] = cell;
+    table = next;
+    usedAfterTheSweep = used;
+    canary = new WeakReference<>(new Object());
   }
 }

@@ -17,7 +17,7 @@ final class ClassWeaver {
   private ClassWeaver() {}
 
   /** Null if the class is to stay as it is. */
-  static byte @Nullable [] weave(byte[] file, ClassLoader loader, boolean loaded)
+  static byte @Nullable [] weave(byte[] file, ClassLoader loader, @Nullable Class<?> loaded)
       throws AnalyzerException {
     Set<String> tooLarge = new HashSet<>();
     while (true) {
@@ -25,8 +25,11 @@ final class ClassWeaver {
       if (Outline.define(type, loader) == null) {
         return null;
       }
+      if (loaded == null ? Shadows.isNeededBy(type) : Shadows.offsetIn(loaded) != Shadows.NONE) {
+        Shadows.addTo(type);
+      }
       weave(type, loader, tooLarge);
-      if (loaded) {
+      if (loaded != null) {
         Code.prepareToRedefine(type);
       }
       try {

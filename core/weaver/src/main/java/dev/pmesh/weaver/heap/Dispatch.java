@@ -17,7 +17,7 @@ final class Dispatch extends Hooks implements Memory {
 
   @Override
   public boolean isHashed(Object holder) {
-    return mayBeStamped(holder);
+    return mayHaveAHash(holder);
   }
 
   @Override
@@ -26,8 +26,22 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
-  public void watchWrites() {
-    noteShown();
+  public void watchWrites(int kinds) {
+    noteShown(kinds);
+  }
+
+  @Override
+  public long shadowIn(Class<?> type) {
+    try {
+      return rawOffset(type, Linkage.NAME);
+    } catch (InternalError noSuchField) {
+      return Shadows.NONE;
+    }
+  }
+
+  @Override
+  public boolean replace(Object holder, long offset, @Nullable Object old, Object value) {
+    return rawReplace(holder, offset, old, value);
   }
 
   @Override
@@ -62,6 +76,11 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
+  protected void onReadShadow(Object stamps, int name) {
+    Actor.take(Stamp.ofPart((Stamp) stamps, name));
+  }
+
+  @Override
   protected void onWriteField(Object holder, @Nullable Object value, int site) {
     if (!(value instanceof Sealed)) {
       Stamps.writeField(holder, (FieldSite) Site.numbered(site));
@@ -70,7 +89,7 @@ final class Dispatch extends Hooks implements Memory {
 
   @Override
   protected void onRead(Object holder) {
-    Actor.take(Stamps.ofAll(holder));
+    Actor.take(Stamps.inTheTable(holder));
   }
 
   @Override
@@ -92,7 +111,12 @@ final class Dispatch extends Hooks implements Memory {
 
   @Override
   protected void onReadInJdk(Object container) {
-    Actor.pass(Stamps.ofAll(container));
+    Actor.pass(Stamps.inTheTable(container));
+  }
+
+  @Override
+  protected void onSerialise(Object value) {
+    Actor.pass(Stamps.ofAll(value));
   }
 
   @Override
@@ -143,7 +167,7 @@ final class Dispatch extends Hooks implements Memory {
   @Override
   protected @Nullable Object onBefore(
       Object receiver, @Nullable Object first, @Nullable Object last, int site) {
-    Effect effect = ((Call) Site.numbered(site)).effectOn(receiver);
+    Effect effect = Call.effectAt(site, receiver.getClass());
     return effect == null ? null : effect.before(receiver, first, last);
   }
 

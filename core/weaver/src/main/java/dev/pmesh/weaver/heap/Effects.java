@@ -90,7 +90,11 @@ final class Effects {
             && (Map.class.isAssignableFrom(receiver)
                 ? call.isNamed(BY_KEY)
                 : Set.class.isAssignableFrom(receiver) && call.isNamed(BY_MEMBER));
-    return new Access(call, Backing.of(receiver), writeOf(call), keyed, call.isNamed(EMPTIES));
+    Backing backing = Backing.of(receiver);
+    Access.Write write = writeOf(call);
+    return write == Access.Write.NEVER && !keyed && !call.storesItsFunctionsResult()
+        ? backing.reading
+        : new Access(call, backing, write, keyed, call.isNamed(EMPTIES));
   }
 
   /** The class with no barriers whose code the call runs, or null if it runs woven code. */

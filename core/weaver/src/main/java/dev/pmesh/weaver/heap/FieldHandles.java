@@ -78,7 +78,7 @@ final class FieldHandles {
     @Override
     public void after(Object handle, @Nullable Object first, @Nullable Object result) {
       Place place = placeOf(handle);
-      Actor.take(Stamps.ofField(place.holder, place.site.name));
+      Actor.take(Stamps.ofField(place.holder, place.site.part));
     }
 
     private Place placeOf(Object handle) {

@@ -105,13 +105,22 @@ record FieldWeaver(Body body) {
   private void getField(Body.Step step, FieldInsnNode field) {
     boolean captured = isCaptured(field.name);
     if (body.isPrivate(step.operand(0))
-        || (isOwnAndFinal(field) && !captured)
+        || (isOwn(field, ACC_FINAL) && !captured)
         || onlyCounts(field, DUP)) {
       return;
     }
     InsnList read = Code.tuck(Type.getType(field.desc).getSize());
-    read.add(Code.number((captured ? FieldSite.CONSTRUCTED : field.name).hashCode()));
-    read.add(Code.hook("readField"));
+    AbstractInsnNode name = Code.number((captured ? FieldSite.CONSTRUCTED : field.name).hashCode());
+    if (Shadows.isIn(body.owner) && isOwn(field, 0)) {
+      read.add(
+          Code.of(
+              Code.hook("order"),
+              new FieldInsnNode(GETFIELD, field.owner, Linkage.NAME, Shadows.TYPE),
+              name,
+              Code.hook("readShadow")));
+    } else {
+      read.add(Code.of(name, Code.hook("readField")));
+    }
     body.before(step, Code.of(Code.op(DUP)));
     body.after(step, read);
   }
@@ -119,7 +128,7 @@ record FieldWeaver(Body body) {
   /** A hash code that is kept for later tells nothing that the other fields do not. */
   private void putField(Body.Step step, FieldInsnNode field) {
     if (!body.isPrivate(step.operand(1))
-        && !isOwnAndFinal(field)
+        && !isOwn(field, ACC_FINAL)
         && !body.method.name.equals("hashCode")) {
       Site site = new FieldSite(body.position(step), field.owner, field.name);
       write(step, Type.getType(field.desc), Code.of(Code.op(DUP)), site, "writeField");
@@ -154,10 +163,10 @@ record FieldWeaver(Body body) {
     body.before(step, code);
   }
 
-  private boolean isOwnAndFinal(FieldInsnNode field) {
+  private boolean isOwn(FieldInsnNode field, int modifiers) {
     return field.owner.equals(body.owner.name)
         && body.owner.fields.stream()
-            .anyMatch(own -> own.name.equals(field.name) && (own.access & ACC_FINAL) != 0);
+            .anyMatch(own -> own.name.equals(field.name) && (own.access & modifiers) == modifiers);
   }
 
   /**

@@ -153,7 +153,7 @@ public final class HeapBarriers implements Weaving {
           return ofJdk.contains(name) ? JdkWeaver.weave(file) : null;
         }
         return switch (Treatment.of(name)) {
-          case WOVEN -> ClassWeaver.weave(file, requireNonNull(loader), loaded != null);
+          case WOVEN -> ClassWeaver.weave(file, requireNonNull(loader), loaded);
           case OPAQUE -> ArrayCasts.weave(file, loaded != null);
           case PLUMBING -> null;
         };

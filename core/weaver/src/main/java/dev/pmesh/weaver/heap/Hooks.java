@@ -15,13 +15,18 @@ import org.jspecify.annotations.Nullable;
  * What woven code calls. {@link Linkage} defines a copy in {@code java.lang}, which every loader
  * sees, so this class names no other of ours. The JDK's own containers call it, so it uses none.
  *
- * <p>The static methods are the fast paths, and are small enough for any compiler to inline.
+ * <p>A compiler inlines only the test that most barriers end at.
  */
 public abstract class Hooks {
   private static final RawMemory MEMORY = RawMemory.getUnsafe();
   private static final int LOCK_BITS = 3;
   private static final int UNLOCKED = 1;
   private static final long HASH_AND_LOCK_BITS = findHashAndLockBits();
+
+  /** Up to JDK 22, a lock that has no waiter moves the header to its owner's stack. */
+  private static final boolean LOCKS_MOVE_HEADERS = locksMoveHeaders();
+
+  private static final String SHADOW = Hooks.class.getSimpleName();
 
   /** By the low half of a name's hash code: whether any field of that name has a stamp. */
   private static final boolean[] STAMPED_NAMES = new boolean[1 << Character.SIZE];
@@ -30,7 +35,7 @@ public abstract class Hooks {
   private static Hooks slow;
 
   private static boolean on;
-  private static boolean anyShown;
+  private static int shownKinds;
 
   @SuppressWarnings({"StaticAssignmentInConstructor", "this-escape"})
   protected Hooks() {
@@ -58,13 +63,42 @@ public abstract class Hooks {
     return (MEMORY.getLong(holder, 0) & HASH_AND_LOCK_BITS) != UNLOCKED;
   }
 
+  private static boolean locksMoveHeaders() {
+    Object sample = new Object();
+    long plain = MEMORY.getLong(sample, 0) & HASH_AND_LOCK_BITS & ~LOCK_BITS;
+    synchronized (sample) {
+      return (MEMORY.getLong(sample, 0) & HASH_AND_LOCK_BITS) != plain;
+    }
+  }
+
+  /** It looks past a plain lock too. To ask for the hash code would make that a full monitor. */
+  protected static boolean mayHaveAHash(Object holder) {
+    long header = MEMORY.getLong(holder, 0);
+    if ((header & LOCK_BITS) != 0 || HASH_AND_LOCK_BITS == 0) {
+      return (header & HASH_AND_LOCK_BITS) != UNLOCKED;
+    }
+    if (!LOCKS_MOVE_HEADERS) {
+      return (header & HASH_AND_LOCK_BITS) != 0;
+    }
+    if (header == 0 || !Thread.holdsLock(holder)) {
+      return true;
+    }
+    long moved = MEMORY.getLong(null, header);
+    VarHandle.loadLoadFence();
+    return (moved & HASH_AND_LOCK_BITS) != UNLOCKED || MEMORY.getLong(holder, 0) != header;
+  }
+
   protected static void switchOn() {
     on = true;
     VarHandle.fullFence();
   }
 
-  protected static void noteShown() {
-    anyShown = true;
+  protected static void noteShown(int kinds) {
+    if ((kinds & ~shownKinds) != 0) {
+      synchronized (Hooks.class) {
+        shownKinds |= kinds;
+      }
+    }
   }
 
   protected static void noteStamped(int name) {
@@ -75,6 +109,15 @@ public abstract class Hooks {
 
   protected static long rawOffset(Field field) {
     return MEMORY.objectFieldOffset(field);
+  }
+
+  protected static long rawOffset(Class<?> type, String field) {
+    return MEMORY.objectFieldOffset(type, field);
+  }
+
+  protected static boolean rawReplace(
+      Object holder, long offset, @Nullable Object old, Object value) {
+    return MEMORY.compareAndSetReference(holder, offset, old, value);
   }
 
   protected static @Nullable Object rawReference(Object holder, long offset) {
@@ -103,11 +146,46 @@ public abstract class Hooks {
   /** After a load. The stamp is read second, since a writer sets it first. */
   public static void readField(Object holder, int name) {
     VarHandle.loadLoadFence();
-    if (STAMPED_NAMES[(char) name] && mayBeStamped(holder)) {
-      slow.onReadField(holder, name);
+    if (STAMPED_NAMES[(char) name]) {
+      readFieldSlowly(holder, name);
     }
   }
 
+  @OutOfLine
+  private static void readFieldSlowly(Object holder, int name) {
+    slow.onReadField(holder, name);
+  }
+
+  /** Between the loads of a field and of its class's shadow. */
+  public static void order() {
+    VarHandle.loadLoadFence();
+  }
+
+  public static void readShadow(@Nullable Object stamps, int name) {
+    if (stamps != null) {
+      readShadowSlowly(stamps, name);
+    }
+  }
+
+  @OutOfLine
+  private static void readShadowSlowly(Object stamps, int name) {
+    slow.onReadShadow(stamps, name);
+  }
+
+  /** Gives a class's fields as reflection is to show them. */
+  public static Field[] withoutTheShadow(Field[] fields) {
+    for (int i = 0; i < fields.length; i++) {
+      if (fields[i].getName().equals(SHADOW)) {
+        Field[] others = new Field[fields.length - 1];
+        System.arraycopy(fields, 0, others, 0, i);
+        System.arraycopy(fields, i + 1, others, i, others.length - i);
+        return others;
+      }
+    }
+    return fields;
+  }
+
+  @OutOfLine
   public static void writeField(@Nullable Object holder, @Nullable Object value, int site) {
     if (on && holder != null) {
       slow.onWriteField(holder, value, site);
@@ -117,23 +195,31 @@ public abstract class Hooks {
   public static void readArray(@Nullable Object array) {
     VarHandle.loadLoadFence();
     if (array != null && mayBeStamped(array)) {
-      slow.onRead(array);
+      readArraySlowly(array);
     }
   }
 
+  @OutOfLine
+  private static void readArraySlowly(Object array) {
+    slow.onRead(array);
+  }
+
   /** Code that is not woven is given the object. */
+  @OutOfLine
   public static void readArgument(@Nullable Object argument) {
     if (on && argument != null) {
       slow.onReadArgument(argument);
     }
   }
 
+  @OutOfLine
   public static void writeArray(@Nullable Object array, @Nullable Object value, int site) {
     if (on && array != null) {
       slow.onWriteArray(array, value, site);
     }
   }
 
+  @OutOfLine
   public static void writeArgument(@Nullable Object argument, int site) {
     if (on && argument != null) {
       slow.onWriteArgument(argument, site);
@@ -143,14 +229,31 @@ public abstract class Hooks {
   /** One of the JDK's containers is read, maybe by code that is not woven. */
   public static void readInJdk(@Nullable Object container) {
     if (container != null && mayBeStamped(container)) {
-      slow.onReadInJdk(container);
+      readInJdkSlowly(container);
+    }
+  }
+
+  @OutOfLine
+  private static void readInJdkSlowly(Object container) {
+    slow.onReadInJdk(container);
+  }
+
+  @OutOfLine
+  public static void serialise(@Nullable Object value) {
+    if (on && value != null) {
+      slow.onSerialise(value);
     }
   }
 
   public static void readKeyInJdk(Object map, @Nullable Object key) {
     if (mayBeStamped(map)) {
-      slow.onReadKeyInJdk(map, key);
+      readKeySlowly(map, key);
     }
+  }
+
+  @OutOfLine
+  private static void readKeySlowly(Object map, @Nullable Object key) {
+    slow.onReadKeyInJdk(map, key);
   }
 
   /** A map's entry has no way back to its map, so it has a stamp of its own. */
@@ -160,6 +263,7 @@ public abstract class Hooks {
     }
   }
 
+  @OutOfLine
   public static void readReflected(Field field, @Nullable Object holder) {
     if (STAMPED_NAMES[(char) field.getName().hashCode()]) {
       slow.onReadReflected(field, holder);
@@ -167,6 +271,7 @@ public abstract class Hooks {
   }
 
   /** A framework is given an array, and may load from those in it with no cast. */
+  @OutOfLine
   public static void readArraysIn(@Nullable Object @Nullable [] items, int depth) {
     for (int i = 0; items != null && i < items.length; i++) {
       Object item = items[i];
@@ -180,6 +285,7 @@ public abstract class Hooks {
   }
 
   /** A framework is given the object, and may write to it. */
+  @OutOfLine
   public static void show(@Nullable Object argument, int site) {
     if (on && argument != null && !(argument instanceof String)) {
       slow.onShow(argument, site);
@@ -187,6 +293,7 @@ public abstract class Hooks {
   }
 
   /** Reflection has got the value from a field or a method. */
+  @OutOfLine
   public static void reflected(@Nullable Object value, Member source) {
     if (on
         && value != null
@@ -196,22 +303,37 @@ public abstract class Hooks {
     }
   }
 
-  public static void takeInJdk(@Nullable Object item, Object container) {
-    if (anyShown && mayBeStamped(container) && item != null) {
-      slow.onTakeInJdk(item, container);
+  public static void takeInJdk(@Nullable Object item, Object container, int kind) {
+    if ((shownKinds & kind) != 0 && mayBeStamped(container) && item != null) {
+      takeSlowly(item, container);
     }
   }
 
-  public static void writeInJdk(Object container) {
-    if (anyShown && mayBeStamped(container)) {
-      slow.onWriteInJdk(container);
+  @OutOfLine
+  private static void takeSlowly(Object item, Object container) {
+    slow.onTakeInJdk(item, container);
+  }
+
+  public static void writeInJdk(Object container, int kind) {
+    if ((shownKinds & kind) != 0 && mayBeStamped(container)) {
+      writeSlowly(container);
     }
   }
 
-  public static void writeKeyInJdk(Object map, @Nullable Object key) {
-    if (anyShown && mayBeStamped(map)) {
-      slow.onWriteKeyInJdk(map, key);
+  @OutOfLine
+  private static void writeSlowly(Object container) {
+    slow.onWriteInJdk(container);
+  }
+
+  public static void writeKeyInJdk(Object map, @Nullable Object key, int kind) {
+    if ((shownKinds & kind) != 0 && mayBeStamped(map)) {
+      writeKeySlowly(map, key);
     }
+  }
+
+  @OutOfLine
+  private static void writeKeySlowly(Object map, @Nullable Object key) {
+    slow.onWriteKeyInJdk(map, key);
   }
 
   /** Gives the handle to use in place of one that reads or writes a field. */
@@ -219,6 +341,7 @@ public abstract class Hooks {
     return slow.onAccessor(plain);
   }
 
+  @OutOfLine
   public static void writeReflected(Field field, @Nullable Object holder) {
     if (on) {
       slow.onWriteReflected(field, holder);
@@ -226,12 +349,14 @@ public abstract class Hooks {
   }
 
   /** Before a call that may leave woven code. Gives what {@link #after} needs. */
+  @OutOfLine
   public static @Nullable Object before(
       @Nullable Object receiver, @Nullable Object first, @Nullable Object last, int site) {
     return on && receiver != null ? slow.onBefore(receiver, first, last, site) : null;
   }
 
   /** Gives the function to pass in place of the given one. */
+  @OutOfLine
   public static @Nullable Object callback(
       @Nullable Object function, @Nullable Object call, Object receiver, @Nullable Object first) {
     return call == null || function == null
@@ -239,6 +364,7 @@ public abstract class Hooks {
         : slow.onCallback(function, call, receiver, first);
   }
 
+  @OutOfLine
   public static void after(
       @Nullable Object result, @Nullable Object call, Object receiver, @Nullable Object first) {
     if (call != null) {
@@ -253,6 +379,7 @@ public abstract class Hooks {
   }
 
   /** Gives the lambda to use in place of a new one. */
+  @OutOfLine
   public static Object capture(Object lambda, int site) {
     return on ? slow.onCapture(lambda, site) : lambda;
   }
@@ -261,10 +388,12 @@ public abstract class Hooks {
     return slow.onSerialForm(lambda, stamp);
   }
 
+  @OutOfLine
   public static @Nullable Object enterClosure(Object stamp) {
     return slow.onEnterClosure(stamp);
   }
 
+  @OutOfLine
   public static @Nullable Object enterInitialiser(@Nullable Object self) {
     return on ? slow.onEnterInitialiser(self) : null;
   }
@@ -277,14 +406,17 @@ public abstract class Hooks {
     return null;
   }
 
+  @OutOfLine
   public static Object enterVariables(int count, int site) {
     return slow.onEnterVariables(count, site);
   }
 
+  @OutOfLine
   public static void loadVariable(Object variables, int slot) {
     slow.onLoadVariable(variables, slot);
   }
 
+  @OutOfLine
   public static void storeVariable(@Nullable Object value, Object variables, int slot) {
     slow.onStoreVariable(value, variables, slot);
   }
@@ -293,12 +425,14 @@ public abstract class Hooks {
     slow.onStepVariable(variables, slot);
   }
 
+  @OutOfLine
   public static void endCall(Object variables) {
     if (on) {
       slow.onEndCall(variables);
     }
   }
 
+  @OutOfLine
   public static void endStatement(Object variables) {
     slow.onEndStatement(variables);
   }
@@ -319,6 +453,10 @@ public abstract class Hooks {
   protected abstract void onReadField(Object holder, int name);
 
   protected abstract void onWriteField(Object holder, @Nullable Object value, int site);
+
+  protected abstract void onReadShadow(Object stamps, int name);
+
+  protected abstract void onSerialise(Object value);
 
   protected abstract void onRead(Object holder);
 

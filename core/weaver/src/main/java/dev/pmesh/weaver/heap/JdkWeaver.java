@@ -34,11 +34,18 @@ final class JdkWeaver {
   /** The classes by which code reaches into others' objects, with how each method is woven. */
   static final Map<String, Consumer<MethodNode>> TOOLS =
       Map.of(
-          "java/lang/reflect/Field", JdkWeaver::weaveReflection,
-          "java/lang/reflect/Method", JdkWeaver::weaveInvocation,
-          "java/lang/invoke/MethodHandles$Lookup", JdkWeaver::weaveLookup,
-          "java/io/ObjectOutputStream", JdkWeaver::weaveSerialiser,
-          "java/util/Arrays", ArrayCasts::weave);
+          "java/lang/reflect/Field",
+          JdkWeaver::weaveReflection,
+          "java/lang/reflect/Method",
+          JdkWeaver::weaveInvocation,
+          "java/lang/invoke/MethodHandles$Lookup",
+          JdkWeaver::weaveLookup,
+          "java/io/ObjectOutputStream",
+          JdkWeaver::weaveSerialiser,
+          "jdk/internal/reflect/Reflection",
+          JdkWeaver::hideShadows,
+          "java/util/Arrays",
+          ArrayCasts::weave);
 
   private static final List<String> CONTAINERS =
       Splitter.on(' ')
@@ -79,11 +86,19 @@ final class JdkWeaver {
 
   private JdkWeaver() {}
 
-  static boolean isAContainer(@Nullable Class<?> type) {
-    return type != null
-        && ((type.getName().startsWith("java.")
-                && CONTAINERS.contains(Type.getInternalName(type).substring("java/".length())))
-            || isAContainer(type.getSuperclass()));
+  /** A bit for each of the containers that the class is. An array may be behind a list. */
+  static int kindsOf(@Nullable Class<?> type) {
+    if (type == null) {
+      return 0;
+    }
+    return kindOf(type.isArray() ? "java/util/Arrays$ArrayList" : Type.getInternalName(type))
+        | kindsOf(type.getSuperclass());
+  }
+
+  private static int kindOf(String type) {
+    int position =
+        type.startsWith("java/") ? CONTAINERS.indexOf(type.substring("java/".length())) : -1;
+    return position < 0 ? 0 : 1 << position;
   }
 
   /** The internal names of the containers' classes, with some that this JDK does not have. */
@@ -125,6 +140,12 @@ final class JdkWeaver {
     }
   }
 
+  private static void hideShadows(MethodNode method) {
+    if (method.name.equals("filterFields")) {
+      atReturns(method, () -> Code.of(Code.hook("withoutTheShadow")));
+    }
+  }
+
   private static void weaveInvocation(MethodNode method) {
     if (method.name.equals("invoke")) {
       atReturns(method, () -> Code.of(Code.op(DUP), Code.load(0), Code.hook("reflected")));
@@ -139,7 +160,7 @@ final class JdkWeaver {
 
   private static void weaveSerialiser(MethodNode method) {
     if (method.name.equals("writeObject0")) {
-      method.instructions.insert(Code.of(Code.load(1), Code.hook("readInJdk")));
+      method.instructions.insert(Code.of(Code.load(1), Code.hook("serialise")));
     }
   }
 
@@ -156,15 +177,19 @@ final class JdkWeaver {
     if (BY_KEY.contains(method.name) && HAS_KEYS.matcher(type).matches()) {
       atReturns(method, () -> Code.of(Code.load(0), Code.load(1), Code.hook("readKeyInJdk")));
     } else if (WALKS.contains(method.name)) {
-      method.instructions.insert(onContents(type, "readInJdk"));
+      method.instructions.insert(onContents(type, Code.hook("readInJdk")));
     } else if (READS.matcher(method.name).matches()) {
-      atReturns(method, () -> onContents(type, "readInJdk"));
+      atReturns(method, () -> onContents(type, Code.hook("readInJdk")));
     }
   }
 
   private static void weaveForShown(String type, MethodNode method) {
     if (method.name.equals("get") && method.desc.endsWith(")Ljava/lang/Object;")) {
-      atReturns(method, () -> Code.of(Code.op(DUP), Code.load(0), Code.hook("takeInJdk")));
+      atReturns(
+          method,
+          () ->
+              Code.of(
+                  Code.op(DUP), Code.load(0), Code.number(kindOf(type)), Code.hook("takeInJdk")));
     }
     boolean stores =
         (method.access & ACC_PUBLIC) != 0
@@ -182,8 +207,11 @@ final class JdkWeaver {
         () ->
             keyed
                 ? Code.of(
-                    Code.load(0), Code.load(method.desc.indexOf('L')), Code.hook("writeKeyInJdk"))
-                : onContents(type, "writeInJdk");
+                    Code.load(0),
+                    Code.load(method.desc.indexOf('L')),
+                    Code.number(kindOf(type)),
+                    Code.hook("writeKeyInJdk"))
+                : onContents(type, Code.number(kindOf(type)), Code.hook("writeInJdk"));
     method.instructions.insert(write.get());
     // A function or another collection may raise the zone meanwhile.
     if (method.desc.matches(".*Ljava/util/.*\\).*")) {
@@ -204,7 +232,7 @@ final class JdkWeaver {
     }
   }
 
-  private static InsnList onContents(String type, String hook) {
+  private static InsnList onContents(String type, AbstractInsnNode... barrier) {
     InsnList code = Code.of(Code.load(0));
     if (type.endsWith("/HashSet")) {
       code.add(new FieldInsnNode(GETFIELD, type, "map", "Ljava/util/HashMap;"));
@@ -217,7 +245,7 @@ final class JdkWeaver {
               ? new FieldInsnNode(GETFIELD, type, "m", "Ljava/util/NavigableMap;")
               : new FieldInsnNode(GETFIELD, type, type.endsWith("View") ? "map" : "this$0", outer));
     }
-    code.add(Code.hook(hook));
+    code.add(Code.of(barrier));
     return code;
   }
 

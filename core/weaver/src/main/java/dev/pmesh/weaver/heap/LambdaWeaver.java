@@ -4,6 +4,7 @@ import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
 
+import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
@@ -19,6 +20,14 @@ final class LambdaWeaver {
 
   private LambdaWeaver() {}
 
+  private static boolean fillsANewObject(Body body, Body.Step step, MethodInsnNode target) {
+    return Origins.isOnlyRun(step.code())
+        && !((InvokeDynamicInsnNode) step.code()).desc.startsWith("()")
+        && body.isPrivate(step.operand(0))
+        && Arrays.stream(Type.getArgumentTypes(target.desc))
+            .noneMatch(type -> Arguments.isRead(target.owner, type));
+  }
+
   static void weave(Body body, Body.Step step) {
     if (!(step.code() instanceof InvokeDynamicInsnNode lambda)
         || !lambda.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")) {
@@ -28,7 +37,10 @@ final class LambdaWeaver {
     Type erased = (Type) lambda.bsmArgs[0];
     Type face = Type.getReturnType(lambda.desc);
     MethodInsnNode target = MethodReference.callOf((Handle) lambda.bsmArgs[1]);
-    boolean needsBarriers = target != null && CallWeaver.needsBarriers(target, body.loader);
+    boolean needsBarriers =
+        target != null
+            && CallWeaver.needsBarriers(target, body.loader)
+            && !fillsANewObject(body, step, target);
     if (needsBarriers && !lambda.bsm.getName().equals("metafactory")) {
       // Its serial form names its target, so it can have no bridge, and is treated as a framework.
       if (!lambda.desc.startsWith("()")) {

@@ -13,9 +13,11 @@ import org.objectweb.asm.commons.SimpleRemapper;
 final class Linkage {
   private static final String HERE = "dev/pmesh/weaver/heap/";
 
-  /** The copy's internal name. Each set of the mesh's jars in a JVM has a copy of its own. */
-  static final String HOOKS =
-      "java/lang/PurposeMeshHeap" + Integer.toHexString(System.identityHashCode(Linkage.class));
+  /** Of the copy, and of each shadow. Each set of the mesh's jars in a JVM has its own. */
+  static final String NAME =
+      "PurposeMeshHeap" + Integer.toHexString(System.identityHashCode(Linkage.class));
+
+  static final String HOOKS = "java/lang/" + NAME;
 
   private Linkage() {}
 
@@ -39,6 +41,8 @@ final class Linkage {
             HOOKS,
             HERE + "RawMemory",
             "jdk/internal/misc/Unsafe",
+            HERE + "OutOfLine",
+            "jdk/internal/vm/annotation/DontInline",
             HERE + "Dispatch",
             HERE + "LinkedDispatch");
     ClassWriter copy = new ClassWriter(0);

@@ -10,16 +10,21 @@ interface Memory {
   /** Until this is called, woven code stamps nothing. */
   void start();
 
-  /** False if the object certainly has no stamp. */
+  /** False if the object certainly has no cell. */
   boolean isHashed(Object holder);
 
   /** Has reads of fields whose name has this hash code look for a stamp. */
   void watch(int name);
 
-  /** Has the JDK's containers report their writes. */
-  void watchWrites();
+  /** Has the JDK's containers of these {@linkplain JdkWeaver#kindsOf kinds} report their writes. */
+  void watchWrites(int kinds);
 
   long offset(Field field);
+
+  /** The offset of the class's own shadow, or {@link Shadows#NONE}. */
+  long shadowIn(Class<?> type);
+
+  boolean replace(Object holder, long offset, @Nullable Object old, Object value);
 
   int number(Object holder, long offset);
 

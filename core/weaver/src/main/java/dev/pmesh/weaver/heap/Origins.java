@@ -17,9 +17,11 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
@@ -38,6 +40,15 @@ final class Origins extends BasicInterpreter {
   private final List<BasicValue> escaped = new ArrayList<>();
   private final MethodNode method;
   private final ClassLoader loader;
+
+  /** How many calls away the method is from the one that is being woven. */
+  private final int depth;
+
+  /** The argument that a caller asks about, and its variable. */
+  private final Origin lent = new Origin(Code.op(NOP));
+
+  private int lentSlot = -1;
+  private boolean keepsWhatIsLent;
 
   /** A reference from one instruction, or a constructor's {@code this} if there is none. */
   private static final class Origin extends BasicValue {
@@ -59,8 +70,9 @@ final class Origins extends BasicInterpreter {
     }
   }
 
-  private Origins(MethodNode method, ClassLoader loader) {
+  private Origins(MethodNode method, ClassLoader loader, int depth) {
     super(ASM9);
+    this.depth = depth;
     this.method = method;
     this.loader = loader;
   }
@@ -68,11 +80,39 @@ final class Origins extends BasicInterpreter {
   /** The state before each instruction, which is null where none can be reached. */
   static @Nullable Frame<BasicValue>[] of(String owner, MethodNode method, ClassLoader loader)
       throws AnalyzerException {
-    Origins origins = new Origins(method, loader);
-    return new Analyzer<>(origins) {
+    return new Origins(method, loader, 0).states(owner);
+  }
+
+  /** Whether only the caller has an argument, or the {@link Callees#RESULT}, after a call. */
+  static boolean staysPrivate(
+      String owner, MethodNode method, int argument, ClassLoader loader, int depth)
+      throws AnalyzerException {
+    Origins origins = new Origins(method, loader, depth);
+    if (argument != Callees.RESULT) {
+      origins.lentSlot =
+          ((method.access & ACC_STATIC) == 0 ? 1 : 0)
+              + Arrays.stream(Type.getArgumentTypes(method.desc), 0, argument)
+                  .mapToInt(Type::getSize)
+                  .sum();
+    }
+    @Nullable Frame<BasicValue>[] states = origins.states(owner);
+    for (int i = 0; i < states.length; i++) {
+      Frame<BasicValue> state = states[i];
+      if (state != null && method.instructions.get(i).getOpcode() == ARETURN) {
+        BasicValue result = state.getStack(state.getStackSize() - 1);
+        if (argument == Callees.RESULT ? !isNew(result) : result.equals(origins.lent)) {
+          return false;
+        }
+      }
+    }
+    return !origins.keepsWhatIsLent;
+  }
+
+  private @Nullable Frame<BasicValue>[] states(String owner) throws AnalyzerException {
+    return new Analyzer<>(this) {
       @Override
       protected Frame<BasicValue> newFrame(int locals, int stack) {
-        return origins.new State(locals, stack);
+        return new State(locals, stack);
       }
 
       @Override
@@ -83,7 +123,40 @@ final class Origins extends BasicInterpreter {
   }
 
   static boolean isNew(BasicValue value) {
-    return value instanceof Origin origin && origin.source != null && field(value) == null;
+    return value instanceof Origin origin
+        && origin.source != null
+        && field(value) == null
+        && !isANewView(value);
+  }
+
+  /** A buffer that no other code has, over an array that other code may have. */
+  static boolean isANewView(BasicValue value) {
+    return value instanceof Origin origin
+        && origin.source instanceof MethodInsnNode call
+        && wraps(call);
+  }
+
+  private static boolean wraps(MethodInsnNode call) {
+    return isABuffer(call.owner) && call.name.equals("wrap") && call.desc.startsWith("([");
+  }
+
+  private static boolean isABuffer(String type) {
+    return type.startsWith("java/nio/") && type.endsWith("Buffer");
+  }
+
+  /**
+   * Whether it is a reference to a method of the JDK's that is only run, as in {@code
+   * forEach(list::add)}.
+   */
+  static boolean isOnlyRun(AbstractInsnNode step) {
+    return step instanceof InvokeDynamicInsnNode lambda
+        && lambda.bsm.getName().equals("metafactory")
+        && Code.next(step) instanceof MethodInsnNode taker
+        && taker.owner.startsWith("java/util/")
+        && taker.name.equals("forEach")
+        && lambda.bsmArgs[1] instanceof Handle target
+        && target.getOwner().startsWith("java/")
+        && target.getName().matches("add|append|put\\w*");
   }
 
   static boolean isUnderConstruction(BasicValue value) {
@@ -102,6 +175,7 @@ final class Origins extends BasicInterpreter {
   }
 
   private void escape(BasicValue value) {
+    keepsWhatIsLent |= lent.equals(value);
     if (value instanceof Origin && field(value) == null) {
       escaped.add(value);
     }
@@ -109,6 +183,9 @@ final class Origins extends BasicInterpreter {
 
   @Override
   public BasicValue newParameterValue(boolean ofAnInstance, int slot, Type type) {
+    if (slot == lentSlot) {
+      return lent;
+    }
     return slot == 0 && method.name.equals(Code.CONSTRUCTOR) ? new Origin(null) : newValue(type);
   }
 
@@ -157,18 +234,38 @@ final class Origins extends BasicInterpreter {
   public BasicValue naryOperation(AbstractInsnNode step, List<? extends BasicValue> values)
       throws AnalyzerException {
     BasicValue result = super.naryOperation(step, values);
-    if (!(step instanceof MethodInsnNode call) || call.getOpcode() == INVOKESTATIC) {
-      values.forEach(this::escape);
+    if (!(step instanceof MethodInsnNode call)) {
+      if (!isOnlyRun(step)) {
+        values.forEach(this::escape);
+      }
       return result;
     }
-    values.subList(1, values.size()).forEach(this::escape);
-    if (call.owner.equals("java/lang/StringBuilder") && call.desc.endsWith("StringBuilder;")) {
+    if (call.owner.equals("java/util/Objects") && call.name.equals("requireNonNull")) {
       return values.get(0);
     }
-    if (mayShareItsReceiver(call, values.get(0))) {
+    if (wraps(call)) {
+      return isNew(values.get(0)) ? values.get(0) : from(step);
+    }
+    int first = call.getOpcode() == INVOKESTATIC ? 0 : 1;
+    for (int i = first; i < values.size(); i++) {
+      if (!isNew(values.get(i)) || !Callees.borrows(call, i - first, loader, depth)) {
+        escape(values.get(i));
+      }
+    }
+    if (first > 0 && givesItsOwnContents(call)) {
+      return values.get(0);
+    }
+    if (first > 0 && mayShareItsReceiver(call, values.get(0))) {
       escape(values.get(0));
     }
-    return result;
+    return Callees.makes(call, loader, depth) ? from(step) : result;
+  }
+
+  /** The result is the receiver or a view of it, so the two count as one object. */
+  private static boolean givesItsOwnContents(MethodInsnNode call) {
+    return isABuffer(call.owner)
+        ? call.desc.endsWith("Buffer;") || call.name.equals("array")
+        : call.owner.equals("java/lang/StringBuilder") && call.desc.endsWith("StringBuilder;");
   }
 
   private boolean mayShareItsReceiver(MethodInsnNode call, BasicValue receiver) {

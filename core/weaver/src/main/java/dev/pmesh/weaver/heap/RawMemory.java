@@ -16,13 +16,18 @@ abstract class RawMemory {
 
   abstract int getInt(Object holder, long offset);
 
-  abstract long getLong(Object holder, long offset);
+  abstract long getLong(@Nullable Object holder, long offset);
 
   abstract @Nullable Object getReference(Object holder, long offset);
 
   abstract void putReference(Object holder, long offset, Object value);
 
+  abstract boolean compareAndSetReference(
+      Object holder, long offset, @Nullable Object old, Object value);
+
   abstract long objectFieldOffset(Field field);
+
+  abstract long objectFieldOffset(Class<?> type, String field);
 
   abstract Object allocateInstance(Class<?> type) throws InstantiationException;
 

@@ -30,6 +30,10 @@ final class Scratch {
 
   private Scratch() {}
 
+  static boolean includes(Class<?> type) {
+    return type == ArrayDeque.class || SIZES.containsKey(type);
+  }
+
   /** Before a labelled write. */
   static void noteIfEmpty(Object holder) {
     if (isEmpty(holder) && Stamps.ofAll(holder) == null) {

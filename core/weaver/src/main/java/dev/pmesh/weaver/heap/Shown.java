@@ -19,8 +19,9 @@ final class Shown {
     Backing backing = Backing.of(holder.getClass());
     if (backing.isContainer()) {
       Object contents = backing.innermost(holder);
-      if (Backing.of(contents.getClass()).reportsWrites()) {
-        Memory.LINKED.watchWrites();
+      int kinds = Backing.of(contents.getClass()).kinds;
+      if (kinds != 0) {
+        Memory.LINKED.watchWrites(kinds);
         Cells.of(contents).shownAt = site;
         DIRECT.set(null); // A call that threw has left it.
       }

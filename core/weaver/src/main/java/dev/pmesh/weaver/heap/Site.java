@@ -7,17 +7,21 @@ import org.objectweb.asm.tree.FieldInsnNode;
 
 /** A place in woven code that may write. Woven code knows it by its number. */
 class Site {
+  static final int WHOLE = 0;
+
   private static volatile Site[] all = new Site[4096];
   private static int count;
+
+  /** The hash code of the name of the field that is written, or {@link #WHOLE}. */
+  final int part;
 
   private final Position position;
   private final String place;
   private final String placeClass;
   private @Nullable String origin;
-  private @Nullable Verdict verdict;
-
-  /** Whether a policy's list of exemptions has the site. */
-  private record Verdict(Object list, boolean exempt) {}
+  // The last list of exemptions that had the site, and the last that did not.
+  private @Nullable Object exemptBy;
+  private @Nullable Object notExemptBy;
 
   /** A line of code. The class's name is an internal one, and the line is 0 if it is unknown. */
   record Position(String className, String method, int line) {
@@ -34,6 +38,11 @@ class Site {
    * @param placeClass the internal name of the class that it belongs to
    */
   Site(Position position, String place, String placeClass) {
+    this(position, place, placeClass, WHOLE);
+  }
+
+  Site(Position position, String place, String placeClass, int part) {
+    this.part = part;
     this.position = position;
     this.place = place;
     this.placeClass = placeClass;
@@ -82,15 +91,17 @@ class Site {
   }
 
   final boolean isExemptUnder(Policy policy) {
-    Verdict last = verdict;
-    if (last == null || last.list != policy.rules().heapExempt()) {
-      last =
-          new Verdict(
-              policy.rules().heapExempt(),
-              policy.isHeapExempt(position.className.replace('/', '.'))
-                  || policy.isHeapExempt(placeClass.replace('/', '.')));
-      verdict = last;
+    Object list = policy.rules().heapExempt();
+    return list != notExemptBy && (list == exemptBy || lookUp(policy));
+  }
+
+  private boolean lookUp(Policy policy) {
+    if (policy.isHeapExempt(position.className.replace('/', '.'))
+        || policy.isHeapExempt(placeClass.replace('/', '.'))) {
+      exemptBy = policy.rules().heapExempt();
+      return true;
     }
-    return last.exempt;
+    notExemptBy = policy.rules().heapExempt();
+    return false;
   }
 }

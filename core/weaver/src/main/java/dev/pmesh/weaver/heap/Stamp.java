@@ -1,25 +1,25 @@
 package dev.pmesh.weaver.heap;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.pmesh.enforcer.Level;
 import dev.pmesh.policy.Label;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The labels that have been written to one place: one for each site, so that a block names the
+ * The labels that have been written to one object: one for each site, so that a block names the
  * writer, and an exemption frees only what its own class wrote.
  *
- * @param request that of all the site's writes, or null if they were of several or none
+ * @param request the number of the request that made all the site's writes, or {@link #SEVERAL}
  */
-record Stamp(Site site, Label label, @Nullable Level request, @Nullable Stamp next) {
+record Stamp(Site site, Label label, long request, @Nullable Stamp next) {
+  /** No request has this number. */
+  static final long SEVERAL = 0;
+
   /** The stamp after one more write, which is the same object if that adds nothing. */
-  static Stamp raised(@Nullable Stamp old, Site site, Label label, @Nullable Level request) {
-    for (Stamp own = old; own != null; own = own.next) {
+  static Stamp raised(@Nullable Stamp old, Site site, Label label, long request) {
+    for (Stamp own = old; old != null && own != null; own = own.next) {
       if (own.site == site) {
-        Level both = own.request == request ? request : null;
+        long both = own.request == request ? request : SEVERAL;
         return both == own.request && own.label.covers(label)
-            ? requireNonNull(old)
+            ? old
             : new Stamp(site, own.label.join(label), both, without(old, site));
       }
     }
@@ -32,7 +32,7 @@ record Stamp(Site site, Label label, @Nullable Level request, @Nullable Stamp ne
     }
     Stamp all = one;
     for (Stamp each = other; each != null; each = each.next) {
-      all = new Stamp(each.site, each.label, each.request, all);
+      all = each.before(all);
     }
     return all;
   }
@@ -40,10 +40,25 @@ record Stamp(Site site, Label label, @Nullable Level request, @Nullable Stamp ne
   static @Nullable Stamp without(@Nullable Stamp all, Site site) {
     Stamp rest = null;
     for (Stamp each = all; each != null; each = each.next) {
-      if (each.site != site) {
-        rest = new Stamp(each.site, each.label, each.request, rest);
-      }
+      rest = each.site == site ? rest : each.before(rest);
     }
     return rest;
+  }
+
+  /** Those of one {@link Site#part}. */
+  static @Nullable Stamp ofPart(@Nullable Stamp all, int part) {
+    if (all == null || (all.next == null && all.site.part == part)) {
+      return all;
+    }
+    Stamp some = null;
+    for (Stamp each = all; each != null; each = each.next) {
+      some = each.site.part == part ? each.before(some) : some;
+    }
+    return some;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It only saves a copy.
+  private Stamp before(@Nullable Stamp rest) {
+    return rest == next ? this : new Stamp(site, label, request, rest);
   }
 }

@@ -11,8 +11,7 @@ final class Stamps {
   private Stamps() {}
 
   static @Nullable Stamp ofField(Object holder, int name) {
-    Cell cell = Cells.find(holder);
-    return cell == null ? null : cell.ofField(name);
+    return Stamp.ofPart(ofAll(holder), name);
   }
 
   static @Nullable Stamp ofKey(Object map, @Nullable Object key) {
@@ -21,6 +20,15 @@ final class Stamps {
   }
 
   static @Nullable Stamp ofAll(Object holder) {
+    Stamp all = inTheTable(holder);
+    for (long shadow : Shadows.of(holder.getClass())) {
+      all = Stamp.both(all, Shadows.read(holder, shadow));
+    }
+    return all;
+  }
+
+  /** All those of an array, or of a container's contents. */
+  static @Nullable Stamp inTheTable(Object holder) {
     Cell cell = Cells.find(holder);
     return cell == null ? null : cell.ofAll();
   }
@@ -28,9 +36,14 @@ final class Stamps {
   static void writeField(Object holder, FieldSite site) {
     Zone zone = Custody.peekZone();
     Label label = Actor.labelOfWrites(zone);
-    if (label != null) {
-      Memory.LINKED.watch(site.name);
-      Cells.of(holder).writeField(site, label, Actor.request(zone));
+    if (label == null) {
+      return;
+    }
+    long shadow = site.shadowIn(holder);
+    if (shadow == Shadows.NONE) {
+      Cells.of(holder).write(site, label, Actor.request(zone));
+    } else {
+      Shadows.write(holder, shadow, site, label, Actor.request(zone));
     }
   }
 

@@ -31,7 +31,7 @@ final class VariableWeaver {
 
   private VariableWeaver() {}
 
-  static boolean touchesAScope(MethodInsnNode call) {
+  private static boolean touchesAScope(MethodInsnNode call) {
     return call.owner.equals(SCOPE) || call.desc.endsWith(SCOPE + ";");
   }
 
@@ -56,7 +56,7 @@ final class VariableWeaver {
   }
 
   /** To make a lambda counts as calling it. */
-  private static boolean calls(MethodNode method, Predicate<MethodInsnNode> wanted) {
+  static boolean calls(MethodNode method, Predicate<MethodInsnNode> wanted) {
     for (AbstractInsnNode code : method.instructions) {
       AbstractInsnNode meant =
           code instanceof InvokeDynamicInsnNode lambda
@@ -72,8 +72,12 @@ final class VariableWeaver {
     return false;
   }
 
+  static boolean isNeededBy(MethodNode method, ClassLoader loader) {
+    return calls(method, call -> touchesAScope(call) || leadsToAScope(call, loader));
+  }
+
   static void weave(Body body) {
-    if (!calls(body.method, call -> touchesAScope(call) || leadsToAScope(call, body.loader))) {
+    if (!body.changesZone() || !isNeededBy(body.method, body.loader)) {
       return;
     }
     Site site =

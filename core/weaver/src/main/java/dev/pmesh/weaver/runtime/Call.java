@@ -20,6 +20,7 @@ public enum Call {
   private static final class Bridge {
     static final MethodHandle CALLER = find("caller", Class.class, Object.class, int.class);
     static final MethodHandle FORGET = find("forget", void.class);
+    static final MethodHandle INITIALISING = find("isAnyInitialising", boolean.class);
 
     private static MethodHandle find(String name, Class<?> result, Class<?>... parameters) {
       try {
@@ -43,9 +44,22 @@ public enum Call {
     try {
       return (Class<?>) Bridge.CALLER.invokeExact(receiver, ordinal());
     } catch (Throwable e) {
-      Throwables.throwIfUnchecked(e);
-      throw new AssertionError(e);
+      throw unchecked(e);
     }
+  }
+
+  /** Whether a class initialiser, on any thread, is calling a class that has to do with futures. */
+  public static boolean isAnyFromAnInitialiser() {
+    try {
+      return (boolean) Bridge.INITIALISING.invokeExact();
+    } catch (Throwable e) {
+      throw unchecked(e);
+    }
+  }
+
+  private static AssertionError unchecked(Throwable e) {
+    Throwables.throwIfUnchecked(e);
+    return new AssertionError(e);
   }
 
   /** For advice on the called method. If that throws, its caller must not be taken for the next. */
@@ -55,8 +69,7 @@ public enum Call {
         Bridge.FORGET.invokeExact();
       }
     } catch (Throwable e) {
-      Throwables.throwIfUnchecked(e);
-      throw new AssertionError(e);
+      throw unchecked(e);
     }
   }
 }

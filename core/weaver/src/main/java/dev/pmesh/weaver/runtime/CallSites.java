@@ -58,11 +58,7 @@ public final class CallSites implements ClassFileTransformer {
 
   private static final String BRIDGE = Linker.COPY.replace('.', '/');
 
-  private final CalledMethods called;
-
-  private CallSites(CalledMethods called) {
-    this.called = called;
-  }
+  private CallSites() {}
 
   private static Set<String> words(String all) {
     return Set.of(all.split(" ", -1));
@@ -74,14 +70,14 @@ public final class CallSites implements ClassFileTransformer {
   }
 
   static void weave(Instrumentation instrumentation) throws ReflectiveOperationException {
-    CalledMethods called = new CalledMethods(instrumentation, CallSites::isAnnounced);
-    instrumentation.addTransformer(new CallSites(called), true);
+    LoadedConstants constants = new LoadedConstants(instrumentation);
+    instrumentation.addTransformer(new CallSites(), true);
     retransform(
         instrumentation,
         Arrays.<Class<?>>stream(instrumentation.getAllLoadedClasses())
             .filter(instrumentation::isModifiableClass)
             .filter(type -> covers(type.getClassLoader(), Type.getInternalName(type)))
-            .filter(called::anyIn)
+            .filter(type -> constants.anyMethod(type, CallSites::isAnnounced))
             .toList());
   }
 
@@ -129,6 +125,9 @@ public final class CallSites implements ClassFileTransformer {
     if (!owner.endsWith("Future") && !owner.endsWith("FutureTask") && !owner.endsWith("Promise")) {
       return null;
     }
+    if (owner.startsWith("io/grpc/netty/shaded/")) {
+      return null; // Its promises have no advice.
+    }
     if (COMPLETES.contains(name)) {
       return Call.GIVE;
     }
@@ -146,7 +145,8 @@ public final class CallSites implements ClassFileTransformer {
       return null;
     }
     ClassReader file = new ClassReader(bytes);
-    if (!called.anyIn(file)) {
+    if (!CalledMethods.anyIn(
+        file, (owner, method) -> isAnnounced(owner, method) || mayMakeAFuture(owner, method))) {
       return null;
     }
     ClassNode type = new ClassNode();
@@ -156,6 +156,12 @@ public final class CallSites implements ClassFileTransformer {
     }
     for (MethodNode method : type.methods) {
       for (AbstractInsnNode step : method.instructions.toArray()) {
+        if (method.name.equals("<clinit>")
+            && step instanceof MethodInsnNode call
+            && mayMakeAFuture(call.owner, call.name)) {
+          method.instructions.insertBefore(step, initialising(1));
+          method.instructions.insert(step, initialising(-1));
+        }
         if (step.getOpcode() == INVOKEVIRTUAL || step.getOpcode() == INVOKEINTERFACE) {
           announce(type.name, method, (MethodInsnNode) step);
         }
@@ -164,6 +170,17 @@ public final class CallSites implements ClassFileTransformer {
     ClassWriter woven = new ClassWriter(file, ClassWriter.COMPUTE_MAXS);
     type.accept(woven);
     return woven.toByteArray();
+  }
+
+  private static boolean mayMakeAFuture(String owner, String name) {
+    return (owner.contains("Future") || owner.contains("Promise")) && !isAnnounced(owner, name);
+  }
+
+  private static InsnList initialising(int change) {
+    InsnList code = new InsnList();
+    code.add(new LdcInsnNode(change));
+    code.add(new MethodInsnNode(INVOKESTATIC, BRIDGE, "initialising", "(I)V"));
+    return code;
   }
 
   /** The arguments wait in new variables, which no frame names as no jump comes between. */

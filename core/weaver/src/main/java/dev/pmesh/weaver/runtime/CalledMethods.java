@@ -1,6 +1,5 @@
 package dev.pmesh.weaver.runtime;
 
-import java.lang.instrument.Instrumentation;
 import java.util.function.BiPredicate;
 import org.objectweb.asm.ClassReader;
 
@@ -9,21 +8,10 @@ final class CalledMethods {
   private static final int METHOD = 10;
   private static final int INTERFACE_METHOD = 11;
 
-  private final BiPredicate<String, String> isWanted;
-  private final LoadedConstants constants;
+  private CalledMethods() {}
 
   /** The test is given the internal name of a method's class, and its own. */
-  CalledMethods(Instrumentation instrumentation, BiPredicate<String, String> isWanted)
-      throws ReflectiveOperationException {
-    this.isWanted = isWanted;
-    this.constants = new LoadedConstants(instrumentation);
-  }
-
-  boolean anyIn(Class<?> type) {
-    return constants.anyMethod(type, isWanted);
-  }
-
-  boolean anyIn(ClassReader file) {
+  static boolean anyIn(ClassReader file, BiPredicate<String, String> isWanted) {
     char[] text = new char[file.getMaxStringLength()];
     for (int entry = file.getItemCount() - 1; entry > 0; entry--) {
       int at = file.getItem(entry);

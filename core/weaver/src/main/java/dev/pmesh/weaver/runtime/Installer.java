@@ -48,10 +48,6 @@ public final class Installer {
     }
   }
 
-  public static long nanosSinceAClassLoaded() {
-    return System.nanoTime() - Transformer.lastLoad();
-  }
-
   private static Instrumentation attach() {
     try {
       return ByteBuddyAgent.install();

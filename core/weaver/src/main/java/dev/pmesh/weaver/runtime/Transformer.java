@@ -27,8 +27,6 @@ final class Transformer implements ClassFileTransformer {
   /** The JVM ignores what a transformer throws, but cannot load this. */
   private static final byte[] NO_CLASS = {0};
 
-  private static volatile long lastLoad = System.nanoTime();
-
   private final ByteBuddy byteBuddy =
       new ByteBuddy()
           .with(MethodGraph.Compiler.ForDeclaredMethods.INSTANCE)
@@ -57,10 +55,6 @@ final class Transformer implements ClassFileTransformer {
     List<Rule> rules = new ArrayList<>(bySimpleName.getOrDefault(simpleName(name, '.'), List.of()));
     rules.removeIf(rule -> !rule.appliesTo(name));
     return rules;
-  }
-
-  static long lastLoad() {
-    return lastLoad;
   }
 
   boolean covers(Class<?> type) {
@@ -101,7 +95,7 @@ final class Transformer implements ClassFileTransformer {
       @Nullable Class<?> loaded,
       @Nullable ProtectionDomain domain,
       byte[] bytes) {
-    lastLoad = System.nanoTime();
+
     if (internalName == null
         || (isOfJdk(loader) && !bySimpleName.containsKey(simpleName(internalName, '/')))) {
       return null;

@@ -51,7 +51,9 @@ class WovenClassesTest extends MeshFixture {
     ClassNode type = Code.parse(file, ClassReader.SKIP_CODE);
     return Stream.of(
             type.interfaces.stream(),
-            type.fields.stream().map(field -> field.access + field.name + field.desc),
+            type.fields.stream()
+                .filter(field -> !field.name.equals(Linkage.NAME))
+                .map(field -> field.access + field.name + field.desc),
             type.methods.stream().map(method -> method.access + method.name + method.desc))
         .flatMap(some -> some)
         .toList();
@@ -65,7 +67,7 @@ class WovenClassesTest extends MeshFixture {
     for (ClassPath.ClassInfo info : ClassPath.from(loader).getAllClasses()) {
       if (LIBRARIES.stream().anyMatch(info.getName()::startsWith)) {
         byte[] file = info.asByteSource().read();
-        assertThat(members(ClassWeaver.weave(file, loader, false))).isEqualTo(members(file));
+        assertThat(members(ClassWeaver.weave(file, loader, null))).isEqualTo(members(file));
         Class.forName(info.getName(), true, loader);
         woven++;
       }

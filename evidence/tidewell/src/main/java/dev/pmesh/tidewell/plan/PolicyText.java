@@ -32,7 +32,6 @@ public final class PolicyText {
       List.of(
           "dev.pmesh.tidewell.service.Recorder",
           "dev.pmesh.tidewell.meter.*",
-          "dev.pmesh.tidewell.service.Admission",
           "dev.pmesh.tidewell.load.*");
 
   private final Workload workload;

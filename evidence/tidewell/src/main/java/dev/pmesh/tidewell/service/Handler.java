@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /** Serves members' requests, queries, and calls from other services. */
 final class Handler implements ServerCalls.UnaryMethod<byte[], byte[]> {
@@ -64,14 +63,12 @@ final class Handler implements ServerCalls.UnaryMethod<byte[], byte[]> {
             call.deadline(),
             Provenance.NONE);
     Admission admission = admissions.get(step.id());
-    Admission.Place place = admission == null ? null : admission.tryEnter(call.sentAt());
-    if (admission != null && place == null) {
+    if (admission != null && !Door.admit(admission, call.sentAt())) {
       caller.onError(OVERLOADED.asRuntimeException());
       return;
     }
     // With a handler for it, answering a caller that has given up is also no error.
-    ((ServerCallStreamObserver<byte[]>) caller)
-        .setOnCancelHandler(() -> leave(place, Outcome.FAILED));
+    ((ServerCallStreamObserver<byte[]>) caller).setOnCancelHandler(() -> {});
     var unused =
         Interpreter.DONE
             .thenComposeAsync(
@@ -84,15 +81,9 @@ final class Handler implements ServerCalls.UnaryMethod<byte[], byte[]> {
                 (outcome, bug) -> {
                   Outcome known =
                       bug == null ? outcome : setting.recorder().failure("a handler", bug);
-                  leave(place, known);
+
                   answer(caller, work.reply(known), Draws.bytes(step.reply(), call.seed()));
                 });
-  }
-
-  private void leave(Admission.@Nullable Place place, Outcome outcome) {
-    if (place != null) {
-      place.leave(outcome, setting.now());
-    }
   }
 
   private CompletableFuture<Outcome> receive(Message call, Work work) {

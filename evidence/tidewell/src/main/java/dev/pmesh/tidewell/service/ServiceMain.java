@@ -91,6 +91,7 @@ public final class ServiceMain {
         setting
             .platform()
             .server(new InetSocketAddress(instance.hostName(), instance.port()), setting.loop())
+            .addStreamTracerFactory(Door.factory(setting::now))
             .addService(Rpc.service(new Handler(setting, interpreter)))
             .build()
             .start();

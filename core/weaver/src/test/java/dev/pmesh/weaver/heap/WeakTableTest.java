@@ -1,0 +1,117 @@
+package dev.pmesh.weaver.heap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.commons.lang3.tuple.MutablePair;
+import org.junit.jupiter.api.Test;
+import org.springframework.util.SerializationUtils;
+
+/** Which writes need no entry in the weak table, each of which the collector would have to copy. */
+@SuppressWarnings({"CheckReturnValue", "ReturnValueIgnored", "ByteBufferBackingArray"})
+class WeakTableTest extends PlacesFixture {
+  private byte[] kept = {};
+
+  @Test
+  void aClassThatLoadsAfterTheAgentHasAShadowThatNobodySees() throws Exception {
+    // No signature here names the class, or JUnit would load it first.
+    Supplier<Map.Entry<String, String>> make = () -> MutablePair.of("York", "");
+    Field right = MutablePair.class.getField("right");
+    assertCarries(
+        make,
+        (pair, faith) -> ((MutablePair<String, String>) pair).right = faith,
+        Map.Entry::getValue);
+    assertCarries(make, right::set, Map.Entry::getValue);
+    assertCarries(make, Map.Entry::setValue, pair -> ((MutablePair<String, String>) pair).right);
+    assertCarries(make, Map.Entry::setValue, right::get);
+    assertCarries(make, Map.Entry::setValue, pair -> SerializationUtils.serialize(List.of(pair)));
+
+    Map.Entry<String, String> pair = make.get();
+    request(() -> pair.setValue(readReligion()));
+    assertDoesNotRaise(pair::getKey);
+    assertThat(Cells.find(pair)).isNull();
+    assertThat(MutablePair.class.getDeclaredFields()).noneMatch(Field::isSynthetic);
+  }
+
+  private static byte[] blank() {
+    return new byte[16];
+  }
+
+  private static void putLength(ByteBuffer out, String text) {
+    out.putInt(text.length());
+  }
+
+  @Test
+  void whatOnlyItsMakerHasNeedsNoStamp() throws Exception {
+    request(
+        () -> {
+          String faith = readReligion();
+          byte[] bytes = blank();
+          ByteBuffer out = ByteBuffer.wrap(bytes).putInt(faith.length());
+          List.of(1, 2).forEach(out::putInt);
+          System.arraycopy(bytes, 0, out.array(), 12, 4);
+          assertThat(Cells.find(bytes)).isNull();
+        });
+  }
+
+  private void keep(ByteBuffer buffer) {
+    kept = buffer.slice().array();
+  }
+
+  private byte[] keptBlank() {
+    kept = blank();
+    return kept;
+  }
+
+  private static ByteBuffer same(ByteBuffer buffer) {
+    return buffer;
+  }
+
+  @Test
+  void whatACalleeKeepsOrGivesBackStillDoes() throws Exception {
+    request(
+        () -> {
+          ByteBuffer out = ByteBuffer.allocate(4);
+          keep(out);
+          out.putInt(readReligion().length());
+        });
+    assertRaises(() -> assertThat(kept[3]).isPositive());
+    request(() -> keptBlank()[3] = (byte) readReligion().length());
+    assertRaises(() -> assertThat(kept[3]).isPositive());
+    request(
+        () -> {
+          ByteBuffer out = ByteBuffer.allocate(8);
+          putLength(out, "");
+          kept = same(out).array();
+          out.putInt(readReligion().length());
+        });
+    assertRaises(() -> assertThat(kept[7]).isPositive());
+  }
+
+  @Test
+  void aReadersOwnViewLeavesNoStampOnASharedArray() throws Exception {
+    assertCarries(
+        WeakTableTest::blank,
+        (bytes, faith) -> putLength(ByteBuffer.wrap(bytes), faith),
+        bytes -> ByteBuffer.wrap(bytes).position(3).get());
+  }
+
+  @Test
+  void aLockHidesNoStampAndGivesNoHashCode() throws Exception {
+    Read<List<String>> locked =
+        all -> {
+          synchronized (all) {
+            return all.size();
+          }
+        };
+    assertCarries(ArrayList::new, List::add, locked);
+    List<String> plain = new ArrayList<>();
+    request(() -> locked.from(plain));
+    assertThat(Memory.LINKED.isHashed(plain)).isFalse();
+  }
+}
