@@ -28,3 +28,21 @@ So the task is put in one zone that all such work shares, and that rises with ev
 
 A block names them `file:(unlisted)`, since a path may be data. A report with that name cures nothing, so an observation has the address, the command or the folder. Owners approve that with the key.
 An unlisted peer gets a mark under its own name, which a later entry takes over. Such an exit may serve any purpose, so every `never` counts every observing service.
+
+## SQL
+
+Giving an untraced statement every category is simple, but a trigger that only sets `updated_at` would close its table to all readers for good. So the server is asked which tables the transaction has locked.
+Locks alone miss a function that catches an error, since that frees them, so the counters of scans are compared too. Which rows were written is not known, so the whole table takes the label, as after a write with no key range.
+A failed transaction answers nothing, so an error has every category.
+
+**A wrong guess.** It seemed safe to leave every adapter's own look at the rules strict. Two of them took "forbidden" for "cannot be there": the end of a transaction did not label rows that their table may not hold,
+and a forbidden column did not raise its writer. Both dropped a label in a table that observes. They now ask `letsThrough`, and three cases of `UntracedTest` fail without that.
+
+## What those who enforce pay
+
+`JMH InFlight.checked -t 1 -prof gc` on a quiet machine, three runs each in turn, around the commit "Let a destination observe before it enforces". The differences are within the noise.
+
+| ns | Before | After |
+| --- | --- | --- |
+| A send's check, with no allocation | 81, 88, 88 | 84, 87, 104 |
+| A transfer in flight, with 88 bytes | 107, 122, 130 | 118, 113, 110 |

@@ -4,6 +4,7 @@ import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.net.InetAddresses;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
@@ -14,6 +15,7 @@ import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.testkit.contract.GuardedProcess;
 import dev.pmesh.testkit.contract.GuardedProcess.Step;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.channels.ServerSocketChannel;
@@ -33,9 +35,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 @EnabledOnOs(OS.LINUX)
 @Timeout(60)
 class ObservedExitsTest {
+  private static final InetAddress HOST = InetAddresses.forString("127.0.0.1");
+
   @AutoClose
   private final ServerSocketChannel cache =
-      ServerSocketChannel.open().bind(new InetSocketAddress("127.0.0.1", 0));
+      ServerSocketChannel.open().bind(new InetSocketAddress(HOST, 0));
 
   @AutoClose private final GuardedProcess app;
   private final Path dir;
@@ -69,7 +73,7 @@ class ObservedExitsTest {
   }
 
   private void call() throws IOException {
-    try (Socket socket = new Socket("127.0.0.1", cache.socket().getLocalPort());
+    try (Socket socket = new Socket(HOST, cache.socket().getLocalPort());
         SocketChannel other = cache.accept()) {
       Sockets.own(other);
       socket.getOutputStream().write(7);
