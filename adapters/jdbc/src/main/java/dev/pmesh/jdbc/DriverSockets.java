@@ -41,6 +41,7 @@ public final class DriverSockets implements Weaving {
 
     private static boolean isOfAdapter(StackWalker.StackFrame frame) {
       return frame.getClassName().equals(GuardedDataSource.class.getName())
+          || frame.getClassName().startsWith(OperatorSessions.class.getName())
           || frame
               .getClassName()
               .startsWith(DriverSockets.class.getPackageName() + ".internal.store.");

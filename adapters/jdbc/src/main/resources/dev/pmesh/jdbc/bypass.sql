@@ -67,7 +67,8 @@ BEGIN
     IS NOT TRUE OR TG_LEVEL = 'STATEMENT' AND NOT pmesh.is_connected(own.pid) THEN
     RAISE insufficient_privilege USING
       MESSAGE = format('%s on %s past the guard needs a declared label', TG_OP, TG_RELID::regclass),
-      HINT = 'Write through a guard, or run this program with ''pmesh sql write''.';
+      HINT = 'Write through a guard, or run this program with ''pmesh sql write''. '
+        'Under the Spring starter, set pmesh.migrations.';
   END IF;
   returned := 'pmesh.returned_' || own.id;
   IF TG_LEVEL = 'STATEMENT' THEN

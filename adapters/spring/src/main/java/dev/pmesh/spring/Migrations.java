@@ -54,7 +54,7 @@ final class Migrations {
       return;
     }
     try {
-      Connection connection = operator.getConnection();
+      Connection connection = sessions.dataSource().getConnection();
       Loader loader = new Loader(connection, enforcer);
       running = new Declaration(connection, loader);
       // The rows of the others get their table's source when it is enrolled.
@@ -94,9 +94,13 @@ final class Migrations {
     String database =
         Objects.requireNonNullElse(Settings.of(environment).database(), enforcer.service());
     Gate gate = enforcer.gate();
-    try (Connection connection = operator.getConnection()) {
+    try (Connection connection = sessions.dataSource().getConnection()) {
       Enrolment.enrol(
-          connection, database, operator::getConnection, gate.registry(), gate.policy());
+          connection,
+          database,
+          sessions.dataSource()::getConnection,
+          gate.registry(),
+          gate.policy());
       String login = new Logins(environment).byUrl().map(PGSimpleDataSource::getUser).orElse(null);
       if (login != null && !login.equals(operator.getUser())) {
         Roles.admitLogin(connection, login);

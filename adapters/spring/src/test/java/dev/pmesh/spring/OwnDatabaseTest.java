@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.jdbc.Fixtures;
 import dev.pmesh.jdbc.Pooler;
 import dev.pmesh.jdbc.Server;
@@ -109,16 +110,19 @@ class OwnDatabaseTest {
     }
   }
 
+  /** As in a real service, the agent refuses any socket that no adapter opens. */
   private void assertServes(ApplicationContextRunner application, String query, String city) {
-    application.run(
-        app -> {
-          JdbcTemplate sql = app.getBean(JdbcTemplate.class);
-          try (Scope zone = mesh.enforcer("ads").enter("job")) {
-            assertThat(sql.queryForObject(query, String.class)).isEqualTo(city);
-            assertThatThrownBy(() -> sql.queryForList("SELECT faith FROM members"))
-                .isInstanceOf(BlockedException.class);
-          }
-        });
+    application
+        .withBean(Exits.class, () -> Exits.guard(mesh.enforcer("ads").gate()))
+        .run(
+            app -> {
+              JdbcTemplate sql = app.getBean(JdbcTemplate.class);
+              try (Scope zone = mesh.enforcer("ads").enter("job")) {
+                assertThat(sql.queryForObject(query, String.class)).isEqualTo(city);
+                assertThatThrownBy(() -> sql.queryForList("SELECT faith FROM members"))
+                    .isInstanceOf(BlockedException.class);
+              }
+            });
   }
 
   private ApplicationContextRunner application(String tool, String url, String user) {
