@@ -15,6 +15,9 @@ import java.util.stream.Collectors;
 
 /** One seed: a schema, and the events that were played on it. */
 final class History {
+  /** From this seed on, most statements are by key and commit by themselves. */
+  static final long FIRST_BY_KEY = 1_000_001;
+
   private static final int MIRRORED_EVERY = 8;
   private static final int MOST_REPLAYS = 60;
 
@@ -23,18 +26,22 @@ final class History {
   private final Worlds worlds;
   private final Dice dice;
   private final Schema schema;
+  private final boolean byKey;
+ private final boolean purposes;
   private List<Event> events = new ArrayList<>();
   private Finding last;
 
   History(Worlds worlds, long seed) {
     this.worlds = worlds;
     dice = new Dice(seed);
+ byKey = seed >= FIRST_BY_KEY;
+ purposes = byKey && seed % 2 == 1;
     schema = new Schema(dice, seed % MIRRORED_EVERY == 0);
   }
 
   Optional<Finding> run(Catalogue catalogue, Tally tally) throws SQLException {
-    Scenes scenes = new Scenes(dice, schema, catalogue);
-    worlds.begin(schema, tally);
+    Scenes scenes = new Scenes(dice, schema, catalogue, byKey);
+    worlds.begin(schema, purposes,   tally);
     try {
       while (scenes.hasNext()) {
         Event event = scenes.next();
@@ -96,7 +103,7 @@ final class History {
   }
 
   private Optional<Finding> replay(List<Event> some) throws SQLException {
-    worlds.begin(schema, new Tally());
+    worlds.begin(schema, purposes,   new Tally());
     try {
       for (Event event : some) {
         play(event);

@@ -45,6 +45,7 @@ final class Scenes {
   private final Dice dice;
   private final Schema schema;
   private final Catalogue catalogue;
+ private final boolean byKey;
 
   /** The queries of this focus, which come back after the data has changed under their plans. */
   private final List<Supplier<Call>> habits = new ArrayList<>();
@@ -58,7 +59,8 @@ final class Scenes {
 
   private boolean holdsSecrets;
 
-  Scenes(Dice dice, Schema schema, Catalogue catalogue) {
+  Scenes(Dice dice, Schema schema, Catalogue catalogue, boolean byKey) {
+ this.byKey = byKey;
     this.dice = dice;
     this.schema = schema;
     this.catalogue = catalogue;
@@ -92,8 +94,7 @@ final class Scenes {
     } else if (age == QUIET_EVENTS + 1 && confiding) {
       firstSecret();
     } else if (age == QUIET_EVENTS + 2 && confiding) {
-      probes();
-    } else {
+      probes(); } else if (byKey && dice.percent(85)) { byKey(age > QUIET_EVENTS); } else {
       everyday(age > QUIET_EVENTS);
     }
     return new Scene(steps);
@@ -146,6 +147,22 @@ final class Scenes {
       Queries queries =
           new Queries(draft, new Use("a", pair.get(first)), new Use("b", pair.get(1 - first)));
       steps.add(Step.open(actor, draft.call(queries.keyJoin(), 1)));
+    }
+  }
+
+  /** A write of one key and lookups near it, each of which the guard may send as one statement. */
+  private void byKey(boolean secrets) {
+    if (secrets && confiding && dice.percent(15)) {
+      secretWrite(new Actor(carrier(), Mode.AUTO_COMMIT, ""));
+    } else {
+      Draft draft = draft(85);
+      String write = new Writes(draft, focus.table(), () -> "w" + dice.below(30)).ofOneKey();
+      steps.add(Step.open(new Actor(reader(), Mode.AUTO_COMMIT, ""), draft.call(write, 1)));
+    }
+    for (int i = 0; i < 2; i++) {
+      Draft draft = draft(85);
+      String lookup = new Queries(draft, new Use("a", focus.table())).fill("SELECT a.n, a.w FROM <a> WHERE <key a>");
+      steps.add(Step.open(new Actor(reader(), Mode.AUTO_COMMIT, ""), draft.call(lookup, 1)));
     }
   }
 

@@ -18,6 +18,10 @@ final class Tally {
     COMPARED_WITH_OMISSIONS,
     /** Answered in both with different rows, which the zone's label rightly told. */
     TELLING,
+    /** A query that took one statement. */
+    READ_AT_ONCE,
+    /** A write that took one statement, with its commit. */
+    WRITTEN_AT_ONCE,
     /** A scene that ran again after the tables were sorted. */
     REPLAYED,
     /** A seed that ended early. */

@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.worlds;
 
+import dev.pmesh.jdbc.Traffic;
 import dev.pmesh.jdbc.Fixtures;
 import dev.pmesh.jdbc.Server;
 import dev.pmesh.jdbc.worlds.Answer.Kind;
@@ -63,13 +64,15 @@ final class Worlds implements AutoCloseable {
         world.twinOperator(), sql -> world.ask(actor, false, Call.of(sql)).is(Kind.REFUSED));
   }
 
-  void begin(Schema next, Tally counts) throws SQLException {
+  /** Under {@code purposes}, tables may hold the same, but their writes carry ceilings. */
+void begin(Schema next, boolean purposes, Tally counts) throws SQLException {
     schema = next;
     tally = counts;
     mirrored = schema.mirrored;
+    String policy = purposes ? POLICY.replace("table, carrier: true", "table, purposes: [matchmaking]") : POLICY;
     // Where the same rows gain the secret, it stands for an opt-out, and they are left out.
     // No transfer is under way, so there is no acknowledgement to wait for.
-    var unused = mesh.applyAsync((mirrored ? "opt_outs: [religion]\n" : "") + POLICY);
+    var unused = mesh.applyAsync((mirrored ? "opt_outs: [religion]\n" : "") + policy);
     for (int i = 0; i < 2; i++) {
       worlds.get(i).reset(schema.script(i));
     }
@@ -220,7 +223,14 @@ final class Worlds implements AutoCloseable {
   private Answer ask(int index, Step step, Map<Integer, Answer> interludes) throws SQLException {
     World world = worlds.get(index);
     if (step.meanwhile().isEmpty()) {
-      return world.ask(step.actor(), step.secret(), step.calls().get(index));
+      Call call = step.calls().get(index);
+      try (Traffic traffic = new Traffic()) {
+        Answer answer = world.ask(step.actor(), step.secret(), call);
+        if (index == 0 && step.actor().mode() == Mode.AUTO_COMMIT && answer.is(Kind.ANSWERED) && traffic.statements() == 1) {
+          tally.count(call.is(Trait.WRITES) ? Tally.Note.WRITTEN_AT_ONCE : Tally.Note.READ_AT_ONCE);
+        }
+        return answer;
+      }
     }
     return world.askAround(
         step.actor(),

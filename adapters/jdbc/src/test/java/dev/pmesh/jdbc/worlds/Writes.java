@@ -50,6 +50,10 @@ final class Writes {
         });
   }
 
+  String ofOneKey() {
+    return (dice.percent(35) ? parts.fill(insert()) : simple()) + dice.maybe(25, " RETURNING a.n, a.w");
+  }
+
   String upsert(int place) {
     String key = draft.value(target.keyType(), () -> target.keyType().sample(place));
     String small = expressions.small();

@@ -1,0 +1,83 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Scope;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What each kind of SQL costs once the guard knows it, as round trips and statements. */
+class RoundTripsTest extends OnDatabase {
+  /** The driver prepares a statement at its fifth run. */
+  private static final int RUNS = 8;
+
+  private static final String KINDS =
+      """
+      1 1 INSERT INTO @ (id) VALUES (?)
+      1 1 INSERT INTO @ (id) VALUES (? + 100) RETURNING id
+      1 1 INSERT INTO @ (id) VALUES (?) ON CONFLICT (id) DO UPDATE SET body = 'a'
+      1 1 SELECT body FROM @ WHERE id = ?
+      1 1 UPDATE @ SET body = 'b' WHERE id = ?
+      1 1 UPDATE @ SET body = 'c' WHERE id = ? AND body = 'b' RETURNING body
+      1 2 SELECT body FROM @ WHERE id BETWEEN 1 AND ?
+      1 2 SELECT count(*) FROM @ WHERE length(body) = ?
+      3 3 INSERT INTO @ (id) VALUES (?) ON CONFLICT (id) DO NOTHING
+      1 1 DELETE FROM @ WHERE id = ?
+      1 1 SELECT body FROM @ WHERE id = ?
+      3 3 DELETE FROM @ WHERE id = ?
+      1 1 INSERT INTO @ (id) VALUES (?) ON CONFLICT (id) DO NOTHING
+      """;
+
+  private interface Run {
+    void on(int key) throws SQLException;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"notes", "ads_picks", "ads_votes"})
+  void inAutoCommitMode(String table) throws SQLException {
+    site.create("CREATE TABLE ads_votes (id int PRIMARY KEY, body text, up int REFERENCES ads_votes)");
+    StringBuilder found = new StringBuilder();
+    for (String kind : KINDS.lines().toList()) {
+      String sql = kind.substring(4);
+      String cost = cost(key -> Site.run(site.connection("ads"), sql.replace("@", table), key));
+      found.append(cost + " " + sql + "\n");
+    }
+
+    assertThat(found.toString()).isEqualTo(KINDS);
+  }
+
+  @Test
+  void inBatchesAndTransactions() throws SQLException {
+    Connection ads = site.connection("ads");
+    String update = "UPDATE notes SET n = n + 1 WHERE id = ?";
+    assertThat(cost(key -> site.batch("ads", "INSERT INTO notes (id) VALUES (?)", List.of(key, -key))))
+        .isEqualTo("3 4");
+
+    ads.setAutoCommit(false);
+
+    assertThat(cost(key -> Site.run(ads, "SELECT n FROM notes WHERE id = ?", key))).isEqualTo("1 1");
+    assertThat(cost(key -> Site.run(ads, update, key))).isEqualTo("1 1");
+    assertThat(cost(key -> site.batch("ads", update, List.of(key, -key)))).isEqualTo("1 2");
+  }
+
+  /** The cheaper of the last two runs, since the guard reads the server's clock now and then. */
+  private String cost(Run run) throws SQLException {
+    int roundTrips = Integer.MAX_VALUE;
+    int statements = Integer.MAX_VALUE;
+    for (int key = 1; key <= RUNS; key++) {
+      try (Scope zone = site.enter("ads", "clicks");
+          Traffic traffic = new Traffic()) {
+        run.on(key);
+        if (key >= RUNS - 1) {
+          roundTrips = Math.min(roundTrips, traffic.roundTrips());
+          statements = Math.min(statements, traffic.statements());
+        }
+      }
+    }
+    return roundTrips + " " + statements;
+  }
+}
