@@ -39,7 +39,8 @@ class RoundTripsTest extends OnDatabase {
   @ParameterizedTest
   @ValueSource(strings = {"notes", "ads_picks", "ads_votes"})
   void inAutoCommitMode(String table) throws SQLException {
-    site.create("CREATE TABLE ads_votes (id int PRIMARY KEY, body text, up int REFERENCES ads_votes)");
+    site.create(
+        "CREATE TABLE ads_votes (id int PRIMARY KEY, body text, up int REFERENCES ads_votes)");
     StringBuilder found = new StringBuilder();
     for (String kind : KINDS.lines().toList()) {
       String sql = kind.substring(4);
@@ -54,12 +55,14 @@ class RoundTripsTest extends OnDatabase {
   void inBatchesAndTransactions() throws SQLException {
     Connection ads = site.connection("ads");
     String update = "UPDATE notes SET n = n + 1 WHERE id = ?";
-    assertThat(cost(key -> site.batch("ads", "INSERT INTO notes (id) VALUES (?)", List.of(key, -key))))
+    assertThat(
+            cost(key -> site.batch("ads", "INSERT INTO notes (id) VALUES (?)", List.of(key, -key))))
         .isEqualTo("3 4");
 
     ads.setAutoCommit(false);
 
-    assertThat(cost(key -> Site.run(ads, "SELECT n FROM notes WHERE id = ?", key))).isEqualTo("1 1");
+    assertThat(cost(key -> Site.run(ads, "SELECT n FROM notes WHERE id = ?", key)))
+        .isEqualTo("1 1");
     assertThat(cost(key -> Site.run(ads, update, key))).isEqualTo("1 1");
     assertThat(cost(key -> site.batch("ads", update, List.of(key, -key)))).isEqualTo("1 2");
   }

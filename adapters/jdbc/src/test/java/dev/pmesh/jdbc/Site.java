@@ -13,6 +13,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,10 @@ final class Site extends Fixtures implements AutoCloseable {
       """;
 
   static final String TIGHTER = tighter(POLICY);
+
+  /** The sessions in which a caller's commit waits for the standby, from FROM on. */
+  static final String WAITING_COMMITS =
+      " FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query ~* '^(COMMIT|INSERT|UPDATE)'";
 
   private static final String SCHEMA =
       MEMBERS
@@ -172,7 +177,26 @@ final class Site extends Fixtures implements AutoCloseable {
 
   /** Starts work of {@code app}, and returns once that stands still before it sends its commit. */
   <T> Future<T> frozenAtCommit(CompletableFuture<?> thaw, Callable<T> work) throws SQLException {
-    return frozenAt(text -> text.endsWith("COMMIT"), thaw, work);
+    return frozenAt(text -> text.endsWith("COMMIT") || commitsByItself(text), thaw, work);
+  }
+
+  static boolean commitsByItself(String statement) {
+    return statement.contains("pmesh.settled(");
+  }
+
+  /** Reloads the settings. The server's processes each take them in by themselves. */
+  void awaitSynchronousStandbyWanted() throws SQLException {
+    admin("SELECT pg_reload_conf()");
+    patiently()
+        .until(
+            () -> {
+              try (Connection operator = operator();
+                  Statement commit = operator.createStatement()) {
+                commit.setQueryTimeout(1);
+                commit.execute("SELECT pg_logical_emit_message(true, 'test', '')");
+                return commit.getWarnings() != null;
+              }
+            });
   }
 
   /** The same before any statement of the guard's. */
@@ -292,7 +316,11 @@ final class Site extends Fixtures implements AutoCloseable {
   /** The same for one type of lock, as {@code pg_locks} names it. */
   <T> Future<T> waitingFor(String type, Callable<T> work) {
     Future<T> result = inBackground(work);
-    String waits = "SELECT 1 FROM pg_locks WHERE NOT granted AND locktype LIKE '" + type + "'";
+    // A write that commits by itself soon gives a row's lock up, and then waits in a transaction.
+    String waits =
+        "SELECT 1 FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE NOT granted"
+            + " AND (locktype = 'relation' OR query !~ 'set_config..lock_timeout')"
+            + (" AND locktype LIKE '" + type + "'");
     patiently().until(() -> !admin(waits).isEmpty());
     return result;
   }

@@ -81,7 +81,9 @@ class TrueOutcomesTest extends OnDatabase {
     resting.setAutoCommit(false);
     site.ask("matcher", COUNT_UP, 2);
     CompletableFuture<Boolean> thaw = new CompletableFuture<>();
-    Future<?> frozen = site.frozenAtCommit(thaw, () -> site.ask("app", COUNT_UP, 1));
+    // A write of one key holds no lock while its process runs.
+    String ofRange = "UPDATE notes SET n = n + 1 WHERE id BETWEEN 0 AND 1";
+    Future<?> frozen = site.frozenAtCommit(thaw, () -> site.ask("app", ofRange));
     try {
       site.inBackground(() -> site.ask("ads", COUNT_UP, 1)).get(1, TimeUnit.MINUTES);
     } finally {

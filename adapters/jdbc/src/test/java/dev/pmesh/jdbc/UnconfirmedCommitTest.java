@@ -21,9 +21,6 @@ class UnconfirmedCommitTest {
   private static final String INSERT = "INSERT INTO notes (id) VALUES (7)";
   private static final String LOOKUP = "SELECT id FROM notes WHERE id = 7";
 
-  private static final String WAITING =
-      " FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query = 'COMMIT'";
-
   private final Server server = Server.single();
   private Site site;
 
@@ -34,17 +31,7 @@ class UnconfirmedCommitTest {
     site.write("INSERT INTO notes (id) VALUES (1)");
     site.ask("matcher", "INSERT INTO notes (id) VALUES (2)");
     expectStandby("away");
-    // The server's processes each take the setting in by themselves.
-    Site.patiently()
-        .until(
-            () -> {
-              try (Connection operator = site.operator();
-                  Statement commit = operator.createStatement()) {
-                commit.setQueryTimeout(1);
-                commit.execute("SELECT pg_logical_emit_message(true, 'test', '')");
-                return commit.getWarnings() != null;
-              }
-            });
+    site.awaitSynchronousStandbyWanted();
   }
 
   @AfterEach
@@ -105,7 +92,7 @@ class UnconfirmedCommitTest {
   void noRetryIsAcknowledgedWithoutTheStandby() throws SQLException {
     Future<Site.Answer> first = site.inBackground(() -> site.write(INSERT));
     Site.patiently().until(this::commitWaits);
-    site.admin("SELECT pg_cancel_backend(pid)" + WAITING);
+    site.admin("SELECT pg_cancel_backend(pid)" + Site.WAITING_COMMITS);
     assertThatThrownBy(first::get).hasMessageContaining("did not confirm");
 
     String retry = INSERT + " ON CONFLICT (id) DO NOTHING";
@@ -164,7 +151,7 @@ class UnconfirmedCommitTest {
   }
 
   private boolean commitWaits() throws SQLException {
-    return !site.admin("SELECT 1" + WAITING).isEmpty();
+    return !site.admin("SELECT 1" + Site.WAITING_COMMITS).isEmpty();
   }
 
   private void expectStandby(String name) throws SQLException {

@@ -27,21 +27,21 @@ final class History {
   private final Dice dice;
   private final Schema schema;
   private final boolean byKey;
- private final boolean purposes;
+  private final boolean purposes;
   private List<Event> events = new ArrayList<>();
   private Finding last;
 
   History(Worlds worlds, long seed) {
     this.worlds = worlds;
     dice = new Dice(seed);
- byKey = seed >= FIRST_BY_KEY;
- purposes = byKey && seed % 2 == 1;
+    byKey = seed >= FIRST_BY_KEY;
+    purposes = byKey && seed % 2 == 1;
     schema = new Schema(dice, seed % MIRRORED_EVERY == 0);
   }
 
   Optional<Finding> run(Catalogue catalogue, Tally tally) throws SQLException {
     Scenes scenes = new Scenes(dice, schema, catalogue, byKey);
-    worlds.begin(schema, purposes,   tally);
+    worlds.begin(schema, purposes, tally);
     try {
       while (scenes.hasNext()) {
         Event event = scenes.next();
@@ -103,7 +103,7 @@ final class History {
   }
 
   private Optional<Finding> replay(List<Event> some) throws SQLException {
-    worlds.begin(schema, purposes,   new Tally());
+    worlds.begin(schema, purposes, new Tally());
     try {
       for (Event event : some) {
         play(event);

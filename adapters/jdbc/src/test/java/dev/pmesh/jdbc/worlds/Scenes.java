@@ -45,7 +45,7 @@ final class Scenes {
   private final Dice dice;
   private final Schema schema;
   private final Catalogue catalogue;
- private final boolean byKey;
+  private final boolean byKey;
 
   /** The queries of this focus, which come back after the data has changed under their plans. */
   private final List<Supplier<Call>> habits = new ArrayList<>();
@@ -60,7 +60,7 @@ final class Scenes {
   private boolean holdsSecrets;
 
   Scenes(Dice dice, Schema schema, Catalogue catalogue, boolean byKey) {
- this.byKey = byKey;
+    this.byKey = byKey;
     this.dice = dice;
     this.schema = schema;
     this.catalogue = catalogue;
@@ -94,7 +94,10 @@ final class Scenes {
     } else if (age == QUIET_EVENTS + 1 && confiding) {
       firstSecret();
     } else if (age == QUIET_EVENTS + 2 && confiding) {
-      probes(); } else if (byKey && dice.percent(85)) { byKey(age > QUIET_EVENTS); } else {
+      probes();
+    } else if (byKey && dice.percent(85)) {
+      byKey(age > QUIET_EVENTS);
+    } else {
       everyday(age > QUIET_EVENTS);
     }
     return new Scene(steps);
@@ -161,7 +164,9 @@ final class Scenes {
     }
     for (int i = 0; i < 2; i++) {
       Draft draft = draft(85);
-      String lookup = new Queries(draft, new Use("a", focus.table())).fill("SELECT a.n, a.w FROM <a> WHERE <key a>");
+      String lookup =
+          new Queries(draft, new Use("a", focus.table()))
+              .fill("SELECT a.n, a.w FROM <a> WHERE <key a>");
       steps.add(Step.open(new Actor(reader(), Mode.AUTO_COMMIT, ""), draft.call(lookup, 1)));
     }
   }

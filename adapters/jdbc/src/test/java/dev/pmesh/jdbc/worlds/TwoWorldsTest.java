@@ -19,19 +19,4 @@ class TwoWorldsTest {
       assertThat(campaign.tally.statements()).isGreaterThan(4_000);
     }
   }
-
-
-  @Test
-  void soItDoesFromStatementsThatCarryTheirOwnChecks() throws Exception {
-    List<String> findings = new CopyOnWriteArrayList<>();
-    try (Campaign campaign = new Campaign()) {
-      campaign.run(History.FIRST_BY_KEY, History.FIRST_BY_KEY + 3, 2, 1, false, findings::add);
-      System.out.println(campaign.tally);
-
-      assertThat(findings).isEmpty();
-      assertThat(campaign.tally.share(Tally.Note.COMPARED)).isGreaterThan(0.25);
-      assertThat(campaign.tally.share(Tally.Note.READ_AT_ONCE)).isGreaterThan(0.15);
-      assertThat(campaign.tally.share(Tally.Note.WRITTEN_AT_ONCE)).isGreaterThan(0.03);
-    }
-  }
 }

@@ -1,8 +1,8 @@
 package dev.pmesh.jdbc.worlds;
 
-import dev.pmesh.jdbc.Traffic;
 import dev.pmesh.jdbc.Fixtures;
 import dev.pmesh.jdbc.Server;
+import dev.pmesh.jdbc.Traffic;
 import dev.pmesh.jdbc.worlds.Answer.Kind;
 import dev.pmesh.jdbc.worlds.Call.Trait;
 import dev.pmesh.jdbc.worlds.Scene.Actor;
@@ -65,11 +65,14 @@ final class Worlds implements AutoCloseable {
   }
 
   /** Under {@code purposes}, tables may hold the same, but their writes carry ceilings. */
-void begin(Schema next, boolean purposes, Tally counts) throws SQLException {
+  void begin(Schema next, boolean purposes, Tally counts) throws SQLException {
     schema = next;
     tally = counts;
     mirrored = schema.mirrored;
-    String policy = purposes ? POLICY.replace("table, carrier: true", "table, purposes: [matchmaking]") : POLICY;
+    String policy =
+        purposes
+            ? POLICY.replace("table, carrier: true", "table, purposes: [matchmaking]")
+            : POLICY;
     // Where the same rows gain the secret, it stands for an opt-out, and they are left out.
     // No transfer is under way, so there is no acknowledgement to wait for.
     var unused = mesh.applyAsync((mirrored ? "opt_outs: [religion]\n" : "") + policy);
@@ -226,7 +229,10 @@ void begin(Schema next, boolean purposes, Tally counts) throws SQLException {
       Call call = step.calls().get(index);
       try (Traffic traffic = new Traffic()) {
         Answer answer = world.ask(step.actor(), step.secret(), call);
-        if (index == 0 && step.actor().mode() == Mode.AUTO_COMMIT && answer.is(Kind.ANSWERED) && traffic.statements() == 1) {
+        if (index == 0
+            && step.actor().mode() == Mode.AUTO_COMMIT
+            && answer.is(Kind.ANSWERED)
+            && traffic.statements() == 1) {
           tally.count(call.is(Trait.WRITES) ? Tally.Note.WRITTEN_AT_ONCE : Tally.Note.READ_AT_ONCE);
         }
         return answer;

@@ -51,7 +51,8 @@ final class Writes {
   }
 
   String ofOneKey() {
-    return (dice.percent(35) ? parts.fill(insert()) : simple()) + dice.maybe(25, " RETURNING a.n, a.w");
+    return (dice.percent(35) ? parts.fill(insert()) : simple())
+        + dice.maybe(25, " RETURNING a.n, a.w");
   }
 
   String upsert(int place) {
