@@ -121,7 +121,7 @@ final class BatchWrite {
       runner.release();
     }
     if (Arrays.stream(counts).allMatch(count -> count == 0)) {
-      transaction.confirmAtCommit();
+      transaction.ending().confirmAtCommit();
     }
     return counts;
   }
@@ -143,7 +143,7 @@ final class BatchWrite {
       deliverCounts(entries, counts, written);
     }
     if (written.isEmpty()) {
-      transaction.confirmAtCommit();
+      transaction.ending().confirmAtCommit();
     } else if (tracked) {
       boolean whole = keys.stream().allMatch(key -> key.length() <= WrittenKeys.BATCH_LENGTH);
       writes.leaveToCaller(label, whole ? String.join(",", keys) : null);

@@ -170,11 +170,11 @@ final class ConnectionFacade extends Facade {
       }
       case "close" -> {
         closedByCaller = true;
-        transaction.close();
+        transaction.ending().close();
       }
       case "abort" -> {
         closedByCaller = true;
-        transaction.noteAbort();
+        transaction.ending().noteAbort();
         forward(physical, method, arguments);
       }
       // A pool asks these around every loan.

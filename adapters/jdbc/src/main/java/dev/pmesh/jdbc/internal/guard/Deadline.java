@@ -21,9 +21,9 @@ import java.util.concurrent.TimeUnit;
 public final class Deadline {
   private Deadline() {}
 
-  interface Commit<T> {
+  interface Commit {
     /** Commits, unless the server's clock has reached the deadline, which may be infinite. */
-    T run(Double deadlineSeconds) throws SQLException;
+    void run(Double deadlineSeconds) throws SQLException;
   }
 
   /**
@@ -32,11 +32,11 @@ public final class Deadline {
    * @param sent the labels that this service brought
    * @param held those that the rows have with them
    */
-  static <T> T within(
+  static void within(
       Session session,
       Set<Map.Entry<Target, Label>> sent,
       Set<Map.Entry<Target, Label>> held,
-      Commit<T> commit)
+      Commit commit)
       throws SQLException {
     if (!sent.isEmpty()) {
       session.database().noteWrite();
@@ -54,7 +54,7 @@ public final class Deadline {
           seconds = Math.min(seconds, session.serverTime(transfer.deadlineNanos()));
         }
       }
-      return commit.run(seconds);
+      commit.run(seconds);
     } catch (SQLException e) {
       if (isOutcomeUnknown(e)) {
         long now = HolderClock.nanos();

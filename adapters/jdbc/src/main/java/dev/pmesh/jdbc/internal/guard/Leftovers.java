@@ -92,7 +92,7 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
                       table,
                       () -> leaveToCaller(held, grounds, raise(range, parameters, grounds)));
           if (!raised) {
-            transaction.raiseFloorAtCommit(table, grounds);
+            transaction.ending().raiseFloorAtCommit(table, grounds);
             leaveToCaller(held, grounds, null);
           }
           return raised;

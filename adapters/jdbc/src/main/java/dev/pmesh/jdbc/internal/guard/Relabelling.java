@@ -67,7 +67,7 @@ record Relabelling(Session session, List<Debt> debts) {
       cover(session.runner(), session.access(), rises.keySet());
     }
     for (Rise rise : apply(session.runner(), rises)) {
-      session.transaction().raiseFloorAtCommit(rise.table, rise.label);
+      session.transaction().ending().raiseFloorAtCommit(rise.table, rise.label);
     }
   }
 

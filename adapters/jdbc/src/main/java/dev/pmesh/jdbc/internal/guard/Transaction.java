@@ -1,17 +1,11 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.jdbc.StoredLabel;
-import dev.pmesh.jdbc.internal.guard.Decision.Debt;
-import dev.pmesh.jdbc.internal.store.GuardRole;
-import dev.pmesh.jdbc.internal.store.LastCommit;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Queries.Work;
-import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
-import dev.pmesh.sql.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -20,6 +14,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
@@ -51,7 +46,7 @@ final class Transaction {
   private final Holdings holdings = new Holdings();
   private final Map<Target, Label> labels = new HashMap<>();
   private final Map<Target, Input> tables = new HashMap<>();
-  private final Map<Table, Label> floors = new HashMap<>();
+  private final Ending ending;
   private @Nullable List<String> opening = new ArrayList<>();
   private Label settings = Label.PUBLIC;
   private boolean guards;
@@ -59,8 +54,6 @@ final class Transaction {
   private @Nullable Duration longestRest;
   private long mostKeyBytes;
   private boolean limited;
-  private boolean unconfirmed;
-  private volatile boolean aborted;
 
   Transaction(Session session, Connection physical) throws SQLException {
     this.session = session;
@@ -68,6 +61,16 @@ final class Transaction {
     this.driver = physical.unwrap(BaseConnection.class);
     this.conflicts = new Conflicts(session);
     this.decision = new Decision(session.given());
+    this.ending = new Ending(session, physical, this);
+  }
+
+  Ending ending() {
+    return ending;
+  }
+
+  /** The label that this service has brought to each table. */
+  Set<Map.Entry<Target, Label>> sent() {
+    return labels.entrySet();
   }
 
   Conflicts conflicts() {
@@ -111,12 +114,12 @@ final class Transaction {
       conflicts.forget();
       labels.clear();
       tables.clear();
-      floors.clear();
+      ending.forget();
       settings = Label.PUBLIC;
       decision.forget();
       holdings.forget();
       opening = new ArrayList<>();
-      unconfirmed = false;
+
       limited = false;
     }
   }
@@ -182,16 +185,6 @@ final class Transaction {
       }
     }
     opening = isAbsent() ? new ArrayList<>() : null;
-  }
-
-  /** Call after a write that changed no row. */
-  void confirmAtCommit() {
-    unconfirmed = true;
-  }
-
-  /** No sooner, since it ends the stamp that the transaction's other statements carry. */
-  void raiseFloorAtCommit(Table table, Label label) {
-    floors.merge(table, label, Label::join);
   }
 
   /** Call before taking locks. Not sooner, as a transaction that has begun is not run again. */
@@ -369,123 +362,20 @@ final class Transaction {
 
   /** Commits, or else rolls back and throws. */
   Outcome commit(String statement) throws SQLException {
-    if (isUntouched()) {
-      return Outcome.count(0);
+    if (!isUntouched()) {
+      ending.commit(statement);
     }
-    List<Debt> debts = decision.debts(hasFailed());
-    try {
-      if (hasFailed()) {
-        throw new SQLException("the transaction had failed, and was rolled back", "25P02");
-      }
-      conflicts.requireFreeKeysUnchanged();
-      List<Debt> due = debts.stream().filter(Debt::isDueAtCommit).toList();
-      if (!due.isEmpty()) {
-        new Relabelling(session, due).beforeCommit();
-      }
-      if (tables.values().stream().anyMatch(written -> written.table().defers())) {
-        // These may wait for a lock, and nothing that waits may come after the last check.
-        session.runner().runOwn(Sql.of("SET CONSTRAINTS ALL IMMEDIATE"));
-      }
-      Gate gate = session.readers().gate();
-      if (!floors.isEmpty()) {
-        // No rollback lowers a floor.
-        holdings.checkAgain(gate);
-      }
-      for (Map.Entry<Table, Label> floor : floors.entrySet()) {
-        session.beside().run(RAISE_FLOOR, floor.getKey().id(), StoredLabel.text(floor.getValue()));
-      }
-      LastCommit last = session.database().lastCommit();
-      boolean witnessed = hasWritten() && last.isWanted();
-      String first =
-          (witnessed ? "SELECT " + LastCommit.POSITION + "; " : "")
-              + (unconfirmed ? CONFIRM + "; " : "");
-      return Deadline.within(
-          session,
-          labels.entrySet(),
-          holdings.transfers(gate),
-          deadline -> {
-            holdings.checkAgain(gate);
-            String position =
-                session
-                    .runner()
-                    .commit(
-                        deadline.isInfinite()
-                            ? Sql.of(first + statement)
-                            : Sql.of(first + "SELECT pmesh.before(?); " + statement, -1),
-                        deadline,
-                        session.database()::noteAbandonedCommit);
-            last.note(witnessed ? position : null);
-            return Outcome.count(0);
-          });
-    } catch (SQLException | RuntimeException e) {
-      try {
-        if (physical.isClosed() && !debts.isEmpty()) {
-          // The error says that the outcome is unknown, so there is nothing to wait for.
-          Arrears.start(session, debts);
-        } else {
-          undo(debts);
-        }
-      } catch (SQLException alsoFailed) {
-        e.addSuppressed(alsoFailed);
-      }
-      throw e;
-    } finally {
-      decision.forget();
-      opening = new ArrayList<>();
-    }
+    return Outcome.count(0);
   }
 
   void rollback() throws SQLException {
-    undo(decision.debts(hasFailed()));
+    ending.rollback();
   }
 
-  /** The caller has cut the connection, from any thread. */
-  void noteAbort() {
-    aborted = true;
-  }
-
-  /** Closes the connection, which is a rollback. */
-  void close() throws SQLException {
-    try {
-      List<Debt> debts = decision.debts(hasFailed());
-      if (!debts.isEmpty()) {
-        undo(debts);
-      }
-    } finally {
-      GuardRole.close(physical);
-    }
-  }
-
-  private void undo(List<Debt> debts) throws SQLException {
+  /** Call when it ends, whichever way. */
+  void noteEnd() {
     decision.forget();
     opening = new ArrayList<>();
-    boolean broken = physical.isClosed();
-    // A connection that broke by itself left nothing to decide.
-    boolean owes = !debts.isEmpty() && (!broken || aborted);
-    if (owes) {
-      new Relabelling(session, debts).pledge();
-    }
-    try {
-      if (!isUntouched() && !broken) {
-        Queries.run(physical, "ROLLBACK");
-      }
-      if (owes && broken) {
-        new Relabelling(session, debts).afterRollback();
-      } else if (owes) {
-        beforeItBegins(new Relabelling(session, debts)::afterRollback);
-      }
-    } catch (SQLException e) {
-      if (!owes) {
-        throw e;
-      }
-      // A pool skips its other resets after an error, so it must not lend this connection again.
-      physical.close();
-      String cause = ": SQLSTATE " + e.getSQLState();
-      throw Arrears.start(session, debts).await()
-          ? new SQLException("rolled back, but the connection is lost" + cause, "08006")
-          : new SQLException(
-              "rolled back, but the rows have yet to take the zone's label" + cause, "08007");
-    }
   }
 
   /** Whether its connection is gone, so that the guard's work for it shares the spare one. */

@@ -41,7 +41,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
                   ? selfLabelled(parameters, label)
                   : probed(parameters, label, ahead);
           if (outcome.count() == 0) {
-            transaction.confirmAtCommit();
+            transaction.ending().confirmAtCommit();
           }
           transaction.conflicts().labelHeldLocks(plans, plan);
           return outcome;

@@ -1,0 +1,172 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.Decision.Debt;
+import dev.pmesh.jdbc.internal.store.GuardRole;
+import dev.pmesh.jdbc.internal.store.LastCommit;
+import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Label;
+import dev.pmesh.sql.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Commits or rolls back a transaction, with the checks and the labels that are then due. */
+final class Ending {
+  private final Session session;
+  private final Connection physical;
+  private final Transaction transaction;
+  private final Map<Table, Label> floors = new HashMap<>();
+  private boolean unconfirmed;
+  private volatile boolean aborted;
+
+  Ending(Session session, Connection physical, Transaction transaction) {
+    this.session = session;
+    this.physical = physical;
+    this.transaction = transaction;
+  }
+
+  void forget() {
+    floors.clear();
+    unconfirmed = false;
+  }
+
+  /** Call after a write that changed no row. */
+  void confirmAtCommit() {
+    unconfirmed = true;
+  }
+
+  /** No sooner, since it ends the stamp that the transaction's other statements carry. */
+  void raiseFloorAtCommit(Table table, Label label) {
+    floors.merge(table, label, Label::join);
+  }
+
+  void commit(String statement) throws SQLException {
+    List<Debt> debts = debts();
+    try {
+      if (transaction.hasFailed()) {
+        throw new SQLException("the transaction had failed, and was rolled back", "25P02");
+      }
+      transaction.conflicts().requireFreeKeysUnchanged();
+      List<Debt> due = debts.stream().filter(Debt::isDueAtCommit).toList();
+      if (!due.isEmpty()) {
+        new Relabelling(session, due).beforeCommit();
+      }
+      if (transaction.tables().stream().anyMatch(written -> written.table().defers())) {
+        // These may wait for a lock, and nothing that waits may come after the last check.
+        session.runner().runOwn(Sql.of("SET CONSTRAINTS ALL IMMEDIATE"));
+      }
+      send(statement);
+    } catch (SQLException | RuntimeException e) {
+      try {
+        if (physical.isClosed() && !debts.isEmpty()) {
+          // The error says that the outcome is unknown, so there is nothing to wait for.
+          Arrears.start(session, debts);
+        } else {
+          undo(debts);
+        }
+      } catch (SQLException alsoFailed) {
+        e.addSuppressed(alsoFailed);
+      }
+      throw e;
+    } finally {
+      transaction.noteEnd();
+    }
+  }
+
+  private void send(String statement) throws SQLException {
+    Holdings holdings = transaction.holdings();
+    Gate gate = session.readers().gate();
+    if (!floors.isEmpty()) {
+      // No rollback lowers a floor.
+      holdings.checkAgain(gate);
+    }
+    for (Map.Entry<Table, Label> floor : floors.entrySet()) {
+      session
+          .beside()
+          .run(Transaction.RAISE_FLOOR, floor.getKey().id(), StoredLabel.text(floor.getValue()));
+    }
+    LastCommit last = session.database().lastCommit();
+    boolean witnessed = transaction.hasWritten() && last.isWanted();
+    String first =
+        (witnessed ? "SELECT " + LastCommit.POSITION + "; " : "")
+            + (unconfirmed ? Transaction.CONFIRM + "; " : "");
+    Deadline.within(
+        session,
+        transaction.sent(),
+        holdings.transfers(gate),
+        deadline -> {
+          holdings.checkAgain(gate);
+          String position =
+              session
+                  .runner()
+                  .commit(
+                      deadline.isInfinite()
+                          ? Sql.of(first + statement)
+                          : Sql.of(first + "SELECT pmesh.before(?); " + statement, -1),
+                      deadline,
+                      session.database()::noteAbandonedCommit);
+          last.note(witnessed ? position : null);
+        });
+  }
+
+  void rollback() throws SQLException {
+    undo(debts());
+  }
+
+  /** The caller has cut the connection, from any thread. */
+  void noteAbort() {
+    aborted = true;
+  }
+
+  /** Closes the connection, which is a rollback. */
+  void close() throws SQLException {
+    try {
+      List<Debt> debts = debts();
+      if (!debts.isEmpty()) {
+        undo(debts);
+      }
+    } finally {
+      GuardRole.close(physical);
+    }
+  }
+
+  private void undo(List<Debt> debts) throws SQLException {
+    transaction.noteEnd();
+    boolean broken = physical.isClosed();
+    // A connection that broke by itself left nothing to decide.
+    boolean owes = !debts.isEmpty() && (!broken || aborted);
+    if (owes) {
+      new Relabelling(session, debts).pledge();
+    }
+    try {
+      if (!transaction.isUntouched() && !broken) {
+        Queries.run(physical, "ROLLBACK");
+      }
+      if (owes && broken) {
+        new Relabelling(session, debts).afterRollback();
+      } else if (owes) {
+        transaction.beforeItBegins(new Relabelling(session, debts)::afterRollback);
+      }
+    } catch (SQLException e) {
+      if (!owes) {
+        throw e;
+      }
+      // A pool skips its other resets after an error, so it must not lend this connection again.
+      physical.close();
+      String cause = ": SQLSTATE " + e.getSQLState();
+      throw Arrears.start(session, debts).await()
+          ? new SQLException("rolled back, but the connection is lost" + cause, "08006")
+          : new SQLException(
+              "rolled back, but the rows have yet to take the zone's label" + cause, "08007");
+    }
+  }
+
+  private List<Debt> debts() {
+    return transaction.decision().debts(transaction.hasFailed());
+  }
+}
