@@ -73,8 +73,17 @@ CREATE OR REPLACE FUNCTION pmesh.before(deadline float8) RETURNS text LANGUAGE s
   SELECT CASE WHEN clock_timestamp() >= to_timestamp(deadline) THEN pmesh.fail('PM002') END $$;
 
 CREATE OR REPLACE FUNCTION pmesh.within(label text, ceiling text) RETURNS text LANGUAGE sql AS $$
-  SELECT CASE WHEN ceiling IS NOT NULL AND NOT pmesh.covers(ceiling, label)
-    THEN pmesh.fail('PM003') END $$;
+  SELECT CASE WHEN NOT pmesh.covers(ceiling, label) THEN pmesh.fail('PM003') END $$;
+
+-- The last checks of a write that commits by itself. Gives the label. An empty ceiling is none.
+CREATE OR REPLACE FUNCTION pmesh.settled(label text, ceiling text, deadline float8) RETURNS text
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF ceiling <> '' THEN
+    RETURN coalesce(pmesh.within(label, ceiling), pmesh.before(deadline), label);
+  END IF;
+  RETURN coalesce(pmesh.before(deadline), label);
+END $$;
 
 CREATE OR REPLACE FUNCTION pmesh.raise(keys text[], labels text[], parts text[], meanings int[])
 RETURNS bigint

@@ -15,7 +15,8 @@ CREATE TABLE IF NOT EXISTS pmesh.tombstones (
 CREATE OR REPLACE FUNCTION pmesh.slot(key text) RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
   SELECT ('x' || left(md5(rtrim(key)), 16))::bit(64)::bigint $$;
 
--- One bit for each table says whether it has ever had a delete. The bits are in sequences, which
+-- One bit for each table says whether it has ever had a delete or a rise of its floor.
+-- The bits are in sequences, which
 -- have no snapshots and no locks to wait for: an insert that has waited for a delete sees its bit.
 -- Beyond 1,008 tables some share a bit, which costs only a look for a tombstone.
 DO $$
@@ -50,10 +51,64 @@ BEGIN
 EXCEPTION WHEN SQLSTATE 'PM000' THEN
 END $$;
 
--- The id under which a table has a second bit: whether it has had a tombstone for many free keys.
--- A needless look for one would tie serializable transactions together.
+-- The id under which a table has a second bit: whether it has had a tombstone for many free keys,
+-- or a rise of its floor. A needless look for one would tie serializable transactions together.
 CREATE OR REPLACE FUNCTION pmesh.shared_bit(table_id int) RETURNS int
 LANGUAGE sql IMMUTABLE AS $$ SELECT table_id + 1008 $$;
+
+-- Guards keep a copy of each floor, and a statement can miss the new stamp that a rise brings. So
+-- it reads the floor if these bits are set, which they are before any snapshot shows the rise.
+CREATE OR REPLACE FUNCTION pmesh.on_floor() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pmesh.note_delete(id) FROM unnest(ARRAY[pmesh.shared_bit(NEW.id), NEW.id]) id
+  WHERE pmesh.never_deleted(id);
+  RETURN NULL;
+END $$;
+
+CREATE OR REPLACE TRIGGER floor AFTER UPDATE OF floor ON pmesh.tables FOR EACH ROW
+WHEN (NOT pmesh.covers(OLD.floor || ',-,EAA', NEW.floor)) EXECUTE FUNCTION pmesh.on_floor();
+ALTER TABLE pmesh.tables ENABLE ALWAYS TRIGGER floor;
+
+-- What a read of one key carries besides its row's label, in a table whose first bit is set.
+-- A tombstone for many keys is older than any row that has one of them now.
+CREATE OR REPLACE FUNCTION pmesh.beyond(table_id int, in_slot bigint, whole_key bigint, has_row boolean)
+RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  labels text := '-';
+  buried text;
+BEGIN
+  FOR buried IN SELECT label FROM pmesh.tombstones
+    WHERE (tbl, slot) = (table_id, in_slot) AND key BETWEEN whole_key - 1 AND whole_key
+  LOOP
+    labels := labels || ',' || buried;
+  END LOOP;
+  IF pmesh.never_deleted(pmesh.shared_bit(table_id)) THEN
+    RETURN labels;
+  END IF;
+  RETURN concat_ws(',', labels, (SELECT floor FROM pmesh.tables WHERE id = table_id),
+    CASE WHEN NOT has_row THEN pmesh.of_free_keys(table_id, in_slot, whole_key) END);
+END $$;
+
+-- The labels of the tombstones that stand for all free keys of a slot, and of the table.
+CREATE OR REPLACE FUNCTION pmesh.of_free_keys(table_id int, in_slot bigint, whole_key bigint)
+RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT string_agg(label, ',') FROM (
+    SELECT label FROM pmesh.tombstones WHERE (tbl, slot) = (table_id, in_slot)
+      AND key BETWEEN 0 AND 2147483647 AND whole_key <> 0
+    UNION ALL SELECT label FROM pmesh.tombstones WHERE (tbl, slot) = (table_id, -8101243005423321088)) shared);
+END $$;
+
+-- Foreign keys are checked after a statement's rows, and may wait. A write that commits by itself
+-- deletes nothing here as its last step, which has its deadline checked after them.
+CREATE OR REPLACE FUNCTION pmesh.on_last_step() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pmesh.before(nullif(current_setting('pmesh.deadline', true), '')::float8);
+  RETURN NULL;
+END $$;
+
+CREATE OR REPLACE TRIGGER last_step AFTER DELETE ON pmesh.tombstones
+EXECUTE FUNCTION pmesh.on_last_step();
 
 -- Whether a tombstone is that of a public row, which an earlier transaction deleted in public.
 CREATE OR REPLACE FUNCTION pmesh.is_spent(label text, writer xid) RETURNS boolean
@@ -116,8 +171,9 @@ END $$;
 
 -- Joins a key's tombstone into the row that now has the key, and gives the row's label. It must run
 -- after the row is in the index and on a new snapshot: the insert may have waited for the delete.
+DROP FUNCTION IF EXISTS pmesh.revive(int, bigint, bigint, tid, text, text);
 CREATE OR REPLACE FUNCTION pmesh.revive(
-  table_id int, in_slot bigint, whole_key bigint, place tid, own text, ceiling text)
+  table_id int, in_slot bigint, whole_key bigint, place tid, own text)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   buried text;
@@ -130,12 +186,8 @@ BEGIN
   ELSE
     buried := pmesh.latest_tombstone(table_id, in_slot, whole_key);
   END IF;
-  -- Those that stand for all free keys of the slot, and of the table.
   IF NOT pmesh.never_deleted(pmesh.shared_bit(table_id)) THEN
-    SELECT nullif(concat_ws(',', buried, string_agg(label, ',')), '') INTO buried FROM (
-      SELECT label FROM pmesh.tombstones WHERE (tbl, slot) = (table_id, in_slot)
-        AND key BETWEEN 0 AND 2147483647 AND whole_key <> 0
-      UNION ALL SELECT label FROM pmesh.tombstones WHERE (tbl, slot) = (table_id, -8101243005423321088)) shared;
+    buried := nullif(concat_ws(',', buried, pmesh.of_free_keys(table_id, in_slot, whole_key)), '');
   END IF;
   IF buried IS NULL OR pmesh.covers(own, buried) THEN
     RETURN own;
@@ -156,5 +208,5 @@ BEGIN
       PERFORM pmesh.bury(table_id, in_slot, whole_key, NULL, own);
     END;
   END IF;
-  RETURN coalesce(pmesh.within(own, ceiling), own);
+  RETURN own;
 END $$;

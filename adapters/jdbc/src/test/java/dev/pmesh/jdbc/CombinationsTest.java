@@ -131,7 +131,7 @@ class CombinationsTest extends OnDatabase {
     site.mesh.apply(writerMayHoldIt ? Site.POLICY : withBlindWriter(Site.POLICY));
     CompletableFuture<Boolean> thaw = new CompletableFuture<>();
     Future<?> write =
-        site.frozenAtCommit(thaw, () -> site.write(UPSERT.replace("?", "1"), "clicks"));
+        site.frozenAtCommit(thaw, () -> site.batch("app", UPSERT, List.of(1), "clicks"));
     Future<?> acknowledged =
         site.mesh.applyAsync(writerMayHoldIt ? POLICY : withBlindWriter(POLICY));
     try {
@@ -146,6 +146,30 @@ class CombinationsTest extends OnDatabase {
     }
     write.get();
     acknowledged.get();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void writeThatCommitsByItselfDoesNotOutrunSuchARuleEither(boolean writerMayHoldIt)
+      throws Exception {
+    site.mesh.apply(writerMayHoldIt ? Site.POLICY : withBlindWriter(Site.POLICY));
+    CompletableFuture<Boolean> thaw = new CompletableFuture<>();
+    Future<?> write =
+        site.frozenAtCommit(thaw, () -> site.write(UPSERT.replace("?", "1"), "clicks"));
+
+    Future<?> acknowledged =
+        site.mesh.applyAsync(writerMayHoldIt ? POLICY : withBlindWriter(POLICY));
+    try {
+      // If the service may not hold the row, that is above the write's ceiling.
+      Site.patiently()
+          .during(Duration.ofSeconds(writerMayHoldIt ? 1 : 0))
+          .until(() -> acknowledged.isDone() != writerMayHoldIt);
+    } finally {
+      thaw.complete(true);
+    }
+
+    assertThatThrownBy(write::get).hasCauseInstanceOf(BlockedException.class);
+    assertThat(site.admin(ROWS)).containsExactly("1|Oslo");
   }
 
   /** The service may send clicks, but may not hold the location that the row has. */

@@ -38,9 +38,7 @@ class OneStatementTest extends OnDatabase {
   }
 
   @Test
-  void writeThatWasHeldUpPastItsLeaseDoesNotCommit() throws Exception {
-    site.close();
-    site = new Site(server, Site.newDatabase(server), Duration.ofSeconds(5));
+  void writeThatIsHeldUpOnItsWayHoldsUpATighteningAndDoesNotCommitLate() throws Exception {
     site.write("INSERT INTO ads_picks VALUES (1)", "location");
     CompletableFuture<Boolean> thaw = new CompletableFuture<>();
     Future<?> write =
@@ -49,13 +47,15 @@ class OneStatementTest extends OnDatabase {
             thaw,
             () -> site.write("INSERT INTO ads_picks VALUES (2)", "location"));
 
+    Future<?> acknowledged = site.mesh.applyAsync(Site.TIGHTER);
     try {
-      site.mesh.apply(Site.TIGHTER);
+      Site.patiently().during(Duration.ofSeconds(1)).until(() -> !acknowledged.isDone());
     } finally {
       thaw.complete(true);
     }
 
     assertThatThrownBy(write::get).hasCauseInstanceOf(BlockedException.class);
+    acknowledged.get();
     assertThat(site.admin("SELECT id FROM ads_picks")).containsExactly("1");
   }
 

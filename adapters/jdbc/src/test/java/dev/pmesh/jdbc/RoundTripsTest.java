@@ -25,10 +25,10 @@ class RoundTripsTest extends OnDatabase {
       1 1 UPDATE @ SET body = 'c' WHERE id = ? AND body = 'b' RETURNING body
       1 2 SELECT body FROM @ WHERE id BETWEEN 1 AND ?
       1 2 SELECT count(*) FROM @ WHERE length(body) = ?
-      3 3 INSERT INTO @ (id) VALUES (?) ON CONFLICT (id) DO NOTHING
+      2 2 INSERT INTO @ (id) VALUES (?) ON CONFLICT (id) DO NOTHING
       1 1 DELETE FROM @ WHERE id = ?
       1 1 SELECT body FROM @ WHERE id = ?
-      3 3 DELETE FROM @ WHERE id = ?
+      2 2 DELETE FROM @ WHERE id = ?
       1 1 INSERT INTO @ (id) VALUES (?) ON CONFLICT (id) DO NOTHING
       """;
 

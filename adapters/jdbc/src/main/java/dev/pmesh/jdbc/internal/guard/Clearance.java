@@ -59,6 +59,22 @@ final class Clearance {
     return this;
   }
 
+  /** Delivers unless that would be turned down, which takes a wait for the audit. */
+  boolean tryDeliver() throws SQLException {
+    Sources sources = footprint.sources(readers.gate().policy());
+    for (int i = 0; i < footprint.inputs().size(); i++) {
+      Table table = footprint.inputs().get(i).table();
+      if (table.isInDoubt() || !isWhole(table.floor(), sources, i)) {
+        return false;
+      }
+    }
+    boolean passes = wouldPass();
+    if (passes) {
+      deliver();
+    }
+    return passes;
+  }
+
   /**
    * Call before each value of a row that was delivered. Only another zone needs a new check.
    *

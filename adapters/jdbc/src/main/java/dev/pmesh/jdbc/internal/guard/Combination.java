@@ -5,7 +5,6 @@ import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Relation;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Sql;
-import dev.pmesh.sql.Write;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,9 +53,7 @@ final class Combination {
             && plan.analysis().parameterCount() > 0
             // Whether a unique value is free depends on the order in which rows change.
             && !(plan.updates() && plan.table().mayClashIn(plan.write().columns()))
-            // A try that gives way to a conflict would use up values of the sequence.
-            && !(plan.write().onConflict() != Write.OnConflict.FAIL
-                && plan.table().advancesSequence(plan.write().columns()))
+            && !plan.wastesSequence()
             // A foreign key is checked at the end of a statement, and would find later entries.
             && !plan.table().neighbours().contains(List.of(table.schema(), table.name()));
   }

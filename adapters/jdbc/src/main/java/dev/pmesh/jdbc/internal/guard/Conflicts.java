@@ -73,7 +73,7 @@ final class Conflicts {
     if (!session.transaction().isAbsent()) {
       remember(plan);
     }
-    if ((isSerializable() || repeatableByDefault || begunRepeatable)
+    if (hasOneSnapshot()
         && plan instanceof WritePlan write
         && !write.table().relation().primaryKey().isEmpty()
         && (plan.analysis().kind() == Kind.INSERT || write.write().changesKey())) {
@@ -142,6 +142,10 @@ final class Conflicts {
             : access.list(new WrittenKeys(table).sharedTombstones().text(), read, keys))
         .forEach(found -> labels.merge(found.getKey(), found.getValue(), Label::join));
     return labels;
+  }
+
+  boolean hasOneSnapshot() {
+    return isSerializable() || repeatableByDefault || begunRepeatable;
   }
 
   private boolean isSerializable() {

@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 public final class Deadline {
   private Deadline() {}
 
-  interface Commit {
+  interface Committer {
     /** Commits, unless the server's clock has reached the deadline, which may be infinite. */
     void run(Double deadlineSeconds) throws SQLException;
   }
@@ -36,14 +36,14 @@ public final class Deadline {
       Session session,
       Set<Map.Entry<Target, Label>> sent,
       Set<Map.Entry<Target, Label>> held,
-      Commit commit)
+      Committer commit)
       throws SQLException {
     if (!sent.isEmpty()) {
       session.database().noteWrite();
     }
     Gate gate = session.readers().gate();
     List<Transfer> transfers = new ArrayList<>(1);
-    long lingerNanos = 0;
+    boolean unknown = false;
     try {
       double seconds = Double.POSITIVE_INFINITY;
       for (Map.Entry<Target, Label> table : Sets.union(sent, held)) {
@@ -51,23 +51,34 @@ public final class Deadline {
         if (!table.getKey().under(gate.policy()).carrier()) {
           Transfer transfer = begin(gate, table.getKey(), table.getValue(), sent.contains(table));
           transfers.add(transfer);
-          seconds = Math.min(seconds, session.serverTime(transfer.deadlineNanos()));
+          seconds = Math.min(seconds, session.serverClock().at(transfer.deadlineNanos()));
         }
       }
       commit.run(seconds);
     } catch (SQLException e) {
-      if (isOutcomeUnknown(e)) {
-        long now = HolderClock.nanos();
-        lingerNanos = transfers.stream().mapToLong(t -> t.deadlineNanos() - now).max().orElse(0);
-      }
+      unknown = isOutcomeUnknown(e);
       throw e;
     } finally {
-      if (lingerNanos > 0) {
-        CompletableFuture.delayedExecutor(lingerNanos, TimeUnit.NANOSECONDS)
-            .execute(() -> transfers.forEach(Transfer::close));
-      } else {
-        transfers.forEach(Transfer::close);
-      }
+      close(transfers, unknown ? Long.MAX_VALUE : 0);
+    }
+  }
+
+  /** A commit whose outcome is unknown stays in flight until its deadline, or for so long. */
+  static void close(List<Transfer> transfers, long mostNanos) {
+    long lingerNanos =
+        mostNanos == 0
+            ? 0
+            : Math.min(
+                mostNanos,
+                transfers.stream()
+                    .mapToLong(t -> t.deadlineNanos() - HolderClock.nanos())
+                    .max()
+                    .orElse(0));
+    if (lingerNanos > 0) {
+      CompletableFuture.delayedExecutor(lingerNanos, TimeUnit.NANOSECONDS)
+          .execute(() -> transfers.forEach(Transfer::close));
+    } else {
+      transfers.forEach(Transfer::close);
     }
   }
 

@@ -104,12 +104,12 @@ final class Ending {
           String position =
               session
                   .runner()
-                  .commit(
+                  .commitOwn(
+                      session.database(),
                       deadline.isInfinite()
                           ? Sql.of(first + statement)
                           : Sql.of(first + "SELECT pmesh.before(?); " + statement, -1),
-                      deadline,
-                      session.database()::noteAbandonedCommit);
+                      deadline);
           last.note(witnessed ? position : null);
         });
   }

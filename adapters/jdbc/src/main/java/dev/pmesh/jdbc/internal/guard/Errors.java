@@ -167,7 +167,7 @@ record Errors(Session session, Plans plans) {
     return CONFLICTS.stream().anyMatch(state::startsWith);
   }
 
-  private static boolean overflowed(SQLException error) {
+  static boolean overflowed(SQLException error) {
     return Iterables.any(error, e -> String.valueOf(e.getMessage()).contains("maxResultBuffer"));
   }
 

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The first rows of a write's result, which has more than the caller's limit. The driver cannot be
- * given that limit, since the guard needs the label of every row that was written.
+ * given that limit, since the guard needs the label of every row that was written. A limit of 0
+ * hides the row of a {@link Lookup} that found none.
  */
 final class FirstRows extends Facade {
   private final ResultSet all;
@@ -29,7 +30,9 @@ final class FirstRows extends Facade {
         long row = (Integer) arguments[0];
         yield moveTo(row < 0 ? limit + 1 + row : row);
       }
-      case "isLast" -> position() == limit;
+      case "isLast" -> limit > 0 && position() == limit;
+      case "isBeforeFirst" -> all.isBeforeFirst() && limit > 0;
+      case "isAfterLast" -> all.isAfterLast() && limit > 0;
       default -> forward(all, method, arguments);
     };
   }

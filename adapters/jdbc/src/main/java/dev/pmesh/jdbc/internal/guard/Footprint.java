@@ -133,12 +133,12 @@ final class Footprint extends PerVersion<Footprint.Sources, SQLException> {
   }
 
   /** Whether the inputs' ranges hold for these values, and fit into a probe. */
-  boolean rangesHold(Parameters parameters, Runner runner) throws SQLException {
+  boolean rangesHold(Parameters parameters, boolean typedStrings) {
     if (keys.length > 0 && probe().parameters().size() > Limits.PARAMETERS) {
       return false;
     }
     for (KeyRange.Parameter key : keys) {
-      if (!parameters.fits(key, runner)) {
+      if (!parameters.fits(key, typedStrings)) {
         return false;
       }
     }

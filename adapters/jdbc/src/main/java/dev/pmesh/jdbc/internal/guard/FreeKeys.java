@@ -173,7 +173,7 @@ record FreeKeys(
       return List.of();
     }
     for (KeyRange.Parameter key : range.parameters()) {
-      if (!parameters.fits(key, runner)) {
+      if (!parameters.fits(key, runner.typesStrings())) {
         return List.of();
       }
     }

@@ -6,6 +6,7 @@ import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.jdbc.internal.store.Schema;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the guarded connections to one server share. */
@@ -20,11 +21,13 @@ public final class Guard {
 
   private final Gate gate;
   private final Database database;
+  private final Readers service;
   private final boolean standby;
   private volatile @Nullable Plans plans;
 
   public Guard(Gate gate, Database database, boolean standby) {
     this.gate = gate;
+    this.service = Readers.of(gate, null);
     this.database = database;
     this.standby = standby;
   }
@@ -40,11 +43,32 @@ public final class Guard {
     }
   }
 
-  Gate gate() {
+  /**
+   * A statement of the current zone's as one that carries its checks. It never waits. Null if it
+   * must run on a guarded connection, which also fetches all that later trips need.
+   *
+   * @param values the parameters, which the server must get in the types that {@code setObject}
+   *     gives
+   */
+  public @Nullable Trip trip(String sql, List<@Nullable Object> values) {
+    Plans known = plans;
+    Database.Current current = database.current();
+    if (standby || known == null || current == null || known.schema() != current.schema()) {
+      return null;
+    }
+    Plan plan = known.cached(sql);
+    try {
+      return plan == null ? null : Trip.of(service, database, current, plan, values);
+    } catch (SQLException thrownAgainThere) {
+      return null;
+    }
+  }
+
+  public Gate gate() {
     return gate;
   }
 
-  Database database() {
+  public Database database() {
     return database;
   }
 

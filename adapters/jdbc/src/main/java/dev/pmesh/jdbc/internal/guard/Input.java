@@ -42,14 +42,13 @@ record Input(
     }
     Tombstones tombstones = new Tombstones(table);
     if (range.isSingleRow(table.relation())) {
-      // A tombstone that a whole slot shares is older than any row that has the key now.
       return Sql.concat(
-          "(coalesce((SELECT r." + StoredLabel.COLUMN + " || ',' || ",
-          tombstones.labelOf("r"),
+          "coalesce((SELECT r." + StoredLabel.COLUMN + " || ',' || ",
+          tombstones.beyond("r"),
           rows(),
-          "), (SELECT string_agg(label, ',')",
-          tombstones.in(range),
-          "), '-') || ',' || " + floor() + ")");
+          "), ",
+          tombstones.beyond(range, "false"),
+          ")");
     }
     return Sql.concat(
         "((SELECT coalesce(string_agg(DISTINCT l, ','), '-') FROM (SELECT r.",

@@ -99,6 +99,13 @@ record Leftovers(Session session, Runner runner, Plans plans, WritePlan plan) {
         });
   }
 
+  /** Whether a write that reads no other row has nothing to {@link #label}. */
+  boolean areNone() throws SQLException {
+    Policy policy = session.readers().gate().policy();
+    return !plan.write().choosesKeys()
+        && (!chooses() || everyReadHas(policy, grounds(policy, new RowLabels(plan.footprint()))));
+  }
+
   private void labelFreeKeys(Policy policy, RowLabels rows, Parameters parameters, Label held)
       throws SQLException {
     Label grounds = ofFreeKeys(policy, rows);

@@ -71,4 +71,9 @@ final class Origins {
   void countWhole(Target reader, Label label) {
     gate.count(service, reader, label, Outcome.DERIVED);
   }
+
+  /** Counts what the service sends to a table, as {@link Gate#send} does. */
+  void countSent(Target table, Label label) {
+    gate.count(service, table, label, Outcome.ALLOWED);
+  }
 }

@@ -59,6 +59,16 @@ final class Parameters {
     this.values = values;
   }
 
+  /** Only to be asked about. They are neither copied nor bound. */
+  static Parameters of(List<@Nullable Object> given) throws SQLException {
+    Value[] values = new Value[given.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] =
+          value("setObject", new Object[] {i + 1, given.get(i)}, (statement, position) -> {}, null);
+    }
+    return new Parameters(values);
+  }
+
   Parameters copy() {
     return new Parameters(values.clone());
   }
@@ -77,21 +87,22 @@ final class Parameters {
       values = Arrays.copyOf(values, Math.max(number, 2 * values.length));
     }
     Binder binder = binder(setter, arguments);
-    Object plain =
-        setter.getName().equals("setNull") || isCutShort(arguments) ? null : arguments[1];
-    String type = ParameterTypes.of(setter.getName(), arguments);
-    Zone zone = Zone.find().orElse(null);
-    values[number - 1] =
-        new Value(
-            binder,
-            plain,
-            arguments[1],
-            setter.getName().equals("setNull") || arguments[1] == null,
-            type,
-            ParameterTypes.named(setter.getName(), arguments),
-            ArrayType.of(setter.getName(), arguments),
-            zone,
-            zone == null ? null : zone.label());
+    values[number - 1] = value(setter.getName(), arguments, binder, Zone.find().orElse(null));
+  }
+
+  private static Value value(String setter, Object[] arguments, Binder binder, @Nullable Zone zone)
+      throws SQLException {
+    boolean none = setter.equals("setNull");
+    return new Value(
+        binder,
+        none || isCutShort(arguments) ? null : arguments[1],
+        arguments[1],
+        none || arguments[1] == null,
+        ParameterTypes.of(setter, arguments),
+        ParameterTypes.named(setter, arguments),
+        ArrayType.of(setter, arguments),
+        zone,
+        zone == null ? null : zone.label());
   }
 
   /** Whether the driver is asked for a type or a scale that may not hold an integer whole. */
@@ -193,7 +204,7 @@ final class Parameters {
   }
 
   /** Whether a parameter has a value that its key takes, so that its range holds. */
-  boolean fits(KeyRange.Parameter parameter, Runner runner) throws SQLException {
+  boolean fits(KeyRange.Parameter parameter, boolean typedStrings) {
     Value value = find(parameter.number());
     if (value == null || value.type == null) {
       return false;
@@ -203,7 +214,7 @@ final class Parameters {
         key.takesType(value.type)
             || value.type.equals(ParameterTypes.UNTYPED)
             || (parameter.cast() && KeyType.TEXT.takesType(value.type))
-            || (value.arrayType == ArrayType.VARCHAR && !runner.typesStrings());
+            || (value.arrayType == ArrayType.VARCHAR && !typedStrings);
     return fits && (!key.isTime() || isInFigures(key, value.given));
   }
 

@@ -27,6 +27,7 @@ final class ReadPlan implements Plan {
 
   private final Supplier<Sql> thenHighWater;
 
+  private final @Nullable Sql lookup;
   private final boolean ranged;
 
   /** The distinct ranges, if each result row stands for one key of them; else none. */
@@ -45,6 +46,7 @@ final class ReadPlan implements Plan {
 
     this.thenHighWater =
         Suppliers.memoize(() -> Sql.concat(bare(), "; ", footprint.highWaterProbe()));
+    this.lookup = Lookup.sql(analysis, footprint);
     this.ranged = footprint.inputs().stream().anyMatch(input -> input.range() != null);
     boolean keyed =
         analysis.keyJoined() && analysis.scans().stream().allMatch(ReadPlan::hasCountableKeys);
@@ -77,6 +79,11 @@ final class ReadPlan implements Plan {
    */
   Sql streamed() {
     return streamed.get();
+  }
+
+  /** Null unless it is a {@link Lookup}. */
+  @Nullable Sql lookup() {
+    return lookup;
   }
 
   Sql thenHighWater() {

@@ -4,6 +4,7 @@ import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.guard.Footprint.Sources;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.sql.Sql;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -15,6 +16,25 @@ import java.util.Map;
 record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameters) {
 
   Outcome run() throws SQLException {
+    Sql lookup = plan.lookup();
+    return lookup != null ? lookUp(lookup) : query();
+  }
+
+  private Outcome lookUp(Sql lookup) throws SQLException {
+    ResultSet row = runner.run(lookup, parameters).getResultSet();
+    row.next();
+    String own = row.getString(plan.width() + 1);
+    RowLabels labels = Lookup.labels(plan.footprint(), own, row.getString(plan.width() + 2));
+    row.beforeFirst();
+    return delivered(own != null ? row : new FirstRows(row, 0).as(ResultSet.class), labels);
+  }
+
+  private Outcome delivered(ResultSet rows, RowLabels labels) throws SQLException {
+    Clearance clearance = new Clearance(session.readers(), plan.footprint(), labels);
+    return Outcome.of(plan, rows, clearance.deliver(), -1);
+  }
+
+  private Outcome query() throws SQLException {
     Footprint footprint = plan.footprint();
     RowLabels labels = session.transaction().ownWrites(footprint);
     long keys = plan.keys(parameters);
@@ -33,8 +53,7 @@ record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameter
       rows = both.rows();
       labels.addList(both.labels());
     }
-    return Outcome.of(
-        plan, rows, new Clearance(session.readers(), footprint, labels).deliver(), -1);
+    return delivered(rows, labels);
   }
 
   /**

@@ -1,12 +1,11 @@
 package dev.pmesh.jdbc.internal.guard;
 
-import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Queries.RowMapper;
 import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.Sql;
-import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -15,9 +14,6 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +21,6 @@ import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PreferQueryMode;
-import org.slf4j.LoggerFactory;
 
 /** Runs the driver's statements on behalf of one of the caller's, with that one's settings. */
 final class Runner {
@@ -34,14 +29,10 @@ final class Runner {
   /** So much fits into a socket whose other end is not reading. */
   private static final int UNREAD_BYTES = 32 << 10;
 
-  /** A commit that is cancelled mostly ends by itself within this time. */
-  private static final Executor AFTER_GRACE =
-      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
-
   private final Connection physical;
   private final List<Statement> open = new ArrayList<>(2);
   private volatile @Nullable Statement running;
-  private volatile @Nullable AtomicBoolean commitIsOver;
+  private volatile @Nullable Commit committing;
   final AtomicBoolean fetching = new AtomicBoolean();
   int fetchSize;
   int maxRows;
@@ -114,47 +105,31 @@ final class Runner {
     }
   }
 
-  /**
-   * Runs a commit. Cancelling its wait for the standby would show readers rows that a failover may
-   * undo. So a timeout or a cancellation cuts the connection instead, and the server waits on.
-   *
-   * @param onCut is run if that happened
-   * @return the first value of the first statement's result, if it has one
-   */
-  @Nullable String commit(Sql sql, Double deadline, Runnable onCut) throws SQLException {
-    int usualMillis = physical.getNetworkTimeout();
-    int millis = Ints.saturatedCast(1000L * timeoutSeconds);
-    boolean limited = millis > 0 && (usualMillis == 0 || millis < usualMillis);
-    AtomicBoolean over = new AtomicBoolean();
-    commitIsOver = over;
-    try (PreparedStatement statement = physical.prepareStatement(sql.text())) {
-      if (limited) {
-        physical.setNetworkTimeout(Runnable::run, millis);
-      }
-      bind(statement, sql, NONE, new Object[] {deadline});
-      statement.setFetchSize(0);
-      statement.setQueryTimeout(0);
-      boolean answers = statement.execute();
-      Queries.requireReplicated(statement.getWarnings());
-      return answers && statement.getResultSet().next()
-          ? statement.getResultSet().getString(1)
-          : null;
-    } catch (SQLException e) {
-      if (!over.get() && !(limited && e.getCause() instanceof SocketTimeoutException)) {
-        throw e;
-      }
-      onCut.run();
-      SQLException unknown =
-          new SQLException(
-              "the commit was not confirmed in time, and may yet take effect",
-              Queries.OUTCOME_UNKNOWN);
-      // By this a pool knows that the connection is gone.
-      unknown.setNextException(e);
-      throw unknown;
+  /** As {@link #run}, for a {@link Commit}. */
+  PreparedStatement commit(Database database, Sql sql, Parameters parameters, Object... own)
+      throws SQLException {
+    Commit commit = new Commit(physical, database);
+    committing = commit;
+    try {
+      PreparedStatement statement = buffered(sql);
+      bind(statement, sql, parameters, own);
+      watch(statement);
+      commit.run(statement, timeoutSeconds);
+      return statement;
     } finally {
-      commitIsOver = null;
-      if (!over.getAndSet(true) && limited && !physical.isClosed()) {
-        physical.setNetworkTimeout(Runnable::run, usualMillis);
+      committing = null;
+    }
+  }
+
+  /** The same for a statement of the guard's. Gives its first value, if it has one. */
+  @Nullable String commitOwn(Database database, Sql sql, Object... own) throws SQLException {
+    int kept = open.size();
+    try {
+      ResultSet first = commit(database, sql, NONE, own).getResultSet();
+      return first != null && first.next() ? first.getString(1) : null;
+    } finally {
+      if (open.size() > kept) {
+        open.remove(kept).close();
       }
     }
   }
@@ -260,24 +235,14 @@ final class Runner {
 
   void cancel() throws SQLException {
     Statement statement = running;
-    AtomicBoolean over = commitIsOver;
-    if (over != null) {
-      AFTER_GRACE.execute(() -> cutUnless(over));
+    Commit commit = committing;
+    if (commit != null) {
+      commit.cancel();
     } else if (fetching.get()) {
       // The driver's statement counts as idle while its result waits for more rows.
       physical.unwrap(PGConnection.class).cancelQuery();
     } else if (statement != null) {
       statement.cancel();
-    }
-  }
-
-  private void cutUnless(AtomicBoolean over) {
-    try {
-      if (!over.getAndSet(true)) {
-        physical.abort(Runnable::run);
-      }
-    } catch (SQLException e) {
-      LoggerFactory.getLogger(Runner.class).debug("Could not cut a connection", e);
     }
   }
 

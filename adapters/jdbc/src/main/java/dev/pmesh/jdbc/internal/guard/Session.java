@@ -8,6 +8,7 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.ServerClock;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
@@ -172,8 +173,14 @@ final class Session {
     return given;
   }
 
-  double serverTime(long deadlineNanos) throws SQLException {
-    return database().clock().at(deadlineNanos, physical);
+  /** Whether a write may commit by itself: in auto-commit mode, with nothing else set. */
+  boolean allowsShortWrites() throws SQLException {
+    return isFree() && readers.targets().size() == 1 && !transaction.conflicts().hasOneSnapshot();
+  }
+
+  @CanIgnoreReturnValue
+  ServerClock serverClock() throws SQLException {
+    return database().clock().sampled(physical);
   }
 
   Outcome execute(String sql, Parameters parameters) throws SQLException {
@@ -193,7 +200,7 @@ final class Session {
               }
               default -> {
                 requireListedTypes(plans, parameters);
-                boolean keyed = plan.footprint().rangesHold(parameters, runner);
+                boolean keyed = plan.footprint().rangesHold(parameters, runner.typesStrings());
                 yield touchData(plans, keyed ? plan : plan(plans, Plans.UNKEYED + sql), parameters);
               }
             });
@@ -218,7 +225,7 @@ final class Session {
           Plan plan = keyed;
           for (Parameters entry : entries) {
             requireListedTypes(plans, entry);
-            if (!plan.footprint().rangesHold(entry, runner)) {
+            if (!plan.footprint().rangesHold(entry, runner.typesStrings())) {
               plan = plan(plans, Plans.UNKEYED + sql);
             }
           }

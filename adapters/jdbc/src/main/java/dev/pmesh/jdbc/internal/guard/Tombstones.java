@@ -22,12 +22,12 @@ import org.jspecify.annotations.Nullable;
  * <p>An insert that chooses its keys leaves tombstones for the {@linkplain FreeKeys others}.
  */
 public record Tombstones(Table table) {
-  /** The slot of those that stand for all free keys. {@code pmesh.revive} has it too. */
+  /** The slot of those that stand for all free keys. {@code pmesh.of_free_keys} has it too. */
   static final long EVERY_SLOT = -8101243005423321088L;
 
   /**
    * Finds those that stand for all free keys of their slot. A hash that falls here can only add a
-   * label. {@code pmesh.revive} has it too.
+   * label. {@code pmesh.of_free_keys} has it too.
    */
   static final String FOR_SLOT = "key BETWEEN 0 AND 2147483647";
 
@@ -72,7 +72,7 @@ public record Tombstones(Table table) {
         "CASE WHEN pmesh.never_deleted(" + table.id() + ") THEN " + label(alias),
         " ELSE pmesh.revive(" + table.id() + ", ",
         place(alias),
-        ", " + alias + ".ctid, " + label(alias) + ", NULL) END");
+        ", " + alias + ".ctid, " + label(alias) + ") END");
   }
 
   /**
@@ -89,6 +89,29 @@ public record Tombstones(Table table) {
             .formatted(table.id(), isOf(alias)));
   }
 
+  /** What a read of the row under an alias carries besides its own label. */
+  Sql beyond(String alias) {
+    return beyond(key(alias), "true");
+  }
+
+  /** The same for a range of one key, with an expression for whether a row has that. */
+  Sql beyond(KeyRange single, String hasRow) {
+    return beyond(key(single), hasRow);
+  }
+
+  private Sql beyond(List<Sql> key, String hasRow) {
+    return Sql.concat(
+        "CASE WHEN pmesh.never_deleted(%d) THEN '-' ELSE pmesh.beyond(%1$d, ".formatted(table.id()),
+        place(key),
+        ", " + hasRow + ") END");
+  }
+
+  private static List<Sql> key(KeyRange single) {
+    return single.bounds().stream()
+        .map(b -> ((KeyRange.OneOf) b.values()).values().get(0))
+        .toList();
+  }
+
   /** The condition that {@code g} is the tombstone or the pledge of the row under an alias. */
   public String isOf(String alias) {
     List<Sql> key = key(alias);
@@ -102,7 +125,10 @@ public record Tombstones(Table table) {
 
   /** The slot and the hash of the row under an alias, with a comma between. */
   private Sql place(String alias) {
-    List<Sql> key = key(alias);
+    return place(key(alias));
+  }
+
+  private Sql place(List<Sql> key) {
     return key.isEmpty()
         ? Sql.of("0, NULL")
         : Sql.concat(table.slot().of(key.get(0)), ", ", hash(key));
@@ -140,8 +166,7 @@ public record Tombstones(Table table) {
     if (slotIsWholeKey()) {
       return Sql.concat(slots, " AND key IN (0, -1)");
     }
-    List<Sql> key =
-        range.bounds().stream().map(b -> ((KeyRange.OneOf) b.values()).values().get(0)).toList();
+    List<Sql> key = key(range);
     return Sql.concat(
         slots,
         " AND key IN (",

@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.base.Suppliers;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Label;
@@ -30,7 +31,7 @@ final class WritePlan implements Plan {
   /** The longest label that a batch's result has room for. */
   static final int BATCH_LABEL_LENGTH = 62;
 
-  private static final Sql LABEL = Sql.of("?::text", -1);
+  static final Sql LABEL = Sql.of("?::text", -1);
 
   private static final Sql SET_LABEL = Sql.of("SELECT set_config('pmesh.label', ?, true)", -1);
   private static final Sql LABEL_AS_SET = Sql.of("nullif(current_setting('pmesh.label'), '')");
@@ -52,6 +53,7 @@ final class WritePlan implements Plan {
   private final Supplier<Sql> tracked;
   private final Supplier<Sql> batchedAndTracked;
   private final Supplier<Combination> combination;
+  private final Supplier<ShortPlan> shortPlan;
   private volatile boolean risingInputs;
   private final WrittenSources sources;
 
@@ -88,6 +90,7 @@ final class WritePlan implements Plan {
     // The driver pipelines a batch only if its results have a fixed size, as this type has.
     batched = Suppliers.memoize(() -> render("::name", Rewrite.NONE));
     combination = Suppliers.memoize(() -> new Combination(this));
+    shortPlan = Suppliers.memoize(() -> new ShortPlan(this));
     counted = Suppliers.memoize(() -> counted(labelled(), " FROM w"));
     keyed = Suppliers.memoize(() -> track(false));
     String keys = ", string_agg(" + WrittenKeys.COLUMN + ", ',') FROM w";
@@ -225,6 +228,32 @@ final class WritePlan implements Plan {
     return combination.get();
   }
 
+  ShortPlan shortPlan() {
+    return shortPlan.get();
+  }
+
+  /** The label that its rows get from a writer, if it reads no other rows. */
+  Label labelFrom(Policy policy, Label writer) throws SQLException {
+    return writer.join(footprint.sources(policy).columns());
+  }
+
+  /** What the table must be allowed to hold, for a written row to have a label. */
+  Label held(Policy policy, Label row) throws SQLException {
+    return whole.held(policy, row.join(writtenSources(policy)));
+  }
+
+  /** Counts the flow from a row's other columns into those that are written. */
+  void countOwnRows(Gate gate, Label label) {
+    if (target >= 0) {
+      footprint.origins(gate).count(target, whole.store(), label);
+    }
+  }
+
+  /** Whether a try that is undone for the row that it met would use up values of a sequence. */
+  boolean wastesSequence() {
+    return write.onConflict() != OnConflict.FAIL && table().advancesSequence(write.columns());
+  }
+
   boolean deletes() {
     return analysis.kind() == Kind.DELETE;
   }
@@ -258,6 +287,17 @@ final class WritePlan implements Plan {
   }
 
   private Sql render(String cast, Rewrite source, UnaryOperator<Sql> set, Sql incoming) {
+    return render(source, set, incoming, label -> Sql.concat(label, cast));
+  }
+
+  /**
+   * The statement in any form.
+   *
+   * @param set makes the value for the label in a SET clause
+   * @param incoming the label to write
+   * @param returned makes the guard's columns from a row's label
+   */
+  Sql render(Rewrite source, UnaryOperator<Sql> set, Sql incoming, UnaryOperator<Sql> returned) {
     String own = write.alias() + "." + StoredLabel.COLUMN;
     Sql given = analysis.kind() == Kind.INSERT ? EXCLUDED : incoming;
     String join = analysis.kind() == Kind.INSERT ? "pmesh.upserted(" : "pmesh.joined(";
@@ -268,15 +308,19 @@ final class WritePlan implements Plan {
     Sql label = deletes() ? buried : revived(own);
     if (selfLabelled && !isBlind()) {
       // No probe follows, so this is all that a read of the row would find.
-      Sql tombstone = tombstones.labelOf(write.alias());
-      label = Sql.concat(label, " || ',' || ", tombstone, " || ',' || " + whole.floor());
+      label = Sql.concat(label, " || ',' || ", tombstones.beyond(write.alias()));
     }
-    Sql result = Sql.concat("coalesce(" + footprint.check() + ", ", label, ")" + cast);
+    Sql result = returned.apply(Sql.concat("coalesce(" + footprint.check() + ", ", label, ")"));
     return analysis.render(
         new Rewrite() {
           @Override
           public Sql parameter(int number) {
             return source.parameter(number);
+          }
+
+          @Override
+          public @Nullable Sql rowFilter(Scan scan) {
+            return source.rowFilter(scan);
           }
 
           @Override

@@ -3,6 +3,7 @@ package dev.pmesh.jdbc.internal.guard;
 import com.google.common.base.Splitter;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
@@ -19,8 +20,8 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs writes, so that one that is blocked, or whose result is, changes nothing. Each runs in a
- * transaction, and all its checks come before the commit.
+ * Runs writes, so that one that is blocked, or whose result is, changes nothing. All checks come
+ * before the commit: in the statement if it is a {@link ShortWrite}, and else in a transaction.
  */
 record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   Outcome run(Parameters parameters) throws SQLException {
@@ -29,6 +30,13 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     RowLabels before = plan.isRowLocal() ? null : probe(parameters);
     Label label = before == null ? prepareRowLocal() : prepareCopy(before);
     leftovers().expect(label);
+    Outcome atOnce =
+        plan.shortPlan().isPossible() && session.allowsShortWrites()
+            ? atOnce(parameters, label)
+            : null;
+    if (atOnce != null) {
+      return atOnce;
+    }
     Label ahead =
         before == null
             ? Label.PUBLIC
@@ -48,6 +56,43 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
         });
   }
 
+  /** If null, nothing has changed. */
+  private @Nullable Outcome atOnce(Parameters parameters, Label label) throws SQLException {
+    session.serverClock();
+    ShortWrite write = ShortWrite.begin(session.readers(), session.database(), plan, label);
+    if (write == null) {
+      return null;
+    }
+    ResultSet row;
+    try {
+      row = runner.commit(session.database(), write.sql(), parameters, write.own()).getResultSet();
+    } catch (SQLException e) {
+      if (write.failed(e)) {
+        return null;
+      }
+      throw e;
+    } catch (RuntimeException | Error e) {
+      write.failed(new SQLException("", Queries.OUTCOME_UNKNOWN));
+      throw e;
+    }
+    if (!row.next()) {
+      write.metNoRow();
+      return plan.isBlind() || !leftovers().areNone() ? null : withNoRow(row, parameters);
+    }
+    Clearance clearance =
+        write.committed(row.getString(plan.width() + 1), row.getString(plan.width() + 2));
+    row.beforeFirst();
+    return Outcome.of(plan, row, clearance, 1);
+  }
+
+  private Outcome withNoRow(ResultSet none, Parameters parameters) throws SQLException {
+    Sql confirmed = Sql.concat(plan.footprint().probe(), ", (" + Transaction.CONFIRM + ")");
+    String labels =
+        Runner.text(runner.commit(session.database(), confirmed, parameters).getResultSet());
+    return Outcome.of(
+        plan, none, clearance(new RowLabels(plan.footprint()).addList(labels)).deliver(), 0);
+  }
+
   void noteGiven(Parameters parameters) throws SQLException {
     session.given().note(plan.table(), plan.givenSources(gate().policy(), parameters));
   }
@@ -58,9 +103,8 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     Label sent = gate.send(plan.whole().store());
     Policy policy = gate.policy();
 
-    Label label = sent.join(influence).join(plan.footprint().sources(policy).columns());
-
-    Label held = plan.whole().held(policy, label.join(plan.writtenSources(policy)));
+    Label label = plan.labelFrom(policy, sent.join(influence));
+    Label held = plan.held(policy, label);
     if (plan.whole().store().under(policy).check(held) != Verdict.ALLOW) {
       plans.requireFresh(session.access(), plan.footprint().relations());
       List<AuditEvent.Entry> parts = new ArrayList<>(gate.zone().trail());
@@ -83,9 +127,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   /** A row's new values may still come from its other columns. */
   Label prepareRowLocal() throws SQLException {
     Label label = prepare(Label.PUBLIC);
-    if (plan.target() >= 0) {
-      plan.footprint().origins(gate()).count(plan.target(), plan.whole().store(), label);
-    }
+    plan.countOwnRows(gate(), label);
     return label;
   }
 
@@ -164,7 +206,9 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
   /** Blocks the write unless the table may hold each of these labels, which its rows now have. */
   void requireSuitable(Collection<String> written) throws SQLException {
     for (String row : written) {
-      requireSuitable(StoredLabel.parse(row).label());
+      Label label = StoredLabel.parse(row).label();
+      plan.table().covered(label);
+      requireSuitable(label);
     }
   }
 

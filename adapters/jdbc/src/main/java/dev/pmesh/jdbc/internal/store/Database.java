@@ -74,6 +74,9 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /** What a statement may rely on, while the lease lasts if there is one. */
+  public record Current(Schema schema, @Nullable ReadLease lease) {}
+
   public Database(DataSource primary, Gate gate) {
     this.control = Control.of(gate);
     this.takeovers = Takeovers.of(gate.registry());
@@ -167,6 +170,14 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /** Null where {@link #requireCurrent} would fail, or wait for more than the lease. */
+  public @Nullable Current current() {
+    Known now = known;
+    return now != null && takeovers.has(now.slot, now.number, control.policy().get())
+        ? new Current(now.schema, now.lease)
+        : null;
+  }
+
   /**
    * Call before a connection to the primary is handed out. A machine that was rolled back with its
    * memory has the same stamp, but has broken the connections that were in use. So a new one must
@@ -233,6 +244,14 @@ public final class Database implements AutoCloseable {
     if (!written) {
       written = true;
     }
+  }
+
+  /** False where {@link #noteWrite} may wait or fail. */
+  public boolean tryNoteWrite() {
+    if (!written) {
+      written = true;
+    }
+    return !stall.isOn();
   }
 
   /**

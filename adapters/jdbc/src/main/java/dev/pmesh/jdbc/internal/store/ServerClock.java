@@ -17,16 +17,30 @@ public final class ServerClock {
   /** The server read its clock before {@code localNanos}. */
   private record Sample(double serverSeconds, long localNanos) {}
 
-  /** Seconds since 1970 that the server's clock will have reached at a {@link HolderClock} time. */
-  public double at(long deadlineNanos, Connection connection) throws SQLException {
+  public boolean hasSample() {
     Sample known = sample;
-    if (known == null || HolderClock.nanos() - known.localNanos > SAMPLE_LIFE_NANOS) {
+    return known != null && HolderClock.nanos() - known.localNanos <= SAMPLE_LIFE_NANOS;
+  }
+
+  /** Reads the server's clock, unless that was done lately. */
+  public ServerClock sampled(Connection connection) throws SQLException {
+    if (!hasSample()) {
       String now = "SELECT date_part('epoch', clock_timestamp())";
       double seconds = Queries.list(connection, now, row -> row.getDouble(1)).get(0);
-      known = new Sample(seconds, HolderClock.nanos());
-      sample = known;
+      sample = new Sample(seconds, HolderClock.nanos());
     }
-    return known.serverSeconds + (deadlineNanos - known.localNanos) / 1e9 - DRIFT_SECONDS;
+    return this;
+  }
+
+  /**
+   * Seconds since 1970 that the server's clock will have reached at a {@link HolderClock} time. See
+   * that there is a sample first. If it has been forgotten since, this is long past.
+   */
+  public double at(long deadlineNanos) {
+    Sample known = sample;
+    return known == null
+        ? 0
+        : known.serverSeconds + (deadlineNanos - known.localNanos) / 1e9 - DRIFT_SECONDS;
   }
 
   /** Call when the server or its clock may have changed. */

@@ -1,0 +1,69 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Verdict;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A label up to which a written row passes all the checks that would else follow its statement. It
+ * is as much of the table's high-water label as the table and the service may both hold.
+ */
+final class Ceiling {
+  private final long version;
+  private final Label highWater;
+  private final Destination service;
+  private final Destination table;
+
+  /** A carrier may hold any row, and a blind write tells nothing of it. */
+  private final boolean needless;
+
+  private final @Nullable Label most;
+  private final String text;
+
+  Ceiling(Gate gate, Policy policy, WritePlan plan, Label highWater) throws SQLException {
+    this.version = policy.version();
+    this.highWater = highWater;
+    this.service = gate.self().under(policy);
+    this.table = plan.whole().store().under(policy);
+    this.needless = plan.isBlind() && table.carrier();
+    Footprint.Sources sources = plan.footprint().sources(policy);
+    Label label = plan.held(policy, sources.all());
+    for (Label part : highWater.parts()) {
+      label = allows(label.join(part)) ? label.join(part) : label;
+    }
+    boolean readable =
+        plan.isBlind()
+            || (!plan.table().isInDoubt()
+                && Clearance.isWhole(plan.table().floor(), sources, plan.target()));
+    this.most = readable && allows(label) ? label : null;
+    String early = plan.isBlind() || sources.sourced().get(plan.target()) ? ",*" : "";
+    this.text =
+        needless ? "" : StoredLabel.text(label) + ",-," + StoredLabel.text(Label.PUBLIC) + early;
+  }
+
+  boolean isFor(Policy policy, Label someHighWater) {
+    return version == policy.version() && highWater.equals(someHighWater);
+  }
+
+  /** What a write under some label must keep in flight, or null if this does not reach so high. */
+  @Nullable Label inFlight(Label written) {
+    if (needless) {
+      return allows(written) ? written : null;
+    }
+    return most != null && most.covers(written) ? most : null;
+  }
+
+  /** As {@code pmesh.settled} takes it. */
+  String text() {
+    return text;
+  }
+
+  private boolean allows(Label label) {
+    return service.check(label) == Verdict.ALLOW && table.check(label) == Verdict.ALLOW;
+  }
+}

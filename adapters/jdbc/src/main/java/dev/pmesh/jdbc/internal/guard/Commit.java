@@ -1,0 +1,130 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.jdbc.internal.store.Database;
+import dev.pmesh.jdbc.internal.store.Queries;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.TimerTask;
+import org.postgresql.core.BaseConnection;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A statement that commits. Cancelling its wait for the standby would show readers rows that a
+ * failover may undo. So a timeout or a cancellation cuts the connection, and the server waits on.
+ * Only one that still waits for a lock is cancelled: a {@link ShortWrite} can no longer commit
+ * then.
+ */
+final class Commit {
+  private static final Logger log = LoggerFactory.getLogger(Commit.class);
+  private static final int GRACE_MILLIS = (int) ShortWrite.LIFE.toMillis();
+  private static final String WAITS = "SELECT 1 FROM pg_locks WHERE pid = ? AND NOT granted";
+
+  private final Connection physical;
+  private final BaseConnection driver;
+  private final Database database;
+  private boolean over;
+  private boolean cut;
+  private volatile boolean cancelled;
+
+  Commit(Connection physical, Database database) throws SQLException {
+    this.physical = physical;
+    this.driver = physical.unwrap(BaseConnection.class);
+    this.database = database;
+  }
+
+  void run(PreparedStatement bound, int timeoutSeconds) throws SQLException {
+    bound.setQueryTimeout(0);
+    TimerTask timeout = timeoutSeconds > 0 ? later(1000L * timeoutSeconds, this::stop) : null;
+    try {
+      bound.execute();
+      Queries.requireReplicated(bound.getWarnings());
+    } catch (SQLException e) {
+      throw outcome(e);
+    } finally {
+      end();
+      if (timeout != null && timeout.cancel()) {
+        driver.purgeTimerTasks();
+      }
+    }
+  }
+
+  /** A commit that is cancelled mostly ends by itself first. */
+  void cancel() {
+    cancelled = true;
+    later(GRACE_MILLIS, this::stop);
+  }
+
+  private SQLException outcome(SQLException error) throws SQLException {
+    if (end()) {
+      database.noteAbandonedCommit();
+      SQLException unknown =
+          new SQLException(
+              "the commit was not confirmed in time, and may yet take effect",
+              Queries.OUTCOME_UNKNOWN);
+      // By this a pool knows that the connection is gone.
+      unknown.setNextException(error);
+      return unknown;
+    } else if (Errors.overflowed(error)
+        || (physical.isClosed() && !Deadline.isOutcomeUnknown(error))) {
+      return new SQLException("the connection was lost, and the write may stand", "08006");
+    }
+    // What was cancelled must not run again.
+    return cancelled && !Deadline.isOutcomeUnknown(error)
+        ? new SQLException("cancelled", "57014", error)
+        : error;
+  }
+
+  /** Gives whether the connection was cut. */
+  @CanIgnoreReturnValue
+  private synchronized boolean end() {
+    over = true;
+    return cut;
+  }
+
+  private synchronized void stop() {
+    if (!over) {
+      later(GRACE_MILLIS, () -> interrupt(false));
+      Thread look = new Thread(() -> interrupt(waitsForALock()), "pmesh-sql-stop");
+      look.setDaemon(true);
+      look.start();
+    }
+  }
+
+  private boolean waitsForALock() {
+    try {
+      return !database.spare().run(WAITS, driver.getBackendPID()).isEmpty();
+    } catch (SQLException e) {
+      log.debug("Could not ask what a commit waits for", e);
+      return false;
+    }
+  }
+
+  private synchronized void interrupt(boolean gently) {
+    try {
+      if (!over && gently) {
+        driver.cancelQuery();
+      } else if (!over) {
+        cut = true;
+        physical.abort(Runnable::run);
+      }
+    } catch (SQLException e) {
+      log.debug("Could not stop a commit", e);
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private TimerTask later(long millis, Runnable action) {
+    TimerTask task =
+        new TimerTask() {
+          @Override
+          public void run() {
+            action.run();
+          }
+        };
+    driver.addTimerTask(task, millis);
+    return task;
+  }
+}

@@ -1,0 +1,138 @@
+package dev.pmesh.jdbc.internal.guard;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Transfer;
+import dev.pmesh.jdbc.ResultWithheldException;
+import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.store.Database;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.sql.Sql;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a {@link ShortPlan}. It is in flight until it is told how the statement ended. */
+final class ShortWrite {
+  /** A statement that has not reached its last check by then cannot commit. */
+  static final Duration LIFE = Duration.ofSeconds(1);
+
+  /** By then, a commit that began in time is over. */
+  private static final Duration LINGER = LIFE.plusSeconds(4);
+
+  /** A label above the ceiling, and a lock that is not free. */
+  private static final List<String> GIVES_WAY = List.of("PM003", "55P03");
+
+  private final Readers readers;
+  private final Database database;
+  private final WritePlan plan;
+  private final Label label;
+  private final Transfer transfer;
+  private final Sql sql;
+  private final Object[] own;
+
+  private ShortWrite(
+      Readers readers,
+      Database database,
+      WritePlan plan,
+      Label label,
+      Transfer transfer,
+      Ceiling ceiling) {
+    this.readers = readers;
+    this.database = database;
+    this.plan = plan;
+    this.label = label;
+    this.transfer = transfer;
+    this.sql = plan.shortPlan().sql(database);
+    long spare = Math.max(0, transfer.leftNanos() - LIFE.toNanos());
+    double deadline = database.clock().at(transfer.deadlineNanos() - spare);
+    this.own = new Object[] {StoredLabel.text(label), ceiling.text(), deadline};
+  }
+
+  /**
+   * Null if the write must run in a transaction. It never waits.
+   *
+   * @param label one that has been checked, and that the high-water label covers
+   */
+  static @Nullable ShortWrite begin(Readers readers, Database database, WritePlan plan, Label label)
+      throws SQLException {
+    Gate gate = readers.gate();
+    Policy policy = gate.policy();
+    Ceiling ceiling = plan.shortPlan().ceiling(gate, policy);
+    Label inFlight = ceiling.inFlight(label);
+    if (inFlight == null) {
+      return null;
+    }
+    Transfer transfer = gate.tryBeginUpTo(policy, inFlight, plan.whole().store());
+    return transfer.denial() != null
+        ? null
+        : new ShortWrite(readers, database, plan, label, transfer, ceiling);
+  }
+
+  Sql sql() {
+    return sql;
+  }
+
+  /** The guard's parameters. */
+  Object[] own() {
+    return own;
+  }
+
+  double deadline() {
+    return (Double) own[2];
+  }
+
+  /** Call with the guard's columns once the row is committed. It delivers the result. */
+  @CanIgnoreReturnValue
+  Clearance committed(String written, @Nullable String position) throws SQLException {
+    database.lastCommit().note(position);
+    StoredLabel row = StoredLabel.parse(written);
+    RowLabels labels = new RowLabels(plan.footprint());
+    Clearance clearance = new Clearance(readers, plan.footprint(), labels);
+    try (transfer) {
+      if (!transfer.destination().carrier()) {
+        count(plan.held(readers.gate().lastPolicy(), row.label()));
+      }
+      if (!plan.isBlind()) {
+        labels.add(plan.target(), row);
+        clearance.deliver();
+      }
+      return clearance;
+    } catch (FlowException denied) {
+      throw new ResultWithheldException(denied);
+    }
+  }
+
+  /** As the commit of a transaction does. */
+  private void count(Label held) {
+    Origins origins = plan.footprint().origins(readers.gate());
+    origins.countWhole(plan.whole().store(), label);
+    if (!held.equals(label)) {
+      origins.countWhole(plan.whole().store(), held);
+    }
+  }
+
+  /** Counts what {@link Writes} does as it checks a writer's label. */
+  void countSent(Label sent) {
+    plan.footprint().origins(readers.gate()).countSent(plan.whole().store(), sent);
+    plan.countOwnRows(readers.gate(), label);
+  }
+
+  void metNoRow() {
+    transfer.close();
+  }
+
+  /** Gives whether only an assumption has failed, so that a transaction may well succeed. */
+  @CanIgnoreReturnValue
+  boolean failed(SQLException error) {
+    Deadline.close(List.of(transfer), Deadline.isOutcomeUnknown(error) ? LINGER.toNanos() : 0);
+    if (Stop.of(error) == Stop.LATE) {
+      database.clock().forget();
+      return true;
+    }
+    return GIVES_WAY.contains(String.valueOf(error.getSQLState()));
+  }
+}
