@@ -70,9 +70,15 @@ final class Batch {
     session.readers().gate().zone().join(added, "a batch's entry");
     String first = texts.get(0);
     if (texts.stream().allMatch(first::equals)) {
-      Optional<long[]> pipelined = session.pipeline(first, entries);
-      if (pipelined.isPresent()) {
-        return pipelined.get();
+      try {
+        Optional<long[]> pipelined = session.pipeline(first, entries);
+        if (pipelined.isPresent()) {
+          return pipelined.get();
+        }
+      } catch (SQLException e) {
+        if (!session.untraced().takes(first, e)) {
+          throw e;
+        }
       }
     }
     session.transaction().forgetIfOver();

@@ -121,13 +121,21 @@ final class Clearance {
     for (int i = 0; i < inputs.size(); i++) {
       Input input = inputs.get(i);
       String table = input.table().name();
+      labels[i] = sources.fixed().get(i).join(rows.get(i).label());
       if (!isWhole(rows.get(i), sources, i) || !isWhole(input.table().floor(), sources, i)) {
         boolean damaged = rows.get(i).damaged() || input.table().floor().damaged();
-        throw damaged
-            ? gate.reject(table, gate.self().name(), NO_LABEL, zone.id()).await()
-            : gate.rejectUnsourced(footprint.origins(gate).of(i), NO_LABEL, zone.id()).await();
+        Label observed =
+            gate.observeUnlabelled(
+                input.table().qualifiedName(),
+                damaged ? "damaged label" : AuditEvent.NO_SOURCE,
+                zone.id());
+        if (observed == null) {
+          throw damaged
+              ? gate.reject(table, gate.self().name(), NO_LABEL, zone.id()).await()
+              : gate.rejectUnsourced(footprint.origins(gate).of(i), NO_LABEL, zone.id()).await();
+        }
+        labels[i] = labels[i].join(observed);
       }
-      labels[i] = sources.fixed().get(i).join(rows.get(i).label());
       if (input.store().under(policy).check(labels[i]) != Verdict.ALLOW) {
         gate.check(labels[i], input.store(), table, zone.id());
       }

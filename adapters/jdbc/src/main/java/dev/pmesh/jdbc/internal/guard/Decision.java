@@ -43,7 +43,9 @@ final class Decision {
      * What a write left alone has its label, unless that was undone. No savepoint undoes a table's.
      */
     boolean isDueAtCommit() {
-      return extent == Extent.WRITTEN || (undone && extent == Extent.LEFT_ALONE);
+      return extent == Extent.WRITTEN
+          || extent == Extent.ANY_ROW
+          || (undone && extent == Extent.LEFT_ALONE);
     }
   }
 
@@ -51,7 +53,9 @@ final class Decision {
   enum Extent {
     WRITTEN,
     LEFT_ALONE,
-    TABLE
+    TABLE,
+    /** The table, for rows that an {@link Untraced} statement wrote. */
+    ANY_ROW
   }
 
   private record Savepoint(Object name, int writes) {}
@@ -67,6 +71,7 @@ final class Decision {
 
     final StringBuilder keys = new StringBuilder();
     boolean unknown;
+    boolean anyRow;
 
     /** The keys that these writes left alone, by the label of what chose so. */
     final Map<Label, StringJoiner> leftAlone = new LinkedHashMap<>();
@@ -138,6 +143,11 @@ final class Decision {
     } else if (!keys.isEmpty()) {
       known.add(keys);
     }
+  }
+
+  void wroteAnyRow(Input table, Label covered, Zone zone) {
+    Written last = latest(table, covered, zone);
+    last.anyRow = true;
   }
 
   /** A JSON array of all that was written to a table, or null if that is not known. */
@@ -218,6 +228,9 @@ final class Decision {
 
   private static void owe(Written rows, Label deciding, List<Debt> debts) {
     boolean undone = rows.undone != null;
+    if (rows.anyRow) {
+      debts.add(new Debt(rows.table, deciding, "", undone, Extent.ANY_ROW));
+    }
     if (!rows.ofTable.equals(Label.PUBLIC)) {
       debts.add(new Debt(rows.table, rows.ofTable, "", undone, Extent.TABLE));
     }

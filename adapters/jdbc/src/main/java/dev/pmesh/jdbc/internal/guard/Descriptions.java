@@ -60,8 +60,7 @@ final class Descriptions {
             .as(RelayedColumns.class);
   }
 
-  static ParameterMetaData parameters(ParameterMetaData physical, Plan plan, Sql sql) {
-    int count = plan.analysis().parameterCount();
+  static ParameterMetaData parameters(ParameterMetaData physical, int count, Sql sql) {
     return new Renumbered(physical, count, number -> sql.parameters().indexOf(number) + 1)
         .as(ParameterMetaData.class);
   }

@@ -28,7 +28,15 @@ final class GeneratedKeys {
         || (wanted instanceof String[] none && none.length == 0)) {
       return null;
     }
-    Write write = session.planned(sql, (plans, plan) -> plan).analysis().write();
+    Write write;
+    try {
+      write = session.planned(sql, (plans, plan) -> plan).analysis().write();
+    } catch (SQLException e) {
+      if (session.untraced().takes(sql, e)) {
+        return Untraced.returning(sql, wanted);
+      }
+      throw e;
+    }
     if (write == null) {
       return null;
     }

@@ -3,8 +3,10 @@ package dev.pmesh.jdbc.internal.guard;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Verdict;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -45,7 +47,8 @@ final class Holdings {
 
   private static void check(Gate gate, Row row) {
     Policy policy = gate.policy();
-    if (!row.table.mayHold(policy, row.label)) {
+    Destination table = row.table.store().under(policy);
+    if (!table.carrier() && table.check(row.table.held(policy, row.label)) != Verdict.ALLOW) {
       String zone = Zone.find().map(Zone::id).orElse("");
       gate.check(row.table.held(policy, row.label), row.table.store(), gate.self().name(), zone);
     }

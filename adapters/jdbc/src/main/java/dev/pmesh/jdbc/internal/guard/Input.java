@@ -6,7 +6,6 @@ import dev.pmesh.jdbc.internal.store.Table;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
-import dev.pmesh.policy.Verdict;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Sql;
 import java.util.Collection;
@@ -72,10 +71,10 @@ record Input(
     return row.join(table.source(policy).orElse(Label.PUBLIC)).join(table.floor().label());
   }
 
-  /** Whether a row of the table may have some label. Nothing is audited. */
+  /** Whether a row of the table may have some label, maybe only observed. Nothing is audited. */
   boolean mayHold(Policy policy, Label row) {
     Destination destination = store.under(policy);
-    return destination.carrier() || destination.check(held(policy, row)) == Verdict.ALLOW;
+    return destination.carrier() || destination.letsThrough(held(policy, row));
   }
 
   /** A query for the labels of the tombstones in range. */

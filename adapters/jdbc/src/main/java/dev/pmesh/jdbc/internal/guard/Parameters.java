@@ -1,7 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.primitives.Longs;
-import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
 import dev.pmesh.sql.KeyRange;
@@ -233,11 +232,9 @@ final class Parameters {
         continue;
       }
       if (value.label == null) {
-        throw readers.refuse(
-            RefusedException.Reason.NO_ZONE,
+        readers.requireObserved(
             "a parameter was set outside one; set it in the zone that its value comes from");
-      }
-      if (value.zone != zone) {
+      } else if (value.zone != zone) {
         zone.join(value.label, "a statement's parameter");
       }
     }

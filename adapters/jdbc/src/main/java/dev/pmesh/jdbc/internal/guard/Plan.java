@@ -4,10 +4,14 @@ import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Limits;
 
 /** A statement, analysed and ready to run. */
-sealed interface Plan permits ReadPlan, WritePlan {
+sealed interface Plan permits ReadPlan, WritePlan, Untraced.Result {
   Analysis analysis();
 
   Footprint footprint();
+
+  default boolean writes() {
+    return this instanceof WritePlan;
+  }
 
   /** Whether its result is the same whatever the tables hold. */
   default boolean isBlind() {

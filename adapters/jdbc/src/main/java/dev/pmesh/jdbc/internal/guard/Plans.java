@@ -95,6 +95,11 @@ final class Plans {
     primary.run("SELECT " + schema.fingerprints().check(schema.stamp(), relations));
   }
 
+  /** The {@linkplain Footprint#check check} for a probe on the connection itself. */
+  String check(List<Table> relations) {
+    return schema.fingerprints().check(stamp, relations);
+  }
+
   /** Null also if the policy no longer allows it, in which case {@link #analyze} says why. */
   @Nullable Plan cached(String sql) {
     Entry entry = recent.get(sql);

@@ -41,6 +41,13 @@ record Readers(Gate gate, List<Target> targets) {
     return new RefusedException(reason, cure);
   }
 
+  /** Refuses a value that code in no zone gave, unless the service only observes. */
+  void requireObserved(String cure) {
+    if (!gate.observes() || !gate.observeZoneless(gate.zone(), "a value of an SQL statement")) {
+      throw refuse(RefusedException.Reason.NO_ZONE, cure);
+    }
+  }
+
   Target last() {
     return targets.get(targets.size() - 1);
   }

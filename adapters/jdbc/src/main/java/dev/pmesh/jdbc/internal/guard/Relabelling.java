@@ -249,7 +249,10 @@ record Relabelling(Session session, List<Debt> debts) {
       session.raiseHighWater(table, debt.label());
       rises
           .computeIfAbsent(
-              new Rise(table, debt.label(), debt.extent() == Extent.TABLE),
+              new Rise(
+                  table,
+                  debt.label(),
+                  debt.extent() == Extent.TABLE || debt.extent() == Extent.ANY_ROW),
               rise -> new StringJoiner(",", "[", "]"))
           .add(debt.keys());
     }

@@ -43,7 +43,7 @@ final class ResultFacade extends Facade {
       Statement statement,
       Outcome.Rows rows,
       @Nullable Author author) {
-    this.committed = rows.plan() instanceof WritePlan && session.transaction().isUntouched();
+    this.committed = rows.plan().writes() && session.transaction().isUntouched();
     this.owner = owner;
     this.author = author;
     this.warning = owner.warning();

@@ -31,6 +31,7 @@ final class Session {
   private final Gate gate;
   private final Connection physical;
   private final Transaction transaction;
+  private final Untraced untraced;
   private final GivenValues given = new GivenValues();
   private final @Nullable Replay replay;
   private Runner runner;
@@ -48,6 +49,7 @@ final class Session {
     this.physical = physical;
     this.transaction = new Transaction(this, physical);
     this.replay = guard.isStandby() ? new Replay(physical, transaction) : null;
+    this.untraced = new Untraced(this, gate);
     this.runner = new Runner(physical);
     this.readers = Readers.of(gate, null);
   }
@@ -183,7 +185,22 @@ final class Session {
     return database().clock().sampled(physical);
   }
 
+  Untraced untraced() {
+    return untraced;
+  }
+
   Outcome execute(String sql, Parameters parameters) throws SQLException {
+    try {
+      return executeTraced(sql, parameters);
+    } catch (SQLException e) {
+      if (untraced.takes(sql, e)) {
+        return untraced.run(sql, parameters, e);
+      }
+      throw e;
+    }
+  }
+
+  private Outcome executeTraced(String sql, Parameters parameters) throws SQLException {
     return planned(
         sql,
         (plans, plan) ->
@@ -407,7 +424,9 @@ final class Session {
   private SQLException refused(Plans plans, List<Table> met, UntraceableException cause)
       throws SQLException {
     plans.requireFresh(access(), met);
-    var unusedButCounted = gate.refuse(RefusedException.Reason.UNTRACEABLE);
+    if (!gate.observes()) {
+      var unusedButCounted = gate.refuse(RefusedException.Reason.UNTRACEABLE);
+    }
     return new SQLException(cause.getMessage(), cause.sqlState());
   }
 

@@ -1,7 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.primitives.Ints;
-import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.jdbc.internal.store.GuardRole;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Sql;
@@ -217,10 +216,9 @@ final class StatementFacade extends Facade {
     } else if (unlabelled
         && session.planned(
             Objects.requireNonNull(prepared), (plans, plan) -> !plan.isQueryOfNoTable())) {
-      throw session
+      session
           .readers()
-          .refuse(
-              RefusedException.Reason.NO_ZONE,
+          .requireObserved(
               "a text with a literal was prepared outside one; prepare it in a zone, or use parameters");
     }
   }
@@ -272,6 +270,17 @@ final class StatementFacade extends Facade {
   }
 
   private @Nullable Object describe(boolean columns) throws SQLException {
+    try {
+      return describeTraced(columns);
+    } catch (SQLException e) {
+      if (prepared != null && session.untraced().takes(prepared, e)) {
+        return session.untraced().describe(prepared, parameters, columns);
+      }
+      throw e;
+    }
+  }
+
+  private @Nullable Object describeTraced(boolean columns) throws SQLException {
     session.workFor(runner);
     owner.resetTimeZoneIfOver();
     return session
@@ -300,7 +309,8 @@ final class StatementFacade extends Facade {
     return Optional.ofNullable(
         columns
             ? Descriptions.columns(plan.width() == 0 ? null : statement.getMetaData(), plan.width())
-            : Descriptions.parameters(statement.getParameterMetaData(), plan, sql));
+            : Descriptions.parameters(
+                statement.getParameterMetaData(), plan.analysis().parameterCount(), sql));
   }
 
   private String text(Object[] arguments) throws SQLException {

@@ -3,7 +3,6 @@ package dev.pmesh.jdbc.internal.guard;
 import dev.pmesh.enforcer.PerVersion;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
-import dev.pmesh.policy.Verdict;
 import dev.pmesh.sql.Write;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -51,8 +50,7 @@ final class WrittenSources extends PerVersion<WrittenSources.Found, SQLException
     for (String column : write.columns()) {
       Label source = whole.table().source(policy, List.of(column));
       // A column that a tightening has closed must stay open to the write that empties it.
-      if (!source.equals(Label.PUBLIC)
-          && whole.store().under(policy).check(source) == Verdict.ALLOW) {
+      if (!source.equals(Label.PUBLIC) && whole.store().under(policy).letsThrough(source)) {
         each.add(new Sourced(source, write.values().get(column)));
       }
     }
