@@ -353,6 +353,8 @@ class FreeKeysTest extends OnDatabase {
         "SELECT id" + OTHERS + " FOR UPDATE"
       })
   void statementThatMustPassAVacuumThatWaitsForItRunsAgain(String sql) throws Exception {
+    // Only after a delete does a lookup use the tombstones.
+    run("app", "INSERT INTO notes (id) VALUES (8)", "DELETE FROM notes WHERE id = 8");
     run("app", "BEGIN", "SELECT id FROM notes WHERE id = 8");
     Future<?> vacuum = site.waiting(() -> site.admin("VACUUM FULL pmesh.tombstones"));
     assertFails("40001", () -> run("app", sql));

@@ -138,7 +138,7 @@ class OneStatementTest extends OnDatabase {
           Pattern.compile("\\?::(\\w+)")
               .matcher(unchecked)
               .results()
-              .map(cast -> cast.group(1).equals("float8") ? (Object) deadline : "-")
+              .map(cast -> cast.group(1).equals("float8") ? (Object) deadline : "-,EAA")
               .toArray();
       assertFails("PM002", () -> Site.run(operator, unchecked, own));
     }

@@ -22,6 +22,7 @@ final class Ceiling {
   /** A carrier may hold any row, and a blind write tells nothing of it. */
   private final boolean needless;
 
+  private final Label least;
   private final @Nullable Label most;
   private final String text;
 
@@ -32,7 +33,8 @@ final class Ceiling {
     this.table = plan.whole().store().under(policy);
     this.needless = plan.isBlind() && table.carrier();
     Footprint.Sources sources = plan.footprint().sources(policy);
-    Label label = plan.held(policy, sources.all());
+    this.least = plan.held(policy, sources.all());
+    Label label = least;
     for (Label part : highWater.parts()) {
       label = allows(label.join(part)) ? label.join(part) : label;
     }
@@ -53,7 +55,7 @@ final class Ceiling {
   /** What a write under some label must keep in flight, or null if this does not reach so high. */
   @Nullable Label inFlight(Label written) {
     if (needless) {
-      return allows(written) ? written : null;
+      return allows(written) && table.check(least.join(written)) == Verdict.ALLOW ? written : null;
     }
     return most != null && most.covers(written) ? most : null;
   }

@@ -9,6 +9,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.internal.link.Traces;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
@@ -193,7 +194,7 @@ public final class Database implements AutoCloseable {
     }
   }
 
-  private boolean findsToken(Connection connection, Schema schema) {
+  private boolean findsToken(Connection connection, Schema schema) throws SQLException {
     try {
       // A pool below the guard lends the same one again and again.
       if (!checked.add(connection.unwrap(PGConnection.class))) {
@@ -206,7 +207,13 @@ public final class Database implements AutoCloseable {
       } finally {
         connection.setAutoCommit(autoCommit);
       }
-    } catch (SQLException | RefusedException e) {
+    } catch (RefusedException e) {
+      // The connections that are in use go on.
+      checked.remove(connection.unwrap(PGConnection.class));
+      GuardRole.close(connection);
+      throw new SQLTransientConnectionException(
+          "a new connection needs the control plane", "08001", e);
+    } catch (SQLException e) {
       log.debug("Could not look for the restore token", e);
       return false;
     }
