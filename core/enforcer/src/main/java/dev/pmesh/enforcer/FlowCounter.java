@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts transfers by source, destination and label, in bounded memory. */
 final class FlowCounter {
-  private static final int SLOTS = 2048;
-  private static final int PROBES = 4;
-  private static final int MAX_SPILLED = 6144;
+  private static final int SLOTS = 4096;
+  private static final int PROBES = 8;
+  private static final int MAX_SPILLED = 4096;
 
   private final AtomicReferenceArray<Flow> slots = new AtomicReferenceArray<>(SLOTS);
 

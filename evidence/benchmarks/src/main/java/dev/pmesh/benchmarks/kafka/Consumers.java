@@ -1,6 +1,5 @@
 package dev.pmesh.benchmarks.kafka;
 
-import com.google.common.base.Preconditions;
 import com.google.common.primitives.Longs;
 import dev.pmesh.benchmarks.kafka.Meter.Result;
 import dev.pmesh.enforcer.Enforcer;
@@ -8,7 +7,6 @@ import dev.pmesh.kafka.ConsumerBuilder;
 import dev.pmesh.kafka.GuardedConsumer;
 import dev.pmesh.kafka.GuardedKafka;
 import dev.pmesh.kafka.KafkaSettings;
-import dev.pmesh.protocol.HolderClock;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +14,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -53,28 +50,6 @@ record Consumers(Enforcer enforcer, String bootstrap, int records) {
                 record.value().member(),
                 record.value(),
                 (a, b) -> a.millis() > b.millis() ? a : b));
-  }
-
-  /**
-   * Less than any adapter must do: Kafka's own client gives the header's bytes, and these, the key
-   * and the value go through a checksum. Nothing is decoded, checked or counted, and there is no
-   * zone.
-   *
-   * @param clock whether to read the lease clock once a record, as a handler of single ones needs
-   */
-  Result floor(String topic, boolean clock) {
-    long end = HolderClock.nanos() + Duration.ofHours(1).toNanos();
-    CRC32C crc = new CRC32C();
-    return consume(
-        Client.PLAIN,
-        topic,
-        BYTES,
-        record -> {
-          crc.update(record.headers().lastHeader("pm").value());
-          crc.update(record.key());
-          crc.update(record.value());
-          Preconditions.checkState(!clock || HolderClock.nanos() - end < 0);
-        });
   }
 
   private <V> Result consume(

@@ -105,8 +105,6 @@ public final class KafkaThroughput {
             "plain", round -> read.empty(Client.PLAIN, plain),
             "plain again", round -> read.empty(Client.PLAIN, again),
             "header unread", round -> read.empty(Client.PLAIN, guarded),
-            "floor by batch", round -> read.floor(guarded, false),
-            "floor by record", round -> read.floor(guarded, true),
             "by batch", round -> read.empty(Client.BY_BATCH, guarded),
             "by record", round -> read.empty(Client.BY_RECORD, guarded)));
     inTurn(

@@ -90,6 +90,7 @@ public final class Attempt implements AutoCloseable, Errand.Sender {
   private final Thread caller = Thread.currentThread();
   private final Wait wait;
   private Stage stage = BEGUN;
+  private boolean doneOnReturn;
   private Floors floors = Floors.NONE;
   private @Nullable Takings takings;
 
@@ -277,7 +278,23 @@ public final class Attempt implements AutoCloseable, Errand.Sender {
     }
   }
 
+  /** For the consumer's thread: whether the call left nothing to wait for or to store. */
+  public boolean wasDoneOnReturn() {
+    return doneOnReturn;
+  }
+
   private synchronized boolean tryFinish() {
+    doneOnReturn =
+        stage == BEGUN
+            && transactions == null
+            && sends.areStored()
+            && holders.isEmpty()
+            && !errands.remain()
+            && failure() == null;
+    if (doneOnReturn) {
+      stage = Closed.DONE;
+      return true;
+    }
     if (stage instanceof Open open && !(lastsForItsWork() && hasWork())) {
       stage = new Returned(open.drafts, Outcome.UNDONE);
     }
@@ -436,6 +453,9 @@ public final class Attempt implements AutoCloseable, Errand.Sender {
 
   @Override
   public void close() {
+    if (doneOnReturn) {
+      return;
+    }
     Stage last;
     synchronized (this) {
       last = stage;

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 final class Errands {
   private static final int FEW = 16;
 
-  private final List<Work> unfinished = new ArrayList<>();
+  private List<Work> unfinished = List.of();
   private int nextSweep = FEW;
   private @Nullable Exception failure;
 
   void add(Work work) {
-    if (unfinished.size() >= nextSweep) {
+    if (unfinished.isEmpty()) {
+      unfinished = new ArrayList<>();
+    } else if (unfinished.size() >= nextSweep) {
       sweep();
     }
     unfinished.add(work);

@@ -3,6 +3,7 @@ package dev.pmesh.kafka.internal.call;
 import com.google.common.base.Throwables;
 import dev.pmesh.weaver.futures.FutureRun;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,9 @@ final class Sends {
     }
   }
 
-  private final List<Send> failed = new ArrayList<>();
-  private final List<Unsendable> unsendable = new ArrayList<>();
+  // Nearly every call leaves both empty.
+  private List<Send> failed = Collections.emptyList();
+  private List<Unsendable> unsendable = Collections.emptyList();
   private @Nullable Exception failure;
   private int pending;
   private int callbacks;
@@ -35,6 +37,7 @@ final class Sends {
     pending--;
     callbacks -= send != null && send.hasCallback() ? 1 : 0;
     if (send != null && send.unheardFailure() != null) {
+      failed = failed.isEmpty() ? new ArrayList<>() : failed;
       failed.add(send);
     }
   }
@@ -47,12 +50,17 @@ final class Sends {
     return pending == 0;
   }
 
+  boolean areStored() {
+    return pending == 0 && failure == null && failed.isEmpty();
+  }
+
   /** Whether any is yet to run. It may hand on tasks. */
   boolean haveCallbacks() {
     return callbacks > 0;
   }
 
   void toldUnsendable(Send send, Object task, @Nullable FutureRun run) {
+    unsendable = unsendable.isEmpty() ? new ArrayList<>() : unsendable;
     unsendable.add(new Unsendable(send, task, run));
   }
 

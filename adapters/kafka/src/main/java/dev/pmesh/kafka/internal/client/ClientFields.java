@@ -1,5 +1,7 @@
 package dev.pmesh.kafka.internal.client;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 
 /** Reaches what Kafka's clients keep to themselves. With another version, it says so. */
@@ -22,6 +24,16 @@ public final class ClientFields {
   public static void write(Object owner, String name, Object value) {
     try {
       field(owner.getClass(), name).set(owner, value);
+    } catch (ReflectiveOperationException e) {
+      throw otherVersion(e);
+    }
+  }
+
+  /** For a field that is read for each record. */
+  public static VarHandle handle(Class<?> owner, String name) {
+    try {
+      return MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
+          .unreflectVarHandle(field(owner, name));
     } catch (ReflectiveOperationException e) {
       throw otherVersion(e);
     }

@@ -5,7 +5,9 @@ import static dev.pmesh.kafka.internal.client.ClientFields.read;
 import dev.pmesh.kafka.SilentBrokers;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.admin.Admin;
@@ -20,10 +22,16 @@ import org.apache.kafka.common.Node;
 public final class SilentBootstrap {
   private static final int PATIENCE_MILLIS = 1000;
   private static final int LOOK_MILLIS = 100;
+  private static final int UNUSED_MILLIS = 10_000;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final KafkaClient client;
   private final Supplier<Cluster> known;
+
+  /** Kafka would keep its connections to these for nine minutes, and never use them again. */
+  private final Set<String> addresses = new HashSet<>();
+
+  private long usedMillis;
   private long sinceMillis = NEVER;
 
   public SilentBootstrap(KafkaClient client, Supplier<Cluster> known) {
@@ -60,8 +68,14 @@ public final class SilentBootstrap {
     Cluster cluster = known.get();
     if (!cluster.isBootstrapConfigured() && !cluster.nodes().isEmpty()) {
       sinceMillis = NEVER;
+      if (!addresses.isEmpty() && now - usedMillis > UNUSED_MILLIS) {
+        addresses.forEach(this::leaveIfSilent);
+        addresses.clear();
+      }
       return timeout;
     }
+    usedMillis = now;
+    cluster.nodes().forEach(node -> addresses.add(node.idString()));
     sinceMillis = Math.min(sinceMillis, now);
     if (now - sinceMillis >= PATIENCE_MILLIS) {
       List<Node> notReady = cluster.nodes().stream().filter(n -> !client.ready(n, now)).toList();

@@ -236,7 +236,7 @@ final class Backlog {
       Fetched record = screened.element();
       BlockedRecord blocked = record.denial == null ? null : settle(record, record.denial);
       screened.remove();
-      record.lane.doneUpTo(record.at(record.stops ? 0 : 1));
+      record.lane.doneUpTo(record.raw.offset() + (record.stops ? 0 : 1), record.raw.leaderEpoch());
       if (blocked == null) {
         permitted--;
       } else {

@@ -58,6 +58,7 @@ final class Delivery<K, V> implements AutoCloseable {
   private final Deserializer<K> keys;
   private final Deserializer<V> values;
   private final boolean inertDeserializers;
+  private final boolean keepsBytes;
   private final Subscription.Call<K, V> handler;
   private final @Nullable Parking parking;
   private final List<Fetched> batch = new ArrayList<>();
@@ -73,6 +74,8 @@ final class Delivery<K, V> implements AutoCloseable {
     this.keys = wanted.keys();
     this.values = wanted.values();
     this.inertDeserializers = INERT.contains(keys.getClass()) && INERT.contains(values.getClass());
+    this.keepsBytes =
+        keys.getClass() == ByteArrayDeserializer.class && values.getClass() == keys.getClass();
     this.handler = wanted.handler();
     Subscription.Failures failures = wanted.failures();
     this.parking =
@@ -131,7 +134,7 @@ final class Delivery<K, V> implements AutoCloseable {
         backlog.settle(record, record.denial);
       } else {
         Label wider = joined.join(Objects.requireNonNull(record.label));
-        if (!wider.equals(joined) && !batch.isEmpty() && !backlog.admits(wider)) {
+        if (!batch.isEmpty() && !wider.equals(joined) && !backlog.admits(wider)) {
           break;
         }
         joined = wider;
@@ -191,7 +194,9 @@ final class Delivery<K, V> implements AutoCloseable {
     for (Fetched record : batch) {
       floors = floors.and(record.lane.takeFloors(record.raw.offset()));
     }
-    attempt.startFrom(floors);
+    if (!floors.byTopic().isEmpty()) {
+      attempt.startFrom(floors);
+    }
     try (Scope scope = zone.bind();
         attempt) {
       return lanes.transactions == null
@@ -241,6 +246,9 @@ final class Delivery<K, V> implements AutoCloseable {
       if (batch.size() > 1 || !(FlowException.behind(failure) instanceof BlockedException)) {
         throw failure;
       }
+    }
+    if (attempt.wasDoneOnReturn()) {
+      return true;
     }
     List<Attempt.Draft> drafts = attempt.drafts();
     if (drafts.isEmpty() && attempt.isConfirmed()) {
@@ -375,11 +383,15 @@ final class Delivery<K, V> implements AutoCloseable {
     return false;
   }
 
+  @SuppressWarnings("unchecked") // Both types are byte[] if it keeps the bytes.
   private ConsumerRecord<K, V> deserialize(ConsumerRecord<byte[], byte[]> fetched) {
     ConsumerRecord<byte[], byte[]> raw = parking == null ? fetched : parking.lendable(fetched);
+    if (keepsBytes && parking == null) {
+      return (ConsumerRecord<K, V>) raw;
+    }
     String topic = raw.topic();
-    // A copy, or a header that one call adds would reach the next under a lower label.
-    Headers headers = new RecordHeaders(raw.headers());
+    // A record is parked as it arrived. Any other is fetched again before a further call.
+    Headers headers = parking == null ? raw.headers() : new RecordHeaders(raw.headers());
     return new ConsumerRecord<>(
         topic,
         raw.partition(),

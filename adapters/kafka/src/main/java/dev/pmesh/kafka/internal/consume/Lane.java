@@ -79,8 +79,12 @@ final class Lane {
   }
 
   void doneUpTo(OffsetAndMetadata position) {
-    done = position.offset();
-    epoch = position.leaderEpoch();
+    doneUpTo(position.offset(), position.leaderEpoch());
+  }
+
+  void doneUpTo(long offset, Optional<Integer> leaderEpoch) {
+    done = offset;
+    epoch = leaderEpoch;
   }
 
   /** Each rest at one place is twice as long as the last. */

@@ -11,6 +11,7 @@ import dev.pmesh.policy.LabelFormatException;
 import dev.pmesh.policy.Policy;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
@@ -62,13 +63,19 @@ public final class LabelHeader {
       byte @Nullable [] key,
       byte @Nullable [] value,
       Iterable<Header> headers) {
-    List<byte @Nullable []> parts = new ArrayList<>(4);
-    parts.add(prefix);
-    parts.add(topic.nameBytes);
-    parts.add(key);
-    parts.add(value);
+    byte[][] parts = {prefix, topic.nameBytes, key, value};
     for (Header header : headers) {
-      if (!header.key().equals(NAME)) {
+      if (!FetchedHeaders.isLabel(header)) {
+        return withOthers(parts, headers);
+      }
+    }
+    return parts;
+  }
+
+  private static byte[][] withOthers(byte[][] first, Iterable<Header> headers) {
+    List<byte @Nullable []> parts = new ArrayList<>(Arrays.asList(first));
+    for (Header header : headers) {
+      if (!FetchedHeaders.isLabel(header)) {
         parts.add(header.key().getBytes(UTF_8));
         parts.add(header.value());
       }
@@ -91,8 +98,8 @@ public final class LabelHeader {
     byte[] sealed = null;
     int copies = 0;
     for (Header header : record.headers()) {
-      if (header.key().equals(NAME)) {
-        sealed = header.value();
+      if (FetchedHeaders.isLabel(header)) {
+        sealed = FetchedHeaders.value(header);
         copies++;
       }
     }
@@ -104,7 +111,11 @@ public final class LabelHeader {
           sealed.length > MEANING_BYTES && (sealed[0] < 0 || sealed[0] == FORMAT_3)
               ? open(sealed, record, topic, gate, policy)
               : Seal.open(sealed, topic.nameBytes, record.key(), record.value());
-      record.headers().remove(NAME);
+      for (Iterator<Header> all = record.headers().iterator(); all.hasNext(); ) {
+        if (FetchedHeaders.isLabel(all.next())) {
+          all.remove();
+        }
+      }
       return label;
     } catch (LabelFormatException damaged) {
       return null;

@@ -31,6 +31,7 @@ public final class Output extends ForwardingFuture<RecordMetadata> implements Ca
   private @Nullable Attempt attempt;
   private @Nullable Job job;
   private boolean inTransaction;
+  private boolean awaited;
   private volatile @Nullable Future<RecordMetadata> sent;
   private volatile @Nullable Exception unheard;
 
@@ -56,6 +57,7 @@ public final class Output extends ForwardingFuture<RecordMetadata> implements Ca
     if (job != null) {
       job.sending(this);
     }
+    awaited = attempt != null || job != null;
     try {
       sent = wire.send(record.forTheClient(), this);
     } catch (RuntimeException | Error thrownAtTheSender) {
@@ -105,6 +107,9 @@ public final class Output extends ForwardingFuture<RecordMetadata> implements Ca
 
   /** Once only: Kafka can throw from a send whose callback it calls as well. */
   private void answer() {
+    if (!awaited) {
+      return;
+    }
     Attempt waiting;
     synchronized (this) {
       waiting = attempt;
