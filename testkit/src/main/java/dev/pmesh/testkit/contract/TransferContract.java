@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
@@ -363,6 +364,26 @@ public abstract class TransferContract {
     assertOutcome(BlockedException.class, () -> withReligion(() -> transfer(ADS, "later")));
     awaitBlockAt(ADS);
     assertOnlyTheAllowedFlowArrives(ADS, "later");
+  }
+
+  @Test
+  protected void anObserversWorkInNoZoneCarriesAllThatItHasHeld() throws Exception {
+    observe(SENDER);
+    try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+      transfer(ADS, "weather");
+    }
+    awaitArrival(ADS, "weather");
+    assertThat(observations()).containsOnly(List.of(SENDER, AuditEvent.NO_ZONE));
+
+    withReligion(() -> {});
+    try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+      assertOutcome(BlockedException.class, () -> transfer(ADS, "faith"));
+      awaitBlockAt(ADS);
+      tighten();
+      assertThat(outcome(() -> transfer(MATCHMAKING, "later")))
+          .containsInstanceOf(RefusedException.class);
+    }
+    assertOnlyTheAllowedFlowArrives(ADS, "faith");
   }
 
   /** Has one destination only observe, until the next change. */

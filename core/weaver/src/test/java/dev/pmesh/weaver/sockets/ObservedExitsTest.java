@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.InetAddresses;
 import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Sealed;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.enforcer.exits.Sockets;
 import dev.pmesh.policy.Label;
@@ -126,5 +129,15 @@ class ObservedExitsTest {
               assertThatThrownBy(toAds::run).hasCauseInstanceOf(BlockedException.class);
             });
     assertThat(label).isEqualTo(app.mesh.label("religion", "city"));
+  }
+
+  @Test
+  void aValueCanBeSealedAndOpenedInNoZone() throws Exception {
+    app.withFaith(() -> {});
+    try (Scope task = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
+      Sealed<String> sealed = Sealed.of(FAITH);
+      assertThat(sealed.label()).isEqualTo(app.mesh.label("religion"));
+      assertThat(sealed.open()).isEqualTo(FAITH);
+    }
   }
 }
