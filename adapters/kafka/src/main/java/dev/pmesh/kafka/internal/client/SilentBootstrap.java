@@ -69,7 +69,8 @@ public final class SilentBootstrap {
     if (!cluster.isBootstrapConfigured() && !cluster.nodes().isEmpty()) {
       sinceMillis = NEVER;
       if (!addresses.isEmpty() && now - usedMillis > UNUSED_MILLIS) {
-        addresses.forEach(this::leaveIfSilent);
+        // Unlike disconnect, close takes an address that was never used.
+        addresses.stream().filter(id -> !client.hasInFlightRequests(id)).forEach(client::close);
         addresses.clear();
       }
       return timeout;
