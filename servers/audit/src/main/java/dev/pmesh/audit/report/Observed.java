@@ -78,9 +78,12 @@ public final class Observed {
 
   private List<ObservedReport.Finding> describe() {
     List<ObservedReport.Finding> all =
-        findings.cellSet().stream()
-            .filter(cell -> !isEcho(cell.getRowKey(), cell.getColumnKey()))
-            .map(cell -> cell.getValue().describe())
+        findings.rowMap().entrySet().stream()
+            .flatMap(
+                row ->
+                    row.getValue().entrySet().stream()
+                        .filter(byRule -> !isEcho(row.getKey(), byRule.getKey())))
+            .map(byRule -> byRule.getValue().describe())
             .sorted(
                 Comparator.comparing(ObservedReport.Finding::getUntraced)
                     .thenComparingLong(ObservedReport.Finding::getTransfers)
