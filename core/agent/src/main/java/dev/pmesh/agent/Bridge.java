@@ -45,7 +45,9 @@ public final class Bridge {
   /** Announces a call. Gives what {@link #called} takes once that has returned. */
   public static @Nullable Object calling(@Nullable Object receiver, Class<?> caller, int kind) {
     // An object that calls itself still works for whoever called it.
-    if (receiver instanceof ArrayDeque || caller.isInstance(receiver)) {
+    if (receiver instanceof ArrayDeque
+        || receiver instanceof ClientsQueue
+        || caller.isInstance(receiver)) {
       return null;
     }
     Bridge call = CALLS.get();

@@ -37,6 +37,7 @@ public final class Enforcer implements AutoCloseable {
   private final ControlLink link;
   private final AuditSink audit;
   private final Gate gate;
+  private final Routes routes = new Routes();
   private final Future<?> reporting;
   private final PerVersion<Boolean, RuntimeException> anyObserves =
       new PerVersion<>() {
@@ -189,10 +190,9 @@ public final class Enforcer implements AutoCloseable {
 
   private Zone open(String route, Label extra) {
     Policy policy = gate.policy();
-    Label label =
-        policy.source(Qualifier.ROUTE, route).orElseGet(() -> unsourced(route)).join(extra);
-    Denial.requireNone(
-        gate.tryCheck(policy, label, gate.self(), policy.shorten(Qualifier.ROUTE, route), ""));
+    Routes.Route known = routes.find(policy, route);
+    Label label = known.source().orElseGet(() -> unsourced(route)).join(extra);
+    Denial.requireNone(gate.tryCheck(policy, label, gate.self(), known.name(), ""));
     return gate.open(label, route, null);
   }
 

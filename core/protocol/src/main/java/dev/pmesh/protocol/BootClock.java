@@ -3,13 +3,27 @@ package dev.pmesh.protocol;
 import com.sun.jna.Native;
 import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
+import com.sun.jna.Pointer;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Linux's {@code CLOCK_BOOTTIME}, which nobody can set, and which runs while a host sleeps. */
 final class BootClock {
   private static final int CLOCK_BOOTTIME = 7;
+
+  private static final AtomicReference<@Nullable Buffer> SPARE = new AtomicReference<>();
+
+  /** For a reading. An array would be copied through the C heap in each call. */
+  private static final class Buffer {
+    final ByteBuffer bytes =
+        ByteBuffer.allocateDirect(2 * Long.BYTES).order(ByteOrder.nativeOrder());
+    final long address = Pointer.nativeValue(Native.getDirectBufferPointer(bytes));
+  }
 
   private BootClock() {}
 
@@ -28,12 +42,15 @@ final class BootClock {
   }
 
   private static long nanos() {
-    long[] time = new long[2];
-    if (clock_gettime(CLOCK_BOOTTIME, time) != 0) {
+    Buffer spare = SPARE.getAndSet(null);
+    Buffer time = spare == null ? new Buffer() : spare;
+    if (clock_gettime(CLOCK_BOOTTIME, time.address) != 0) {
       throw new IllegalStateException("cannot read the clock, errno " + Native.getLastError());
     }
-    return TimeUnit.SECONDS.toNanos(time[0]) + time[1];
+    long nanos = TimeUnit.SECONDS.toNanos(time.bytes.getLong(0)) + time.bytes.getLong(Long.BYTES);
+    SPARE.lazySet(time);
+    return nanos;
   }
 
-  private static native int clock_gettime(int clock, long[] time);
+  private static native int clock_gettime(int clock, long time);
 }

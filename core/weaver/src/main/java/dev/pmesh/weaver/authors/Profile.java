@@ -62,6 +62,7 @@ public final class Profile {
     this.holdsNoBareData =
         author == Author.PLUMBING
             && (type.getPackageName().equals(Sealed.class.getPackageName())
+                || type.getName().endsWith("$ServerCallParameters")
                 || Runnable.class.isAssignableFrom(type));
   }
 

@@ -54,24 +54,36 @@ final class Actor {
     }
   }
 
-  private static void raise(Stamp stamp, boolean keep) {
-    Policy policy = policy();
+  /** As {@link #take}, for one field of an object. */
+  static void takeField(@Nullable Stamp all, int name) {
+    for (Stamp each = all; each != null; each = each.next()) {
+      if (each.site().part == name) {
+        raiseByOne(each, true);
+      }
+    }
+  }
+
+  private static void raise(Stamp all, boolean keep) {
+    for (Stamp each = all; each != null; each = each.next()) {
+      raiseByOne(each, keep);
+    }
+  }
+
+  private static void raiseByOne(Stamp stamp, boolean keep) {
+    if (isExempt(stamp.site())) {
+      return;
+    }
     Initialisation unfed = Initialisation.unfed();
-    for (Stamp each = stamp; each != null; each = each.next()) {
-      if (policy != null && each.site().isExemptUnder(policy)) {
-        continue;
+    Label label = stamp.label();
+    if (!Custody.covers(label) && !Custody.wasReleased(stamp.request(), label)) {
+      if (keep) {
+        Custody.gainOrKeep(label, stamp.site().origin());
+      } else {
+        Custody.gain(label, stamp.site().origin());
       }
-      Label label = each.label();
-      if (!Custody.covers(label) && !Custody.wasReleased(each.request(), label)) {
-        if (keep) {
-          Custody.gainOrKeep(label, each.site().origin());
-        } else {
-          Custody.gain(label, each.site().origin());
-        }
-      }
-      if (unfed != null) {
-        unfed.hasRead(label);
-      }
+    }
+    if (unfed != null) {
+      unfed.hasRead(label);
     }
   }
 

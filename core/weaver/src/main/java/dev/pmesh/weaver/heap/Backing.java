@@ -72,9 +72,6 @@ final class Backing {
   private final long link;
   private final long[] shadows;
 
-  /** Zero unless it has barriers of its own for when it is {@link Shown}. */
-  final int kinds;
-
   /** The effect of any call that only reads such an object as a whole. */
   final Effect reading = new Reading();
 
@@ -113,7 +110,7 @@ final class Backing {
             || base == WeakHashMap.class;
     this.keepsKeys = ofJdk && !type.getName().contains("EntrySet");
     this.entry = Map.Entry.class.isAssignableFrom(type);
-    this.kinds = JdkWeaver.kindsOf(base);
+
     Field field = container && !inert && !hashTable ? linkOf(base) : null;
     this.link = field == null ? NO_LINK : Memory.LINKED.offset(field);
   }

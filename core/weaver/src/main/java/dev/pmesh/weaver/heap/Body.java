@@ -68,6 +68,7 @@ final class Body {
             method,
             call ->
                 call.name.equals("close")
+                    && !call.owner.startsWith("dev/pmesh/enforcer/exits/")
                     && (!call.owner.startsWith("java") || call.owner.endsWith("Closeable")));
   }
 

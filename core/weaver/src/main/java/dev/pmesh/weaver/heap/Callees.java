@@ -19,7 +19,7 @@ import org.objectweb.asm.tree.analysis.AnalyzerException;
 
 /**
  * What {@link Origins} knows of the methods that code calls. It asks only about what would need a
- * {@link Cell}, and looks only into a method that nothing can override.
+ * {@link Cell} or a {@link Closure}, and looks only into a method that nothing can override.
  */
 final class Callees {
   /** In place of an argument's position, to ask about the result. */
@@ -50,6 +50,12 @@ final class Callees {
     }
     return needsACell(Type.getArgumentTypes(call.desc)[argument])
         && staysPrivate(call, argument, loader, depth);
+  }
+
+  /** Whether the method does nothing with its last argument but call it. */
+  static boolean onlyCalls(MethodInsnNode call, ClassLoader loader) {
+    int count = Type.getArgumentTypes(call.desc).length;
+    return count > 0 && !call.owner.startsWith("java/") && staysPrivate(call, count - 1, loader, 0);
   }
 
   /** Whether no other code has the result. */

@@ -74,6 +74,7 @@ final class Cells {
     if (known != null) {
       return known;
     }
+    Memory.LINKED.watchKinds(JdkWeaver.kindsOf(holder.getClass()));
     int hash = hash(holder);
     return stripe(hash).add(holder, hash);
   }

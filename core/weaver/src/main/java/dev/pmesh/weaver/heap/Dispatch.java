@@ -26,8 +26,8 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
-  public void watchWrites(int kinds) {
-    noteShown(kinds);
+  public void watchKinds(int kinds) {
+    noteCells(kinds);
   }
 
   @Override
@@ -72,12 +72,12 @@ final class Dispatch extends Hooks implements Memory {
 
   @Override
   protected void onReadField(Object holder, int name) {
-    Actor.take(Stamps.ofField(holder, name));
+    Actor.takeField(Stamps.ofAll(holder), name);
   }
 
   @Override
   protected void onReadShadow(Object stamps, int name) {
-    Actor.take(Stamp.ofPart((Stamp) stamps, name));
+    Actor.takeField((Stamp) stamps, name);
   }
 
   @Override

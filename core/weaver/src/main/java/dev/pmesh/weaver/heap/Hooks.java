@@ -35,7 +35,12 @@ public abstract class Hooks {
   private static Hooks slow;
 
   private static boolean on;
-  private static int shownKinds;
+
+  /** The {@linkplain JdkWeaver#kindsOf kinds} of the JDK's containers that have had a cell. */
+  private static int kindsWithCells;
+
+  /** {@link #STAMPED_NAMES} in one word, which is nearly always in the processor's cache. */
+  private static long stampedNames;
 
   @SuppressWarnings({"StaticAssignmentInConstructor", "this-escape"})
   protected Hooks() {
@@ -93,18 +98,17 @@ public abstract class Hooks {
     VarHandle.fullFence();
   }
 
-  protected static void noteShown(int kinds) {
-    if ((kinds & ~shownKinds) != 0) {
+  protected static void noteCells(int kinds) {
+    if ((kinds & ~kindsWithCells) != 0) {
       synchronized (Hooks.class) {
-        shownKinds |= kinds;
+        kindsWithCells |= kinds;
       }
     }
   }
 
-  protected static void noteStamped(int name) {
-    if (!STAMPED_NAMES[(char) name]) {
-      STAMPED_NAMES[(char) name] = true;
-    }
+  protected static synchronized void noteStamped(int name) {
+    STAMPED_NAMES[(char) name] = true;
+    stampedNames |= 1L << name;
   }
 
   protected static long rawOffset(Field field) {
@@ -146,7 +150,7 @@ public abstract class Hooks {
   /** After a load. The stamp is read second, since a writer sets it first. */
   public static void readField(Object holder, int name) {
     VarHandle.loadLoadFence();
-    if (STAMPED_NAMES[(char) name]) {
+    if ((stampedNames & (1L << name)) != 0 && STAMPED_NAMES[(char) name]) {
       readFieldSlowly(holder, name);
     }
   }
@@ -245,8 +249,14 @@ public abstract class Hooks {
     }
   }
 
-  public static void readKeyInJdk(Object map, @Nullable Object key) {
-    if (mayBeStamped(map)) {
+  public static void readKindInJdk(Object container, int kind) {
+    if ((kindsWithCells & kind) != 0) {
+      readInJdk(container);
+    }
+  }
+
+  public static void readKeyInJdk(Object map, @Nullable Object key, int kind) {
+    if ((kindsWithCells & kind) != 0 && mayBeStamped(map)) {
       readKeySlowly(map, key);
     }
   }
@@ -258,7 +268,7 @@ public abstract class Hooks {
 
   /** A map's entry has no way back to its map, so it has a stamp of its own. */
   public static void readEntryInJdk(Object entry, int name) {
-    if (STAMPED_NAMES[(char) name]) {
+    if ((stampedNames & (1L << name)) != 0 && STAMPED_NAMES[(char) name]) {
       readInJdk(entry);
     }
   }
@@ -304,7 +314,7 @@ public abstract class Hooks {
   }
 
   public static void takeInJdk(@Nullable Object item, Object container, int kind) {
-    if ((shownKinds & kind) != 0 && mayBeStamped(container) && item != null) {
+    if ((kindsWithCells & kind) != 0 && mayBeStamped(container) && item != null) {
       takeSlowly(item, container);
     }
   }
@@ -315,7 +325,7 @@ public abstract class Hooks {
   }
 
   public static void writeInJdk(Object container, int kind) {
-    if ((shownKinds & kind) != 0 && mayBeStamped(container)) {
+    if ((kindsWithCells & kind) != 0 && mayBeStamped(container)) {
       writeSlowly(container);
     }
   }
@@ -326,7 +336,7 @@ public abstract class Hooks {
   }
 
   public static void writeKeyInJdk(Object map, @Nullable Object key, int kind) {
-    if ((shownKinds & kind) != 0 && mayBeStamped(map)) {
+    if ((kindsWithCells & kind) != 0 && mayBeStamped(map)) {
       writeKeySlowly(map, key);
     }
   }

@@ -17,7 +17,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
@@ -84,15 +83,21 @@ final class JdkWeaver {
   private static final Set<String> ALSO_WRITE =
       Set.of("sort", "removeNode", "replaceNode", "deleteEntry", "unlink");
 
+  private static final ClassValue<Integer> KINDS =
+      new ClassValue<>() {
+        @Override
+        protected Integer computeValue(Class<?> type) {
+          int own =
+              kindOf(type.isArray() ? "java/util/Arrays$ArrayList" : Type.getInternalName(type));
+          return type.getSuperclass() == null ? own : own | get(type.getSuperclass());
+        }
+      };
+
   private JdkWeaver() {}
 
   /** A bit for each of the containers that the class is. An array may be behind a list. */
-  static int kindsOf(@Nullable Class<?> type) {
-    if (type == null) {
-      return 0;
-    }
-    return kindOf(type.isArray() ? "java/util/Arrays$ArrayList" : Type.getInternalName(type))
-        | kindsOf(type.getSuperclass());
+  static int kindsOf(Class<?> type) {
+    return KINDS.get(type);
   }
 
   private static int kindOf(String type) {
@@ -175,11 +180,18 @@ final class JdkWeaver {
     }
     weaveForShown(type, method);
     if (BY_KEY.contains(method.name) && HAS_KEYS.matcher(type).matches()) {
-      atReturns(method, () -> Code.of(Code.load(0), Code.load(1), Code.hook("readKeyInJdk")));
+      atReturns(
+          method,
+          () ->
+              Code.of(
+                  Code.load(0),
+                  Code.load(1),
+                  Code.number(kindOf(type)),
+                  Code.hook("readKeyInJdk")));
     } else if (WALKS.contains(method.name)) {
-      method.instructions.insert(onContents(type, Code.hook("readInJdk")));
+      method.instructions.insert(readContents(type));
     } else if (READS.matcher(method.name).matches()) {
-      atReturns(method, () -> onContents(type, Code.hook("readInJdk")));
+      atReturns(method, () -> readContents(type));
     }
   }
 
@@ -230,6 +242,14 @@ final class JdkWeaver {
             Code.of(Code.op(SWAP), Code.number(Backing.ENTRY_VALUE), Code.hook("readEntryInJdk")));
       }
     }
+  }
+
+  /** A set or a view reads its map, which is of another kind. */
+  private static InsnList readContents(String type) {
+    int kind = type.endsWith("/HashSet") ? 0 : kindOf(type);
+    return kind == 0
+        ? onContents(type, Code.hook("readInJdk"))
+        : onContents(type, Code.number(kind), Code.hook("readKindInJdk"));
   }
 
   private static InsnList onContents(String type, AbstractInsnNode... barrier) {

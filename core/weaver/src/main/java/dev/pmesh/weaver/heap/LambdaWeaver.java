@@ -54,10 +54,14 @@ final class LambdaWeaver {
           new Handle(H_INVOKESTATIC, bootstrap.owner, bootstrap.name, bootstrap.desc, false);
       lambda.bsmArgs = new Object[] {erased, lambda.bsmArgs[2], Site.register(site)};
     }
+    if (lambda.desc.startsWith("()")) {
+      return;
+    }
     boolean carried =
         Code.next(lambda) instanceof MethodInsnNode taker
-            && CARRIES_ITS_LABEL.matcher(taker.owner).matches();
-    if (!lambda.desc.startsWith("()") && !carried) {
+            && (CARRIES_ITS_LABEL.matcher(taker.owner).matches()
+                || Callees.onlyCalls(taker, body.loader));
+    if (!carried) {
       Site site = new Closure(body.position(step), shape);
       body.after(
           step,

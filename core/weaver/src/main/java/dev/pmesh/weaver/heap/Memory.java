@@ -16,8 +16,10 @@ interface Memory {
   /** Has reads of fields whose name has this hash code look for a stamp. */
   void watch(int name);
 
-  /** Has the JDK's containers of these {@linkplain JdkWeaver#kindsOf kinds} report their writes. */
-  void watchWrites(int kinds);
+  /**
+   * Has the JDK's containers of these {@linkplain JdkWeaver#kindsOf kinds} look for their cells.
+   */
+  void watchKinds(int kinds);
 
   long offset(Field field);
 

@@ -19,9 +19,7 @@ final class Shown {
     Backing backing = Backing.of(holder.getClass());
     if (backing.isContainer()) {
       Object contents = backing.innermost(holder);
-      int kinds = Backing.of(contents.getClass()).kinds;
-      if (kinds != 0) {
-        Memory.LINKED.watchWrites(kinds);
+      if (JdkWeaver.kindsOf(contents.getClass()) != 0) {
         Cells.of(contents).shownAt = site;
         DIRECT.set(null); // A call that threw has left it.
       }

@@ -57,6 +57,9 @@ final class Handovers {
 
   /** For a call that takes. The application's makes the queue known as one that has takers. */
   private static @Nullable Shelf shelfOf(Object queue) {
+    if (Call.isAClientsOwn(queue)) {
+      return null;
+    }
     Class<?> direct = Call.TAKE.to(queue);
     Class<?> caller = direct == null ? Call.HELP.to(queue) : direct;
     return caller == null || QueueUsers.mayBeForTheApplication(caller, direct == null)

@@ -214,6 +214,9 @@ public final class Queues implements Weaving {
     @Advice.OnMethodEnter(inline = false)
     static @Nullable Object enter(
         @Advice.This Object queue, @Advice.Argument(0) @Nullable Object item) {
+      if (Call.isAClientsOwn(queue)) {
+        return null;
+      }
       if (Profile.isBare(item)) {
         give(queue);
       }
@@ -239,6 +242,9 @@ public final class Queues implements Weaving {
         @Advice.Return @Nullable Object item,
         @Advice.Thrown @Nullable Throwable thrown) {
       Call.ended(thrown);
+      if (Call.isAClientsOwn(queue)) {
+        return;
+      }
       if (anyLabelled && Profile.isBare(item)) {
         take(queue);
       }

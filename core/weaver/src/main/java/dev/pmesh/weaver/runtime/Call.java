@@ -1,5 +1,7 @@
 package dev.pmesh.weaver.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -21,6 +23,9 @@ public enum Call {
     static final MethodHandle CALLER = find("caller", Class.class, Object.class, int.class);
     static final MethodHandle FORGET = find("forget", void.class);
     static final MethodHandle INITIALISING = find("isAnyInitialising", boolean.class);
+
+    static final Class<?> QUEUE =
+        requireNonNull(Class.forName(Object.class.getModule(), Linker.QUEUE));
 
     private static MethodHandle find(String name, Class<?> result, Class<?>... parameters) {
       try {
@@ -60,6 +65,11 @@ public enum Call {
   private static AssertionError unchecked(Throwable e) {
     Throwables.throwIfUnchecked(e);
     return new AssertionError(e);
+  }
+
+  /** Whether a guarded client has made the queue for itself. No other code ever has such a one. */
+  public static boolean isAClientsOwn(Object queue) {
+    return queue.getClass() == Bridge.QUEUE;
   }
 
   /** For advice on the called method. If that throws, its caller must not be taken for the next. */

@@ -8,8 +8,10 @@ import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.ISTORE;
+import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.V1_5;
 
+import dev.pmesh.weaver.authors.Family;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
@@ -29,6 +31,7 @@ import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
@@ -98,6 +101,9 @@ public final class CallSites implements ClassFileTransformer {
       // An accessor that JDK 17 generates has a loader of its own, and cannot name its class.
       return !name.startsWith("jdk/")
           && !name.startsWith("net/bytebuddy/")
+          // Its queues and promises have no advice.
+          && (!name.startsWith("io/grpc/netty/shaded/io/netty/")
+              || name.contains("GlobalEventExecutor"))
           && !name.startsWith("org/objectweb/asm/");
     }
     for (String prefix : OF_JDK) {
@@ -125,9 +131,7 @@ public final class CallSites implements ClassFileTransformer {
     if (!owner.endsWith("Future") && !owner.endsWith("FutureTask") && !owner.endsWith("Promise")) {
       return null;
     }
-    if (owner.startsWith("io/grpc/netty/shaded/")) {
-      return null; // Its promises have no advice.
-    }
+
     if (COMPLETES.contains(name)) {
       return Call.GIVE;
     }
@@ -154,6 +158,7 @@ public final class CallSites implements ClassFileTransformer {
     if ((type.version & 0xFFFF) < V1_5) {
       return null; // It cannot name its own class.
     }
+    boolean isAClient = Family.CLIENTS.has(name.replace('/', '.'));
     for (MethodNode method : type.methods) {
       for (AbstractInsnNode step : method.instructions.toArray()) {
         if (method.name.equals("<clinit>")
@@ -161,6 +166,9 @@ public final class CallSites implements ClassFileTransformer {
             && mayMakeAFuture(call.owner, call.name)) {
           method.instructions.insertBefore(step, initialising(1));
           method.instructions.insert(step, initialising(-1));
+        }
+        if (isAClient) {
+          makeItsQueueKnown(step);
         }
         if (step.getOpcode() == INVOKEVIRTUAL || step.getOpcode() == INVOKEINTERFACE) {
           announce(type.name, method, (MethodInsnNode) step);
@@ -170,6 +178,17 @@ public final class CallSites implements ClassFileTransformer {
     ClassWriter woven = new ClassWriter(file, ClassWriter.COMPUTE_MAXS);
     type.accept(woven);
     return woven.toByteArray();
+  }
+
+  private static void makeItsQueueKnown(AbstractInsnNode step) {
+    if (step instanceof TypeInsnNode made
+        && made.getOpcode() == NEW
+        && made.desc.equals("java/util/concurrent/ConcurrentLinkedQueue")
+        && made.getNext().getNext() instanceof MethodInsnNode constructor
+        && constructor.name.equals("<init>")) {
+      made.desc = Linker.QUEUE.replace('.', '/');
+      constructor.owner = made.desc;
+    }
   }
 
   private static boolean mayMakeAFuture(String owner, String name) {

@@ -3,6 +3,7 @@ package dev.pmesh.weaver.runtime;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.io.Resources;
 import dev.pmesh.agent.Bridge;
+import dev.pmesh.agent.ClientsQueue;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandle;
@@ -31,6 +32,7 @@ import net.bytebuddy.utility.JavaConstant;
  */
 final class Linker {
   static final String COPY = "java.lang.PurposeMeshBridge";
+  static final String QUEUE = "java.lang.PurposeMeshQueue";
 
   private final Method register;
   private final Method link;
@@ -100,18 +102,26 @@ final class Linker {
       return Class.forName(COPY, true, null);
     } catch (ClassNotFoundException firstEnforcerInThisJvm) {
       open(instrumentation, "java.lang");
-      return MethodHandles.privateLookupIn(Object.class, MethodHandles.lookup())
-          .defineClass(renamedBridge());
+      MethodHandles.Lookup home =
+          MethodHandles.privateLookupIn(Object.class, MethodHandles.lookup());
+      home.defineClass(renamed(ClientsQueue.class));
+      return home.defineClass(renamed(Bridge.class));
     }
   }
 
   // The constructor that replaces this one is missing from the Byte Buddy of many applications.
   @SuppressWarnings("deprecation")
-  private static byte[] renamedBridge() throws IOException {
+  private static byte[] renamed(Class<?> type) throws IOException {
     ClassWriter copy = new ClassWriter(0);
     SimpleRemapper name =
-        new SimpleRemapper(Type.getInternalName(Bridge.class), COPY.replace('.', '/'));
-    new ClassReader(Resources.toByteArray(Resources.getResource(Bridge.class, "Bridge.class")))
+        new SimpleRemapper(
+            Map.of(
+                Type.getInternalName(Bridge.class),
+                COPY.replace('.', '/'),
+                Type.getInternalName(ClientsQueue.class),
+                QUEUE.replace('.', '/')));
+    new ClassReader(
+            Resources.toByteArray(Resources.getResource(type, type.getSimpleName() + ".class")))
         .accept(new ClassRemapper(copy, name), 0);
     return copy.toByteArray();
   }

@@ -1,0 +1,35 @@
+package dev.pmesh.enforcer;
+
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** What the policy says of the routes that a service enters. */
+final class Routes extends PerVersion<Map<String, Routes.Route>, RuntimeException> {
+  /** A route may have an id in it. */
+  private static final int MAX_KNOWN = 1024;
+
+  /** Its source's label, and its name in the counts of flows. */
+  record Route(Optional<Label> source, String name) {}
+
+  Route find(Policy policy, String name) {
+    Map<String, Route> known = under(policy);
+    Route route = known.get(name);
+    if (route == null) {
+      route =
+          new Route(policy.source(Qualifier.ROUTE, name), policy.shorten(Qualifier.ROUTE, name));
+      if (known.size() < MAX_KNOWN) {
+        known.put(name, route);
+      }
+    }
+    return route;
+  }
+
+  @Override
+  protected Map<String, Route> lookUp(Policy policy) {
+    return new ConcurrentHashMap<>();
+  }
+}
