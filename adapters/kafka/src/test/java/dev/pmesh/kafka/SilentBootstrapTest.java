@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.internal.client.ClientFields;
+import dev.pmesh.kafka.internal.client.SilentBootstrap;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,12 +19,20 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.KafkaClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Time;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +113,27 @@ class SilentBootstrapTest extends KafkaScenario {
     int tried = connections(producer);
     ExpectedFailure.of(
         "kafka-new-producer-waits-for-frozen-broker", () -> assertThat(tried).isEqualTo(SILENT));
+  }
+
+  @Test
+  void theConnectionToAnAddressIsClosedOnceTheBrokersAreKnown() throws IOException {
+    var settings =
+        KafkaSettings.reader(broker.credentials(Role.OPERATOR, "test"), broker.bootstrap());
+    var consumer = closing(new KafkaConsumer<>(settings, READ, READ));
+    Node known = consumer.partitionsFor(events).get(0).leader();
+    var client = (KafkaClient) ClientFields.read(consumer, "delegate", "client", "client");
+    var address = new InetSocketAddress(known.host(), known.port());
+    var cluster = new AtomicReference<>(Cluster.bootstrap(List.of(address, address)));
+    Node used = cluster.get().nodeById(-1);
+    assertThat(NetworkClientUtils.awaitReady(client, used, Time.SYSTEM, 60_000)).isTrue();
+    var bootstrap = new SilentBootstrap(client, cluster::get);
+    long now = System.currentTimeMillis();
+    bootstrap.beforePoll(0, now);
+    cluster.set(new Cluster("queue", List.of(known), List.of(), Set.of(), Set.of()));
+    bootstrap.beforePoll(0, now + 1);
+    assertThat(client.isReady(used, now)).isTrue();
+    bootstrap.beforePoll(0, now + 60_000);
+    assertThat(client.isReady(used, now)).isFalse();
   }
 
   private KafkaProducer<String, String> amongSilentAddresses(boolean idempotent)

@@ -43,9 +43,10 @@ public final class EmitWaits {
       Thread.sleep(1000L * numbers[4]);
       Histogram waits = load.waits.getIntervalHistogram();
       System.out.printf(
-          "%d failed, median %.1f ms, p99 %.1f ms, CPU an event: brokers %.1f us, clients %.1f us%n",
+          "%d failed, median %.1f ms, p90 %.1f ms, p99 %.1f ms, CPU an event: brokers %.1f us, clients %.1f us%n",
           load.failed.sum(),
           waits.getValueAtPercentile(50) / 1e3,
+          waits.getValueAtPercentile(90) / 1e3,
           waits.getValueAtPercentile(99) / 1e3,
           (brokers + brokerMicros(kafka)) / waits.getTotalCount(),
           (clients + cpuMicros(ProcessHandle.current())) / waits.getTotalCount());

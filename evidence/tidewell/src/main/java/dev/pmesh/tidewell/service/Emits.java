@@ -1,6 +1,7 @@
 package dev.pmesh.tidewell.service;
 
 import dev.pmesh.checker.Provenance;
+import dev.pmesh.kafka.KafkaSettings;
 import dev.pmesh.tidewell.meter.Count;
 import dev.pmesh.tidewell.meter.Wait;
 import dev.pmesh.tidewell.platform.Platform.Emitter;
@@ -40,17 +41,25 @@ final class Emits {
           ProducerConfig.BUFFER_MEMORY_CONFIG,
           16L << 20);
 
+  /** With so many, a service loads the brokers evenly though each instance keeps to one. */
+  private static final int INSTANCES_FOR_HOMES = 6;
+
   private static final long METADATA_PAUSE_MILLIS = 20;
 
   private final Setting setting;
   private final Map<Integer, Emitter> emitters = new HashMap<>();
 
-  Emits(Setting setting) {
+  Emits(Setting setting, int instance) {
     this.setting = setting;
+    Map<String, Object> settings = new HashMap<>(SETTINGS);
+    if (setting.plan().addresses(setting.service().name()).size() >= INSTANCES_FOR_HOMES) {
+      settings.put(KafkaSettings.HOME_BROKER, instance + setting.service().name().hashCode());
+      settings.put(ProducerConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG, 30_000);
+    }
     for (String topic : setting.destinations(Step.Op.EMIT)) {
       emitters.computeIfAbsent(
           setting.plan().queueOf(topic(topic)),
-          queue -> setting.platform().emitter(setting.plan().queues().get(queue), SETTINGS));
+          queue -> setting.platform().emitter(setting.plan().queues().get(queue), settings));
     }
   }
 

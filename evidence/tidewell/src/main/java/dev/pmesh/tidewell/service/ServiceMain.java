@@ -72,7 +72,7 @@ public final class ServiceMain {
             truths,
             meter,
             new Recorder(instance.service(), newHistory(), plan.clock(), meter));
-    this.emits = new Emits(setting);
+    this.emits = new Emits(setting, instance.index());
     Rows rows = new Rows(setting);
     Deliveries deliveries = new Deliveries(setting, folder.process(instance.name()));
     Interpreter interpreter =

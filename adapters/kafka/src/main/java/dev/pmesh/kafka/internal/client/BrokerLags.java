@@ -14,13 +14,16 @@ public final class BrokerLags {
   /** More than a pause for garbage, which holds up every broker that waits for that copy. */
   private static final int SLACK_MILLIS = 50;
 
-  /** A broker that got nothing for so long is tried again. */
+  /** A broker that got nothing for so long is tried again. Each try that fails doubles that. */
   private static final int MEMORY_MILLIS = 5000;
+
+  private static final int LONGEST_MEMORY_MILLIS = 40_000;
 
   private static final class Lag {
     double millis;
     long measuredAt;
     long waitingMillis;
+    int memoryMillis = MEMORY_MILLIS;
   }
 
   private final Map<Integer, Lag> lags = new HashMap<>();
@@ -31,7 +34,15 @@ public final class BrokerLags {
 
   public void answered(int broker, long tookMillis, long now) {
     Lag lag = of(broker);
-    lag.millis = isKnown(lag, now) ? lag.millis + (tookMillis - lag.millis) / 4 : tookMillis;
+    if (isKnown(lag, now)) {
+      lag.millis += (tookMillis - lag.millis) / 4;
+    } else {
+      lag.millis = tookMillis;
+      lag.memoryMillis = Math.min(2 * lag.memoryMillis, LONGEST_MEMORY_MILLIS);
+    }
+    if (!isSlow(tookMillis, usualMillis)) {
+      lag.memoryMillis = MEMORY_MILLIS;
+    }
     lag.measuredAt = now;
     // It falls fast, since a client's first answers take long.
     usualMillis =
@@ -51,7 +62,7 @@ public final class BrokerLags {
       best = Math.min(best, expected(broker, now));
     }
     for (Node broker : brokers) {
-      if (expected(broker, now) > 2 * best + SLACK_MILLIS) {
+      if (isSlow(expected(broker, now), best)) {
         slow.add(broker.id());
       } else if (!slow.isEmpty()) {
         slow.remove(broker.id());
@@ -64,13 +75,17 @@ public final class BrokerLags {
     return !slow.isEmpty() && slow.contains(broker.id());
   }
 
+  private static boolean isSlow(double millis, double others) {
+    return millis > 2 * others + SLACK_MILLIS;
+  }
+
   private double expected(Node broker, long now) {
     Lag lag = of(broker.id());
     return Math.max(lag.waitingMillis, isKnown(lag, now) ? lag.millis : usualMillis);
   }
 
   private static boolean isKnown(Lag lag, long now) {
-    return Math.abs(now - lag.measuredAt) < MEMORY_MILLIS;
+    return Math.abs(now - lag.measuredAt) < lag.memoryMillis;
   }
 
   private Lag of(int broker) {

@@ -49,7 +49,10 @@ class PromptPartitionsTest {
       assertThat(anywhere.partition("events", key, bytes, null, null, cluster))
           .isEqualTo(BuiltInPartitioner.partitionForKey(bytes, 6));
     }
-    assertThat(usedBy(anywhere, NOW + 5000)).hasSize(6);
+    assertThat(usedBy(anywhere, NOW + 10_000)).hasSize(6);
+    lags.answered(1, 200, NOW + 10_000);
+    assertThat(usedBy(anywhere, NOW + 20_000)).containsOnly(0, 2, 3, 5);
+    assertThat(usedBy(anywhere, NOW + 30_000)).hasSize(6);
   }
 
   @Test
