@@ -3,6 +3,7 @@ package dev.pmesh.tidewell.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.net.InetAddresses;
 import com.google.protobuf.Int64Value;
 import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.audit.query.AuditRecord;
@@ -198,7 +199,7 @@ class ObservingUnderLoadTest {
           reply.onCompleted();
         };
     Server server =
-        MeshGrpc.server(callee, new InetSocketAddress("127.0.0.1", 0))
+        MeshGrpc.server(callee, new InetSocketAddress(InetAddresses.forString("127.0.0.1"), 0))
             .addService(
                 ServerServiceDefinition.builder("Faiths")
                     .addMethod(TELL, ServerCalls.asyncUnaryCall(handler))
