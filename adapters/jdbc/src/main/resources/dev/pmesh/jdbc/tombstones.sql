@@ -154,6 +154,25 @@ BEGIN
   RETURN last;
 END $$;
 
+-- The same for many rows that had one label. Keys that have no tombstone yet need only an insert.
+CREATE OR REPLACE FUNCTION pmesh.bury_all(table_id int, slots bigint[], keys bigint[], own text, given text)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  last text := pmesh.bury(table_id, slots[1], keys[1], own, given);
+BEGIN
+  IF cardinality(slots) > 100 THEN
+    BEGIN
+      INSERT INTO pmesh.tombstones SELECT table_id, unnest(slots[2:]), last, unnest(keys[2:]), own;
+      RETURN last;
+    EXCEPTION WHEN unique_violation THEN
+    END;
+  END IF;
+  FOR i IN 2..cardinality(slots) LOOP
+    last := pmesh.bury(table_id, slots[i], keys[i], own, given);
+  END LOOP;
+  RETURN last;
+END $$;
+
 -- A key's tombstone for a transaction whose snapshot is old. It fails to serialize if that has
 -- changed since. A query would also tie a serializable transaction to the tombstones next to it.
 CREATE OR REPLACE FUNCTION pmesh.latest_tombstone(table_id int, in_slot bigint, filed bigint)
@@ -209,4 +228,23 @@ BEGIN
     END;
   END IF;
   RETURN own;
+END $$;
+
+-- Whether rows with this label can gain nothing from the tombstones that a statement's snapshot has.
+CREATE OR REPLACE FUNCTION pmesh.outranks(table_id int, own text) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN current_setting('transaction_isolation') NOT IN ('repeatable read', 'serializable')
+    AND pmesh.covers(own || ',-,EAA,*', (SELECT high_water FROM pmesh.tables WHERE id = table_id));
+END $$;
+
+-- For an insert that relied on that, once all its rows are in the index. Gives null, or stops it.
+CREATE OR REPLACE FUNCTION pmesh.still_outranks(table_id int, own text) RETURNS text
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF pmesh.outranks(table_id, own) THEN
+    RETURN NULL;
+  END IF;
+  RETURN (SELECT pmesh.fail('PM004') FROM pmesh.tombstones
+    WHERE tbl = table_id AND NOT pmesh.covers(own || ',-,EAA,*', label) LIMIT 1);
 END $$;

@@ -78,7 +78,7 @@ class DecisionTest extends OnDatabase {
     for (String rows : List.of("generate_series(10, 11)", "id + 10 FROM members")) {
       String insert = "INSERT INTO notes (id) SELECT " + rows;
       decide(
-          c -> withRoomFor(10, c, insert),
+          c -> withRoomFor(8, c, insert),
           c -> {
             SQLException error = catchThrowableOfType(SQLException.class, c::commit);
             ExpectedFailure.of("engine-large-writes", () -> assertThat((Throwable) error).isNull());

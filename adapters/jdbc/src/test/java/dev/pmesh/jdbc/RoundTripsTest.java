@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.Scope;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,7 +24,9 @@ class RoundTripsTest extends OnDatabase {
       1 1 SELECT body FROM @ WHERE id = ?
       1 1 UPDATE @ SET body = 'b' WHERE id = ?
       1 1 UPDATE @ SET body = 'c' WHERE id = ? AND body = 'b' RETURNING body
-      1 2 SELECT body FROM @ WHERE id BETWEEN 1 AND ?
+      1 1 SELECT body FROM @ WHERE id BETWEEN 1 AND ?
+      1 1 SELECT b.body FROM @ a JOIN @ b USING (id) WHERE id = ?
+      1 2 SELECT body FROM @ WHERE id BETWEEN 0 AND ?
       1 2 SELECT count(*) FROM @ WHERE length(body) = ?
       2 2 INSERT INTO @ (id) VALUES (?) ON CONFLICT (id) DO NOTHING
       1 1 DELETE FROM @ WHERE id = ?
@@ -57,7 +60,7 @@ class RoundTripsTest extends OnDatabase {
     String update = "UPDATE notes SET n = n + 1 WHERE id = ?";
     assertThat(
             cost(key -> site.batch("ads", "INSERT INTO notes (id) VALUES (?)", List.of(key, -key))))
-        .isEqualTo("3 4");
+        .isEqualTo("1 1");
 
     ads.setAutoCommit(false);
 
@@ -65,6 +68,10 @@ class RoundTripsTest extends OnDatabase {
         .isEqualTo("1 1");
     assertThat(cost(key -> Site.run(ads, update, key))).isEqualTo("1 1");
     assertThat(cost(key -> site.batch("ads", update, List.of(key, -key)))).isEqualTo("1 2");
+    List<Integer> many = IntStream.rangeClosed(1, RUNS).boxed().toList();
+    assertThat(cost(key -> site.batch("ads", update, many)))
+        .as("under a savepoint")
+        .isEqualTo("1 3");
   }
 
   /** The cheaper of the last two runs, since the guard reads the server's clock now and then. */

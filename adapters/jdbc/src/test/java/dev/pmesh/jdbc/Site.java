@@ -319,7 +319,7 @@ final class Site extends Fixtures implements AutoCloseable {
     // A write that commits by itself soon gives a row's lock up, and then waits in a transaction.
     String waits =
         "SELECT 1 FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE NOT granted"
-            + " AND (locktype = 'relation' OR query !~ 'set_config..lock_timeout')"
+            + " AND (query !~* '^(INSERT|UPDATE|DELETE|WITH)' OR waitstart < now() - interval '0.2 s')"
             + (" AND locktype LIKE '" + type + "'");
     patiently().until(() -> !admin(waits).isEmpty());
     return result;

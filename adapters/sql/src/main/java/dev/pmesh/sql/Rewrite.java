@@ -7,6 +7,16 @@ import org.jspecify.annotations.Nullable;
 public interface Rewrite {
   Rewrite NONE = new Rewrite() {};
 
+  /** Only {@linkplain #appended appends} a column. */
+  static Rewrite appending(Sql column) {
+    return new Rewrite() {
+      @Override
+      public List<Sql> appended() {
+        return List.of(column);
+      }
+    };
+  }
+
   /** A value for a column, usually one that the catalog hides. */
   record Assignment(String column, Sql value) {}
 

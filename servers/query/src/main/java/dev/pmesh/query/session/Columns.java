@@ -3,7 +3,7 @@ package dev.pmesh.query.session;
 import dev.pmesh.jdbc.internal.guard.RelayedColumns;
 import dev.pmesh.query.types.PgType;
 import dev.pmesh.query.wire.Replies;
-import java.sql.ResultSet;
+import java.nio.charset.StandardCharsets;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -41,12 +41,16 @@ record Columns(List<Replies.Column> described, List<PgType> types) {
         List.of(PgType.TEXT));
   }
 
-  List<byte @Nullable []> encode(ResultSet row) throws SQLException {
-    List<byte @Nullable []> values = new ArrayList<>(types.size());
+  /** Turns the values that are wanted as bytes into those, in place. */
+  List<byte[] @Nullable []> encode(List<byte[] @Nullable []> rows) throws SQLException {
     for (int i = 0; i < types.size(); i++) {
-      String text = row.getString(i + 1);
-      values.add(text == null ? null : types.get(i).encode(text, described.get(i).binary()));
+      for (int r = 0; described.get(i).binary() && r < rows.size(); r++) {
+        byte[] text = rows.get(r)[i];
+        if (text != null) {
+          rows.get(r)[i] = types.get(i).encode(new String(text, StandardCharsets.UTF_8), true);
+        }
+      }
     }
-    return values;
+    return rows;
   }
 }

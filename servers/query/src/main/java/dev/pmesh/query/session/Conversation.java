@@ -165,7 +165,9 @@ final class Conversation {
     transaction.requireHealthy();
     if (command.returnsRows()) {
       replies.row(
-          List.of(settings.get(settings.shown(command.tokens())).getBytes(StandardCharsets.UTF_8)));
+          new byte[][] {
+            settings.get(settings.shown(command.tokens())).getBytes(StandardCharsets.UTF_8)
+          });
     } else {
       settings.change(command.tokens());
     }

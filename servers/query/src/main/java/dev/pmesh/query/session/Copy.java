@@ -11,7 +11,7 @@ import dev.pmesh.sql.UntraceableException;
 import dev.pmesh.sql.syntax.Span;
 import dev.pmesh.sql.syntax.Token;
 import dev.pmesh.sql.syntax.Tokens;
-import java.io.ByteArrayOutputStream;
+import io.netty.buffer.ByteBuf;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -147,30 +147,34 @@ final class Copy {
   void begin(Replies out, Columns columns) {
     out.copyOut(columns.described().size());
     if (header) {
-      row(out, columns.described().stream().map(c -> c.name().getBytes(UTF_8)).toList());
+      row(
+          out,
+          columns.described().stream().map(c -> c.name().getBytes(UTF_8)).toArray(byte[][]::new));
     }
   }
 
-  void row(Replies out, List<byte @Nullable []> values) {
-    ByteArrayOutputStream line = new ByteArrayOutputStream();
-    for (int i = 0; i < values.size(); i++) {
-      byte[] value = values.get(i);
+  void row(Replies out, byte[] @Nullable [] values) {
+    out.copyData(line -> write(values, line));
+  }
+
+  private void write(byte[] @Nullable [] values, ByteBuf line) {
+    for (int i = 0; i < values.length; i++) {
+      byte[] value = values[i];
       if (i > 0) {
-        line.write(delimiter);
+        line.writeByte(delimiter);
       }
       if (value == null) {
         line.writeBytes(nothing);
       } else if (csv) {
-        quote(value, values.size() == 1, line);
+        quote(value, values.length == 1, line);
       } else {
         escape(value, line);
       }
     }
-    line.write('\n');
-    out.copyData(line.toByteArray());
+    line.writeByte('\n');
   }
 
-  private void quote(byte[] value, boolean alone, ByteArrayOutputStream line) {
+  private void quote(byte[] value, boolean alone, ByteBuf line) {
     // Unquoted, these would read as a null and as the end of the data.
     boolean needed =
         Arrays.equals(value, nothing) || (alone && Arrays.equals(value, new byte[] {'\\', '.'}));
@@ -181,24 +185,28 @@ final class Copy {
       line.writeBytes(value);
       return;
     }
-    line.write('"');
+    line.writeByte('"');
     for (byte b : value) {
       if (b == '"') {
-        line.write(b);
+        line.writeByte(b);
       }
-      line.write(b);
+      line.writeByte(b);
     }
-    line.write('"');
+    line.writeByte('"');
   }
 
-  private void escape(byte[] value, ByteArrayOutputStream line) {
-    for (byte b : value) {
-      int control = CONTROLS.indexOf(b);
+  private void escape(byte[] value, ByteBuf line) {
+    int from = 0;
+    for (int i = 0; i < value.length; i++) {
+      byte b = value[i];
+      int control = b < ' ' ? CONTROLS.indexOf(b) : -1;
       if (control >= 0 || b == '\\' || b == delimiter) {
-        line.write('\\');
+        line.writeBytes(value, from, i - from).writeByte('\\');
+        line.writeByte(control >= 0 ? ESCAPES.charAt(control) : b);
+        from = i + 1;
       }
-      line.write(control >= 0 ? ESCAPES.charAt(control) : b);
     }
+    line.writeBytes(value, from, value.length - from);
   }
 
   private static String string(Tokens copy, int at) {

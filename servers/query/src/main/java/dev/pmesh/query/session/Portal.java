@@ -3,13 +3,13 @@ package dev.pmesh.query.session;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.jdbc.ResultWithheldException;
+import dev.pmesh.jdbc.internal.guard.RelayedRows;
 import dev.pmesh.query.wire.Replies;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ final class Portal {
   private static final int MAX_FETCH_ROWS = 2_000;
   private static final int FETCH_BYTES = 1 << 20;
   private static final int CHUNK_BYTES = 64 << 10;
-  private static final int VALUE_OVERHEAD_BYTES = 24;
+
   private static final Set<String> CHANGES_ROWS = Set.of("INSERT", "UPDATE", "DELETE");
 
   final Command command;
@@ -151,30 +151,22 @@ final class Portal {
 
   /** Holds one chunk at a time, and checks each when it is sent, not when it was read. */
   private void stream(ResultSet source, Columns shape, long limit) throws SQLException {
-    List<List<byte @Nullable []>> chunk = new ArrayList<>();
-    long count = 0;
-    long size = 0;
-    while (count < limit && !done) {
-      done = !source.next();
-      if (!done) {
-        count++;
-        List<byte @Nullable []> row = shape.encode(source);
-        chunk.add(row);
-        size += VALUE_OVERHEAD_BYTES;
-        for (byte[] value : row) {
-          size += VALUE_OVERHEAD_BYTES + (value == null ? 0 : value.length);
-        }
-      }
-      if (size >= CHUNK_BYTES) {
-        with.activity.requireNotCancelled();
-        // Later portions hold about the same number of bytes, however wide the rows are.
-        source.setFetchSize(
-            (int) Math.min(MAX_FETCH_ROWS, 1 + chunk.size() * (long) FETCH_BYTES / size));
-        with.client.deliver(zone, out -> write(chunk, shape, out));
-        chunk.clear();
-        size = 0;
-      }
+    RelayedRows relayed = source.unwrap(RelayedRows.class);
+    RelayedRows.Chunk next = relayed.nextRows(limit, CHUNK_BYTES);
+    long count = next.rows().size();
+    while (!next.last() && count < limit) {
+      with.activity.requireNotCancelled();
+      // Later portions hold about the same number of bytes, however wide the rows are.
+      source.setFetchSize(
+          (int)
+              Math.min(MAX_FETCH_ROWS, 1 + next.rows().size() * (long) FETCH_BYTES / next.bytes()));
+      List<byte[] @Nullable []> full = shape.encode(next.rows());
+      with.client.deliver(zone, out -> write(full, shape, out));
+      next = relayed.nextRows(limit - count, CHUNK_BYTES);
+      count += next.rows().size();
     }
+    done = next.last();
+    List<byte[] @Nullable []> chunk = shape.encode(next.rows());
     String tag = command.tag(count);
     with.client.deliver(
         zone,
@@ -193,7 +185,7 @@ final class Portal {
         });
   }
 
-  private void write(List<List<byte @Nullable []>> chunk, Columns shape, Replies out) {
+  private void write(List<byte[] @Nullable []> chunk, Columns shape, Replies out) {
     if (warning != null) {
       out.warning(warning.getSQLState(), String.valueOf(warning.getMessage()));
       warning = null;

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Messages to a client, gathered until they are sent. For one thread. */
@@ -81,8 +82,8 @@ public final class Replies {
     end();
   }
 
-  public void row(List<byte @Nullable []> values) {
-    begin('D').writeShort(values.size());
+  public void row(byte[] @Nullable [] values) {
+    begin('D').writeShort(values.length);
     for (byte[] value : values) {
       if (value == null) {
         buffer.writeInt(-1);
@@ -99,8 +100,8 @@ public final class Replies {
     end();
   }
 
-  public void copyData(byte[] line) {
-    begin('d').writeBytes(line);
+  public void copyData(Consumer<ByteBuf> line) {
+    line.accept(begin('d'));
     end();
   }
 
@@ -141,7 +142,7 @@ public final class Replies {
 
   ByteBuf take() {
     ByteBuf taken = buffer;
-    buffer = Unpooled.buffer();
+    buffer = Unpooled.buffer(Math.min(taken.writerIndex() + 256, 128 << 10));
     return taken;
   }
 

@@ -2,8 +2,10 @@ package dev.pmesh.jdbc.internal.guard;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Longs;
 import dev.pmesh.jdbc.StoredLabel;
+import dev.pmesh.jdbc.internal.guard.Combination.Setting;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.sql.Sql;
@@ -18,10 +20,14 @@ import java.util.Set;
 /** Runs a batch of a self-labelled plan without RETURNING. All entries get one label. */
 final class BatchWrite {
   /**
-   * In the caller's transaction a {@link Combination} needs a savepoint. That costs two round trips
-   * and a place in the server's small cache of subtransactions, so only large batches get one.
+   * In the caller's transaction a {@link Combination} needs a savepoint. That costs a place in the
+   * server's small cache of subtransactions, so beyond the first few only batches of this size get
+   * one.
    */
   private static final int LARGE = 200;
+
+  /** Fewer entries gain nothing by being combined under a savepoint. */
+  private static final int FEW = 8;
 
   /** So many entries of up to 1 KB fit into one combination. */
   private static final int PORTION = 4000;
@@ -47,7 +53,9 @@ final class BatchWrite {
     return transaction.atomically(
         () -> {
           transaction.wrote(plan.whole(), label);
-          if (!transaction.isCallers() || entries.size() < LARGE) {
+          if (!transaction.isCallers()
+              || entries.size() < FEW
+              || (entries.size() < LARGE && !transaction.takeSavepoint())) {
             return pipelined(entries);
           }
           List<long[]> counts = new ArrayList<>();
@@ -63,12 +71,13 @@ final class BatchWrite {
     Entries arrays = plan.combination().entries(entries, runner.typesStrings());
     try {
       return arrays != null
-          && transaction.atomically(
-              () -> {
-                transaction.wrote(plan.whole(), label);
-                combined(arrays, entries.size());
-                return true;
-              });
+          && (committedAtOnce(arrays, entries.size())
+              || transaction.atomically(
+                  () -> {
+                    transaction.wrote(plan.whole(), label);
+                    combined(arrays, entries.size(), false);
+                    return true;
+                  }));
     } catch (SQLException e) {
       if (!plan.combination().givesWayAfter(e)) {
         throw e;
@@ -77,19 +86,49 @@ final class BatchWrite {
     }
   }
 
-  /** The same in the caller's transaction, which goes on either way. */
-  private boolean writtenAsOne(List<Parameters> entries) throws SQLException {
-    Entries arrays = plan.combination().entries(entries, runner.typesStrings());
-    return arrays != null
-        && runner.attempt(
-            () -> combined(arrays, entries.size()), plan.combination()::givesWayAfter);
+  private boolean committedAtOnce(Entries arrays, int count) throws SQLException {
+    if (count >= LARGE || !plan.table().neighbours().isEmpty() || !writes.mayBeShort()) {
+      return false;
+    }
+    Setting setting =
+        writes.session().database().lastCommit().isWanted() ? Setting.WITNESSED : Setting.ALONE;
+    Sql sql = plan.combination().sql(runner, arrays, setting);
+    return writes.atOnce(
+            sql, arrays.first(), label, own -> arrays.after(ObjectArrays.concat(own, count)))
+        != null;
   }
 
-  private void combined(Entries arrays, int count) throws SQLException {
+  /** As {@link #committedAsOne}, in the caller's transaction, which goes on either way. */
+  private boolean writtenAsOne(List<Parameters> entries) throws SQLException {
+    Combination combination = plan.combination();
+    Entries arrays = combination.entries(entries, runner.typesStrings());
+    if (arrays == null || !combination.isReadyFor(arrays, Setting.TRACKED)) {
+      return arrays != null
+          && runner.attempt(
+              () -> combined(arrays, entries.size(), false), combination::givesWayAfter);
+    }
+    try {
+      combined(arrays, entries.size(), true);
+      return true;
+    } catch (SQLException e) {
+      if (!combination.givesWayAfter(e)) {
+        throw e;
+      }
+      if (transaction.hasFailed()) {
+        runner.undoAttempt();
+      }
+      return false;
+    }
+  }
+
+  private void combined(Entries arrays, int count, boolean saved) throws SQLException {
     boolean tracked = transaction.isCallers();
-    Sql sql = plan.combination().sql(runner, arrays, tracked);
-    Object[] own = arrays.after(StoredLabel.text(label), count);
-    ResultSet result = runner.run(sql, arrays.first(), own).getResultSet();
+    Sql sql = plan.combination().sql(runner, arrays, tracked ? Setting.TRACKED : Setting.OWN);
+    Object[] own = arrays.after(StoredLabel.text(label), null, null, count);
+    ResultSet result =
+        saved
+            ? runner.runAsAttempt(sql, arrays.first(), own)
+            : runner.run(sql, arrays.first(), own).getResultSet();
     List<String> written = Splitter.on(';').splitToList(Runner.text(result));
     if (!plan.isBlind()) {
       RowLabels labels = new RowLabels(plan.footprint());

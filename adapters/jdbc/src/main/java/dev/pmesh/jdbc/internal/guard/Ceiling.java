@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * is as much of the table's high-water label as the table and the service may both hold.
  */
 final class Ceiling {
-  private final long version;
+  private final Policy policy;
   private final Label highWater;
   private final Destination service;
   private final Destination table;
@@ -27,7 +27,7 @@ final class Ceiling {
   private final String text;
 
   Ceiling(Gate gate, Policy policy, WritePlan plan, Label highWater) throws SQLException {
-    this.version = policy.version();
+    this.policy = policy;
     this.highWater = highWater;
     this.service = gate.self().under(policy);
     this.table = plan.whole().store().under(policy);
@@ -48,8 +48,12 @@ final class Ceiling {
         needless ? "" : StoredLabel.text(label) + ",-," + StoredLabel.text(Label.PUBLIC) + early;
   }
 
-  boolean isFor(Policy policy, Label someHighWater) {
-    return version == policy.version() && highWater.equals(someHighWater);
+  Policy policy() {
+    return policy;
+  }
+
+  boolean isFor(Policy held, Label someHighWater) {
+    return policy.version() == held.version() && highWater.equals(someHighWater);
   }
 
   /** What a write under some label must keep in flight, or null if this does not reach so high. */

@@ -1,5 +1,6 @@
 package dev.pmesh.jdbc.internal.guard;
 
+import dev.pmesh.jdbc.internal.store.LastCommit;
 import dev.pmesh.sql.Analysis.Kind;
 import dev.pmesh.sql.KeyRange;
 import dev.pmesh.sql.Relation;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Combination {
   private static final String ENTRY = "pmesh_entry";
-  private static final int COUNT = -2;
+  private static final int COUNT = -4;
 
   /** Not one row for each entry, bad data, a broken constraint, or a type that does not fit. */
   private static final List<String> GIVES_WAY = List.of("21", "22", "23", "42");
@@ -29,18 +31,29 @@ final class Combination {
   private static final int MISS = 4;
 
   private static final int MAX_DEBT = 64;
+  private static final int MAX_FORMS = 8;
 
   private final WritePlan plan;
   private final boolean possible;
-  private volatile @Nullable Rendered last;
+  private final Map<Form, Sql> rendered = new ConcurrentHashMap<>();
 
   // While misses prevail, most batches are not tried. These are mere hints, so races do no harm.
   private int debt;
   private int rest;
 
-  private record Form(List<ArrayType> types, boolean tracked) {}
+  /** Where it runs. */
+  enum Setting {
+    /** In a transaction of the guard's. */
+    OWN,
+    /** In the caller's, so that it also gives the rows' {@link WrittenKeys}. */
+    TRACKED,
+    /** As a {@link ShortWrite}. */
+    ALONE,
+    /** The same, and it also gives its {@linkplain LastCommit#POSITION position}. */
+    WITNESSED
+  }
 
-  private record Rendered(Form form, Sql sql) {}
+  private record Form(List<ArrayType> types, Setting setting) {}
 
   Combination(WritePlan plan) {
     this.plan = plan;
@@ -88,23 +101,29 @@ final class Combination {
   }
 
   /**
-   * Gives the labels of the written rows with semicolons between, and if tracked their {@link
-   * WrittenKeys}. After {@link WritePlan}'s parameter, it takes the number of entries and their
-   * arrays.
+   * Gives the labels of the written rows with semicolons between, and one more column. After {@link
+   * ShortPlan}'s parameters, it takes the number of entries and their arrays.
    */
-  Sql sql(Runner runner, Entries entries, boolean tracked) throws SQLException {
-    Form form = new Form(entries.types(), tracked);
-    Rendered known = last;
-    if (known == null || !known.form.equals(form)) {
-      known =
-          new Rendered(
-              form, render(form, entries.casts(runner, plan.analysis().render(Rewrite.NONE))));
-      last = known;
+  Sql sql(Runner runner, Entries entries, Setting setting) throws SQLException {
+    Form form = new Form(entries.types(), setting);
+    Sql known = rendered.get(form);
+    if (known == null) {
+      known = render(form, entries.casts(runner, plan.analysis().render(Rewrite.NONE)));
+      if (rendered.size() < MAX_FORMS) {
+        rendered.put(form, known);
+      }
     }
-    return known.sql;
+    return known;
+  }
+
+  /** Whether {@link #sql} needs nothing of the server. */
+  boolean isReadyFor(Entries entries, Setting setting) {
+    return rendered.containsKey(new Form(entries.types(), setting));
   }
 
   private Sql render(Form form, Map<Integer, String> casts) {
+    boolean tracked = form.setting == Setting.TRACKED;
+    boolean alone = form.setting == Setting.ALONE || form.setting == Setting.WITNESSED;
     IntFunction<Sql> element =
         number -> Sql.of("(" + ENTRY + ".p" + number + casts.getOrDefault(number, "") + ")");
     Sql entries = from(form.types, lock(element));
@@ -123,12 +142,17 @@ final class Combination {
     String key = new WrittenKeys(plan.table()).returned(plan.write().alias(), false, false);
     return Sql.concat(
         "WITH w (label) AS (",
-        plan.render(form.tracked ? ", " + key : "", source),
-        ") SELECT CASE WHEN n = ",
-        Sql.of("?::int", COUNT),
-        " THEN label ELSE pmesh.fail('21000') END, keys FROM (SELECT count(*) n, ",
-        form.tracked ? "string_agg(" + WrittenKeys.COLUMN + ", ',') keys, " : "NULL keys, ",
-        "string_agg(DISTINCT label COLLATE \"C\", ';') AS label FROM w) written");
+        plan.render(tracked ? ", " + key : "", source),
+        Sql.of(") SELECT CASE WHEN n <> ?::int THEN pmesh.fail('21000') WHEN ", COUNT),
+        alone
+            ? Sql.concat(ShortPlan.settled(Sql.of("replace(label, ';', ',')")), " IS NOT NULL")
+            : "true",
+        " THEN label END, " + (form.setting == Setting.WITNESSED ? LastCommit.POSITION : "keys"),
+        " FROM (SELECT count(*) n, ",
+        tracked ? "string_agg(" + WrittenKeys.COLUMN + ", ',') keys, " : "NULL keys, ",
+        "string_agg(DISTINCT label COLLATE \"C\", ';') AS label FROM w",
+        // The server tests this once, before the write begins.
+        alone ? " WHERE (SELECT " + ShortPlan.IMPATIENT + ")) written" : ") written");
   }
 
   private static Sql from(List<ArrayType> types, Sql lock) {

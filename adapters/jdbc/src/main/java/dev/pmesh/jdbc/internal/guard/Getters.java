@@ -1,11 +1,14 @@
 package dev.pmesh.jdbc.internal.guard;
 
 import java.lang.reflect.Method;
+import java.nio.charset.StandardCharsets;
 import java.sql.Blob;
 import java.sql.Clob;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a value from the driver's result. The usual getters are called without reflection. */
@@ -23,6 +26,48 @@ final class Getters {
       case "getDouble" -> row.getDouble(column);
       default -> other(row, column, getter, arguments);
     };
+  }
+
+  /** See {@link RelayedRows#nextRows}. A query about the schema has a printer. */
+  static RelayedRows.Chunk chunk(
+      ResultSet rows,
+      int mostColumns,
+      @Nullable VisibleSchema printer,
+      long mostRows,
+      long enoughBytes)
+      throws SQLException {
+    int width = Math.min(mostColumns, rows.getMetaData().getColumnCount());
+    // Of any other type, the driver gives the bytes of the text.
+    boolean[] binary = new boolean[width];
+    for (int i = 0; i < width; i++) {
+      binary[i] = rows.getMetaData().getColumnType(i + 1) == Types.BINARY;
+    }
+    List<byte[] @Nullable []> chunk = new ArrayList<>();
+    long bytes = 0;
+    while (chunk.size() < mostRows && bytes < enoughBytes) {
+      if (!rows.next()) {
+        return new RelayedRows.Chunk(chunk, bytes, true);
+      }
+      byte[] @Nullable [] row = new byte[width][];
+      for (int i = 0; i < width; i++) {
+        byte[] value =
+            printer != null || binary[i] ? printed(rows, i + 1, printer) : rows.getBytes(i + 1);
+        bytes += value == null ? 0 : value.length;
+        row[i] = value;
+      }
+      bytes += (width + 1L) * RelayedRows.OVERHEAD_BYTES;
+      chunk.add(row);
+    }
+    return new RelayedRows.Chunk(chunk, bytes, false);
+  }
+
+  private static byte @Nullable [] printed(
+      ResultSet row, int column, @Nullable VisibleSchema printer) throws SQLException {
+    Object text =
+        printer == null
+            ? row.getString(column)
+            : printer.onPublicPath(row, column, row.getString(column));
+    return text == null ? null : text.toString().getBytes(StandardCharsets.UTF_8);
   }
 
   private static @Nullable Object other(

@@ -5,7 +5,6 @@ import dev.pmesh.sql.Analysis;
 import dev.pmesh.sql.Limits;
 import dev.pmesh.sql.Rewrite;
 import dev.pmesh.sql.Sql;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +25,11 @@ final class Lookup {
     }
     Input input = footprint.inputs().get(0);
     Sql own = Sql.of(analysis.scans().get(0).alias() + "." + StoredLabel.COLUMN);
-    Rewrite labelled =
-        new Rewrite() {
-          @Override
-          public List<Sql> appended() {
-            return List.of(own);
-          }
-        };
+
     Sql sql =
         Sql.concat(
             "WITH q AS (",
-            analysis.render(labelled),
+            analysis.render(Rewrite.appending(own)),
             ") SELECT q.*, coalesce(" + footprint.check() + ", ",
             new Tombstones(input.table())
                 .beyond(

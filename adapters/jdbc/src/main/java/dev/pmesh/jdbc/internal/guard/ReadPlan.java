@@ -28,6 +28,8 @@ final class ReadPlan implements Plan {
   private final Supplier<Sql> thenHighWater;
 
   private final @Nullable Sql lookup;
+  private final Supplier<FullRanges> full = Suppliers.memoize(() -> new FullRanges(this));
+  private final Supplier<SmallResult> small = Suppliers.memoize(() -> new SmallResult(this));
   private final boolean ranged;
 
   /** The distinct ranges, if each result row stands for one key of them; else none. */
@@ -84,6 +86,14 @@ final class ReadPlan implements Plan {
   /** Null unless it is a {@link Lookup}. */
   @Nullable Sql lookup() {
     return lookup;
+  }
+
+  FullRanges full() {
+    return full.get();
+  }
+
+  SmallResult small() {
+    return small.get();
   }
 
   Sql thenHighWater() {

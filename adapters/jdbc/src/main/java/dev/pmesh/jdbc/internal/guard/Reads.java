@@ -41,12 +41,24 @@ record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameter
     // Each portion of a locking read would give the newest rows, which no probe has seen.
     boolean streamed =
         runner.streams() && !plan.analysis().locking() && (keys < 0 || keys > runner.fetchSize);
+    boolean covered = seemsCovered();
+    Sql full =
+        !covered && !streamed && keys > 0 && plan.isKeyed() && !plan.analysis().locking()
+            ? plan.full().sql()
+            : null;
     ResultSet rows;
-    if (seemsCovered()) {
+    if (full != null) {
+      rows = runner.query(full, false, parameters).getResultSet();
+      if (!plan.full().read(rows, keys, labels)) {
+        labels.addList(runner.probe(footprint, parameters));
+      }
+    } else if (covered) {
       rows = withoutRowLabels(streamed, labels);
     } else if (streamed) {
+      ResultSet small =
+          session.transaction().isRelayed() ? plan.small().fetch(runner, parameters) : null;
       // The first portion fixes the query's snapshot, so the probe comes after all its rows.
-      rows = runner.query(plan.streamed(), true, parameters).getResultSet();
+      rows = small != null ? small : runner.query(plan.streamed(), true, parameters).getResultSet();
       labels.addList(runner.probe(footprint, parameters));
     } else {
       Runner.Probed both = runner.probedQuery(plan.bare(), footprint, parameters);

@@ -72,6 +72,7 @@ final class ResultFacade extends Facade {
     String name = method.getName();
     switch (name) {
       case "next",
+          "nextRows",
           "previous",
           "first",
           "last",
@@ -138,6 +139,14 @@ final class ResultFacade extends Facade {
       if (method.getName().equals("next")) {
         undelivered = undelivered != null ? undelivered : (Boolean) physical.next();
         moved = undelivered;
+      } else if (method.getName().equals("nextRows")) {
+        moved =
+            Getters.chunk(
+                physical,
+                width,
+                aboutTheSchema ? session.visibleSchema() : null,
+                (Long) arguments[0],
+                (Long) arguments[1]);
       } else {
         moved = forward(physical, method, arguments);
       }

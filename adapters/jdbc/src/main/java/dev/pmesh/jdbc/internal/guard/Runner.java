@@ -141,18 +141,32 @@ final class Runner {
   /** Runs an update in a transaction. If false, it had a bearable error and changed nothing. */
   boolean attempt(Update update, Predicate<SQLException> bearable) throws SQLException {
     runOwn(Sql.of("SAVEPOINT pmesh_attempt"));
-    boolean passed = true;
+
     try {
       update.run();
     } catch (SQLException e) {
       if (!bearable.test(e)) {
         throw e;
       }
-      runOwn(Sql.of("ROLLBACK TO pmesh_attempt"));
-      passed = false;
+      undoAttempt();
+      return false;
     }
     runOwn(Sql.of("RELEASE pmesh_attempt"));
-    return passed;
+    return true;
+  }
+
+  /** As {@link #run}, with a savepoint in the same round trip. */
+  ResultSet runAsAttempt(Sql sql, Parameters parameters, Object... own) throws SQLException {
+    return trailing(
+        run(
+            Sql.concat("SAVEPOINT pmesh_attempt; ", sql, "; RELEASE pmesh_attempt"),
+            parameters,
+            own));
+  }
+
+  void undoAttempt() throws SQLException {
+    runOwn(Sql.of("ROLLBACK TO pmesh_attempt"));
+    runOwn(Sql.of("RELEASE pmesh_attempt"));
   }
 
   /** Runs the caller's query, with the caller's limit on rows. */

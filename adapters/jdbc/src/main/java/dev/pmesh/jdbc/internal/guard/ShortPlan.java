@@ -26,9 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShortPlan {
   /** Long enough for another write of the same row to be committed. */
-  private static final String IMPATIENT = "set_config('lock_timeout', '50', true) IS NOT NULL";
-
-  private static final Sql CHECKS = Sql.of(", ?::text, ?::float8)", -2, -3);
+  static final String IMPATIENT = "set_config('lock_timeout', '50', true) IS NOT NULL";
 
   /** See {@code pmesh.on_last_step}. */
   private static final Sql LAST_STEP =
@@ -51,6 +49,11 @@ final class ShortPlan {
             && !plan.table().defers()
             && !plan.wastesSequence()
             && plain.get().parameters().size() <= Limits.PARAMETERS;
+  }
+
+  /** The last checks, as an expression that gives the label. */
+  static Sql settled(Sql label) {
+    return Sql.concat("pmesh.settled(", label, Sql.of(", ?::text, ?::float8)", -2, -3));
   }
 
   boolean isPossible() {
@@ -87,7 +90,7 @@ final class ShortPlan {
             inserts
                 ? Sql.concat("CASE WHEN " + IMPATIENT + " THEN ", WritePlan.LABEL, " END")
                 : WritePlan.LABEL,
-            label -> Sql.concat("pmesh.settled(", label, CHECKS, ", (" + position + ")::text"));
+            label -> Sql.concat(settled(label), ", (" + position + ")::text"));
     return plan.table().neighbours().isEmpty()
         ? write
         : Sql.concat("WITH w AS (", write, LAST_STEP);

@@ -3,13 +3,13 @@ package dev.pmesh.jdbc.internal.guard;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Transfer;
 import dev.pmesh.jdbc.ResultWithheldException;
 import dev.pmesh.jdbc.StoredLabel;
 import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
-import dev.pmesh.sql.Sql;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -29,9 +29,10 @@ final class ShortWrite {
   private final Readers readers;
   private final Database database;
   private final WritePlan plan;
+  private final Policy policy;
   private final Label label;
   private final Transfer transfer;
-  private final Sql sql;
+
   private final Object[] own;
 
   private ShortWrite(
@@ -41,12 +42,13 @@ final class ShortWrite {
       Label label,
       Transfer transfer,
       Ceiling ceiling) {
+    this.policy = ceiling.policy();
     this.readers = readers;
     this.database = database;
     this.plan = plan;
     this.label = label;
     this.transfer = transfer;
-    this.sql = plan.shortPlan().sql(database);
+
     long spare = Math.max(0, transfer.leftNanos() - LIFE.toNanos());
     double deadline = database.clock().at(transfer.deadlineNanos() - spare);
     this.own = new Object[] {StoredLabel.text(label), ceiling.text(), deadline};
@@ -72,10 +74,6 @@ final class ShortWrite {
         : new ShortWrite(readers, database, plan, label, transfer, ceiling);
   }
 
-  Sql sql() {
-    return sql;
-  }
-
   /** The guard's parameters. */
   Object[] own() {
     return own;
@@ -85,24 +83,30 @@ final class ShortWrite {
     return (Double) own[2];
   }
 
-  /** Call with the guard's columns once the row is committed. It delivers the result. */
+  /** Call with the guard's columns once the rows are committed. It delivers the result. */
   @CanIgnoreReturnValue
   Clearance committed(String written, @Nullable String position) throws SQLException {
     database.lastCommit().note(position);
-    StoredLabel row = StoredLabel.parse(written);
+
     RowLabels labels = new RowLabels(plan.footprint());
     Clearance clearance = new Clearance(readers, plan.footprint(), labels);
     try (transfer) {
-      if (!transfer.destination().carrier()) {
-        count(plan.held(readers.gate().lastPolicy(), row.label()));
+      for (String text : written.split(";", -1)) {
+        StoredLabel row = StoredLabel.parse(text);
+        if (!transfer.destination().carrier()) {
+          count(plan.held(policy, row.label()));
+        }
+        if (!plan.isBlind()) {
+          labels.add(plan.target(), row);
+        }
       }
-      if (!plan.isBlind()) {
-        labels.add(plan.target(), row);
-        clearance.deliver();
-      }
-      return clearance;
+      return plan.isBlind() ? clearance : clearance.deliver();
     } catch (FlowException denied) {
       throw new ResultWithheldException(denied);
+    } catch (SQLException unclassified) {
+      throw new ResultWithheldException(
+          new RefusedException(
+              RefusedException.Reason.UNTRACEABLE, String.valueOf(unclassified.getMessage())));
     }
   }
 

@@ -227,7 +227,7 @@ final class StatementFacade extends Facade {
     Outcome.Rows result = outcome.rows();
     return result == null
         ? null
-        : new ResultFacade(session, runner, this, self, result, executor).as(ResultSet.class);
+        : new ResultFacade(session, runner, this, self, result, executor).as(RelayedRows.class);
   }
 
   private long update(Statement self, Object[] arguments) throws SQLException {

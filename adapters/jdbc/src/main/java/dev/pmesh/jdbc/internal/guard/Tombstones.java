@@ -36,7 +36,26 @@ public record Tombstones(Table table) {
     return bury(alias, Sql.of(label(alias)), writer);
   }
 
-  /** The same for a row that gets another key, and must take along what was read with it. */
+  /** Columns for a delete to return after a row's label, for {@link #buryAll}. */
+  Sql toBury(String alias) {
+    List<Sql> key = key(alias);
+    return Sql.concat(
+        ", ", table.slot().of(key.get(0)), "::bigint AS slot, ", hash(key), "::bigint AS key");
+  }
+
+  /** A subquery that leaves tombstones for the rows of {@code w}, in arrays of a bearable size. */
+  Sql buryAll(Sql writer) {
+    return Sql.concat(
+        "(SELECT min(last) FROM (SELECT pmesh.bury_all("
+            + table.id()
+            + ", array_agg(slot), array_agg(key), label, ",
+        writer,
+        ") AS last FROM w GROUP BY label, slot >> 20 & 31) buried)");
+  }
+
+  /**
+   * As {@link #bury}, for a row that gets another key, and must take along what was read with it.
+   */
   Sql move(String alias, Sql writer) {
     return bury(
         alias, Sql.concat("concat_ws(',', ", writer, ", nullif(", labelOf(alias), ", '-'))"));

@@ -38,6 +38,8 @@ final class Transaction {
    */
   static final String LIMIT_IDLING = "SET LOCAL idle_in_transaction_session_timeout = '10s'";
 
+  private static final int MOST_SAVEPOINTS = 32;
+
   private final Session session;
   private final Connection physical;
   private final BaseConnection driver;
@@ -54,6 +56,7 @@ final class Transaction {
   private @Nullable Duration longestRest;
   private long mostKeyBytes;
   private boolean limited;
+  private int savepoints;
 
   Transaction(Session session, Connection physical) throws SQLException {
     this.session = session;
@@ -115,6 +118,7 @@ final class Transaction {
       labels.clear();
       tables.clear();
       ending.forget();
+      savepoints = 0;
       settings = Label.PUBLIC;
       decision.forget();
       holdings.forget();
@@ -206,6 +210,16 @@ final class Transaction {
                   .formatted(longestRest.toMillis())
               + " FROM pg_settings WHERE name = 'idle_in_transaction_session_timeout'");
     }
+  }
+
+  /** Whether the guard may set one more savepoint of the 64 that the server keeps track of. */
+  boolean takeSavepoint() {
+    return savepoints++ < MOST_SAVEPOINTS;
+  }
+
+  /** Whether the query engine runs it for another. */
+  boolean isRelayed() {
+    return longestRest != null;
   }
 
   void setLongestRest(Duration rest) {

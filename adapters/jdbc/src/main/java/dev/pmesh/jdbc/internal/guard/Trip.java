@@ -74,7 +74,12 @@ public final class Trip {
       return write == null
           ? null
           : new Trip(
-              readers, current, plan, write.sql(), values, new Writing(write, zone, sent, given));
+              readers,
+              current,
+              plan,
+              written.shortPlan().sql(database),
+              values,
+              new Writing(write, zone, sent, given));
     }
     Sql lookup = ((ReadPlan) plan).lookup();
     return lookup == null ? null : new Trip(readers, current, plan, lookup, values, null);

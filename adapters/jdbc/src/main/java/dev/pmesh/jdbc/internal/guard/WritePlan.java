@@ -46,6 +46,10 @@ final class WritePlan implements Plan {
   private final boolean fixedCount;
   private final boolean oneRow;
   private final boolean selfLabelled;
+
+  /** Whether it sees to its rows' tombstones all at once, which only {@link #counted} forms do. */
+  private final boolean inBulk;
+
   private final Supplier<Sql> labelled;
   private final Supplier<Sql> batched;
   private final Supplier<Sql> counted;
@@ -86,6 +90,12 @@ final class WritePlan implements Plan {
     KeyRange range = target < 0 ? null : footprint.inputs().get(target).range();
     oneRow = range != null && range.isSingleRow(write.table());
     selfLabelled = rowLocal && !write.changesKey() && (fixedCount || oneRow);
+    inBulk =
+        !selfLabelled
+            && !write.returning()
+            && (deletes() || (inserts && !mayConflict))
+            && !write.table().primaryKey().isEmpty()
+            && analysis.render(Rewrite.NONE).parameters().size() < Limits.PARAMETERS / 2;
     labelled = Suppliers.memoize(() -> render("", Rewrite.NONE));
     // The driver pipelines a batch only if its results have a fixed size, as this type has.
     batched = Suppliers.memoize(() -> render("::name", Rewrite.NONE));
@@ -99,10 +109,25 @@ final class WritePlan implements Plan {
   }
 
   private Sql counted(Sql statement, String rest) {
-    String labels = target < 0 || isBlind() ? "string_agg(DISTINCT label, ';')" : "NULL";
     return write.returning()
         ? statement
-        : Sql.concat("WITH w (label) AS (", statement, ") SELECT count(*), " + labels + rest);
+        : Sql.concat("WITH w (label) AS (", statement, ") SELECT count(*), ", summary(), rest);
+  }
+
+  private Sql summary() {
+    if (!inBulk) {
+      return Sql.of(target < 0 || isBlind() ? "string_agg(DISTINCT label, ';')" : "NULL");
+    }
+    return deletes()
+        ? new Tombstones(table()).buryAll(LABEL)
+        : Sql.of(
+            ("concat_ws(';', ?::text, string_agg(DISTINCT label, ';') FILTER (WHERE label <> ?::text),"
+                    + " CASE WHEN pmesh.outranks(%1$d, ?::text) THEN pmesh.still_outranks(%1$d, ?::text) END)")
+                .formatted(table().id()),
+            -1,
+            -1,
+            -1,
+            -1);
   }
 
   private Sql track(boolean batch) {
@@ -197,8 +222,7 @@ final class WritePlan implements Plan {
   Sql trackedUpTo(long bytes) {
     return counted(
         keyed.get(),
-        (", CASE WHEN max(bytes) <= %2$d THEN string_agg(%1$s, ',') FILTER (WHERE bytes <= %2$d) END"
-                + " FROM (SELECT *, sum(octet_length(%1$s) + 1) OVER (ROWS UNBOUNDED PRECEDING) bytes FROM w) w")
+        ", CASE WHEN sum(octet_length(%1$s) + 1) <= %2$d THEN (SELECT string_agg(%1$s, ',') FROM w) END FROM w"
             .formatted(WrittenKeys.COLUMN, bytes));
   }
 
@@ -305,12 +329,14 @@ final class WritePlan implements Plan {
     Tombstones tombstones = new Tombstones(table());
     Sql buried =
         deletes() ? tombstones.bury(write.alias(), given) : tombstones.move(write.alias(), given);
-    Sql label = deletes() ? buried : revived(own);
+    Sql label = !deletes() ? revived(own) : inBulk ? Sql.of(own) : buried;
+    Sql more = deletes() && inBulk ? tombstones.toBury(write.alias()) : Sql.of("");
     if (selfLabelled && !isBlind()) {
       // No probe follows, so this is all that a read of the row would find.
       label = Sql.concat(label, " || ',' || ", tombstones.beyond(write.alias()));
     }
-    Sql result = returned.apply(Sql.concat("coalesce(" + footprint.check() + ", ", label, ")"));
+    Sql result =
+        returned.apply(Sql.concat("coalesce(" + footprint.check() + ", ", label, ")", more));
     return analysis.render(
         new Rewrite() {
           @Override
@@ -355,6 +381,14 @@ final class WritePlan implements Plan {
       return Sql.of(own);
     }
     Sql revived = new Tombstones(table()).revive(write.alias());
+    if (inBulk) {
+      return Sql.concat(
+          "CASE WHEN (SELECT pmesh.outranks(" + table().id() + ", ",
+          LABEL,
+          ")) THEN " + own + " ELSE ",
+          revived,
+          " END");
+    }
     KeyRange range = oneRow ? footprint.inputs().get(target).range() : null;
     if (analysis.kind() == Kind.UPDATE && range != null) {
       // A row that still has the one key that was asked for has not moved.

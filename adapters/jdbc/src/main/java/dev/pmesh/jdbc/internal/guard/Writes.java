@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +32,8 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     Label label = before == null ? prepareRowLocal() : prepareCopy(before);
     leftovers().expect(label);
     Outcome atOnce =
-        plan.shortPlan().isPossible() && session.allowsShortWrites()
-            ? atOnce(parameters, label)
+        mayBeShort()
+            ? atOnce(plan.shortPlan().sql(session.database()), parameters, label, own -> own)
             : null;
     if (atOnce != null) {
       return atOnce;
@@ -56,8 +57,17 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
         });
   }
 
-  /** If null, nothing has changed. */
-  private @Nullable Outcome atOnce(Parameters parameters, Label label) throws SQLException {
+  boolean mayBeShort() throws SQLException {
+    return session.allowsShortWrites() && plan.shortPlan().isPossible();
+  }
+
+  /**
+   * Runs a {@link ShortWrite}. If null, nothing has changed.
+   *
+   * @param own completes the guard's parameters
+   */
+  @Nullable Outcome atOnce(Sql sql, Parameters parameters, Label label, UnaryOperator<Object[]> own)
+      throws SQLException {
     session.serverClock();
     ShortWrite write = ShortWrite.begin(session.readers(), session.database(), plan, label);
     if (write == null) {
@@ -65,7 +75,8 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     }
     ResultSet row;
     try {
-      row = runner.commit(session.database(), write.sql(), parameters, write.own()).getResultSet();
+      row =
+          runner.commit(session.database(), sql, parameters, own.apply(write.own())).getResultSet();
     } catch (SQLException e) {
       if (write.failed(e)) {
         return null;

@@ -147,9 +147,15 @@ record WrittenKeys(Table table) {
   }
 
   private String of(String alias) {
-    return columns().stream()
-        .map(column -> alias + "." + Sql.quote(column.name()) + "::text")
-        .collect(Collectors.joining(", ", "json_build_array(", ")::text"));
+    // Integers need no quoting, and are far cheaper so.
+    boolean integers = columns().stream().allMatch(column -> KeyType.of(column) == KeyType.INTEGER);
+    List<String> values =
+        columns().stream()
+            .map(column -> alias + "." + Sql.quote(column.name()) + "::text")
+            .toList();
+    return integers
+        ? "('[' || " + String.join(" || ',' || ", values) + " || ']')"
+        : "json_build_array(" + String.join(", ", values) + ")::text";
   }
 
   private String former() {
