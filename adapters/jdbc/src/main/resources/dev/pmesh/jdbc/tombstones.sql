@@ -74,7 +74,8 @@ ALTER TABLE pmesh.tables ENABLE ALWAYS TRIGGER floor;
 CREATE OR REPLACE FUNCTION pmesh.beyond(table_id int, in_slot bigint, whole_key bigint, has_row boolean)
 RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  labels text := '-';
+  -- Empty, and yet not what a statement gives where the bit is not set.
+  labels text := '-,-';
   buried text;
 BEGIN
   FOR buried IN SELECT label FROM pmesh.tombstones

@@ -48,6 +48,19 @@ final class Operations {
       all.put("join-" + width, (c, random) -> query(c, sql, width, random));
     }
     all.put("new-join-20", (c, random) -> query(c, join(20, tables, random), 20, random));
+    // These come last, since a table that has had a delete is searched for tombstones ever after.
+    AtomicLong deleted = new AtomicLong(Warehouse.MEMBERS);
+    all.put(
+        "upsert+delete",
+        (c, random) -> {
+          long id = deleted.incrementAndGet();
+          write(c, UPSERT, () -> id);
+          try (PreparedStatement delete = c.prepareStatement("DELETE FROM members WHERE id = ?")) {
+            delete.setLong(1, id);
+            verify(delete.executeUpdate() == 1);
+          }
+        });
+    all.put("lookup-after", (c, random) -> lookup(c, random.nextInt(Warehouse.MEMBERS)));
     return all;
   }
 

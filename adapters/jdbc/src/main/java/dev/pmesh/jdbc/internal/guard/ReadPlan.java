@@ -27,7 +27,7 @@ final class ReadPlan implements Plan {
 
   private final Supplier<Sql> thenHighWater;
 
-  private final @Nullable Sql lookup;
+  private final @Nullable Lookup lookup;
   private final Supplier<FullRanges> full = Suppliers.memoize(() -> new FullRanges(this));
   private final Supplier<SmallResult> small = Suppliers.memoize(() -> new SmallResult(this));
   private final boolean ranged;
@@ -48,7 +48,7 @@ final class ReadPlan implements Plan {
 
     this.thenHighWater =
         Suppliers.memoize(() -> Sql.concat(bare(), "; ", footprint.highWaterProbe()));
-    this.lookup = Lookup.sql(analysis, footprint);
+    this.lookup = Lookup.of(analysis, footprint);
     this.ranged = footprint.inputs().stream().anyMatch(input -> input.range() != null);
     boolean keyed =
         analysis.keyJoined() && analysis.scans().stream().allMatch(ReadPlan::hasCountableKeys);
@@ -84,7 +84,7 @@ final class ReadPlan implements Plan {
   }
 
   /** Null unless it is a {@link Lookup}. */
-  @Nullable Sql lookup() {
+  @Nullable Lookup lookup() {
     return lookup;
   }
 

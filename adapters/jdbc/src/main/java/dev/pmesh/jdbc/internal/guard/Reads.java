@@ -16,15 +16,15 @@ import java.util.Map;
 record Reads(Session session, Runner runner, ReadPlan plan, Parameters parameters) {
 
   Outcome run() throws SQLException {
-    Sql lookup = plan.lookup();
+    Lookup lookup = plan.lookup();
     return lookup != null ? lookUp(lookup) : query();
   }
 
-  private Outcome lookUp(Sql lookup) throws SQLException {
-    ResultSet row = runner.run(lookup, parameters).getResultSet();
+  private Outcome lookUp(Lookup lookup) throws SQLException {
+    ResultSet row = runner.run(lookup.sql(), parameters).getResultSet();
     row.next();
     String own = row.getString(plan.width() + 1);
-    RowLabels labels = Lookup.labels(plan.footprint(), own, row.getString(plan.width() + 2));
+    RowLabels labels = lookup.labels(own, row.getString(plan.width() + 2));
     row.beforeFirst();
     return delivered(own != null ? row : new FirstRows(row, 0).as(ResultSet.class), labels);
   }

@@ -118,6 +118,15 @@ public record Tombstones(Table table) {
     return beyond(key(single), hasRow);
   }
 
+  /** Whether that is empty. In a table that has had a delete, it costs half as much to find out. */
+  Sql nothingBeyond(KeyRange single) {
+    return Sql.concat(
+        "pmesh.never_deleted(pmesh.shared_bit(%d)) AND NOT EXISTS (SELECT FROM pmesh.tombstones g WHERE "
+            .formatted(table.id()),
+        isOf(key(single)),
+        ")");
+  }
+
   private Sql beyond(List<Sql> key, String hasRow) {
     return Sql.concat(
         "CASE WHEN pmesh.never_deleted(%d) THEN '-' ELSE pmesh.beyond(%1$d, ".formatted(table.id()),
@@ -133,9 +142,14 @@ public record Tombstones(Table table) {
 
   /** The condition that {@code g} is the tombstone or the pledge of the row under an alias. */
   public String isOf(String alias) {
-    List<Sql> key = key(alias);
-    return "g.tbl = %d AND g.slot = %s AND g.key IN (%3$s, %3$s - 1)"
-        .formatted(table.id(), table.slot().of(key.get(0)).text(), hash(key).text());
+    return isOf(key(alias)).text();
+  }
+
+  private Sql isOf(List<Sql> key) {
+    return Sql.concat(
+        "g.tbl = " + table.id() + " AND g.slot = ",
+        table.slot().of(key.get(0)),
+        Sql.concat(" AND g.key BETWEEN ", hash(key), " - 1 AND ", hash(key)));
   }
 
   private List<Sql> key(String alias) {

@@ -81,8 +81,8 @@ public final class Trip {
               values,
               new Writing(write, zone, sent, given));
     }
-    Sql lookup = ((ReadPlan) plan).lookup();
-    return lookup == null ? null : new Trip(readers, current, plan, lookup, values, null);
+    Lookup lookup = ((ReadPlan) plan).lookup();
+    return lookup == null ? null : new Trip(readers, current, plan, lookup.sql(), values, null);
   }
 
   /** Null wherever {@link Writes} would wait, or turn the write down. */
@@ -98,7 +98,7 @@ public final class Trip {
     return ShortWrite.begin(readers, database, plan, label);
   }
 
-  /** The same object for each run of a statement. */
+  /** One of a few objects, however often a statement runs. */
   public Sql sql() {
     return sql;
   }
@@ -146,7 +146,8 @@ public final class Trip {
    */
   public int answered(@Nullable String first, @Nullable String second) throws SQLException {
     if (writing == null) {
-      RowLabels labels = Lookup.labels(plan.footprint(), first, Objects.requireNonNull(second));
+      Lookup lookup = Objects.requireNonNull(((ReadPlan) plan).lookup());
+      RowLabels labels = lookup.labels(first, Objects.requireNonNull(second));
       return !new Clearance(readers, plan.footprint(), labels).tryDeliver()
           ? GENERAL
           : first == null ? 0 : 1;
