@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -42,6 +43,32 @@ class StandbyReadsTest {
   static void stop() throws SQLException, IOException {
     try (Server closing = server;
         Site open = site) {}
+  }
+
+  @Test
+  void aReadDoesNotWaitForAnOpenTransactionOnAQuietPrimary() throws Exception {
+    // A guard that has written keeps committing tokens.
+    site.closeGuard("app");
+    try (Connection reader = connect();
+        Scope zone = site.enter("app");
+        Statement read = reader.createStatement()) {
+      Site.run(reader, "SELECT id FROM notes WHERE id = 1");
+      try (Connection open =
+          site.lock("SELECT pg_logical_emit_message(true, 'test', repeat('x', 30000))")) {
+        String midRecord = "SELECT 1 WHERE (pg_current_wal_flush_lsn() - '0/0') % 8192 = 0";
+        Site.patiently()
+            .until(
+                () -> {
+                  Site.run(
+                      open,
+                      "SELECT pg_logical_emit_message(true, 'test', repeat('x', 30000)) WHERE pg_current_wal_flush_lsn() = pg_current_wal_insert_lsn()");
+                  return !Site.run(open, midRecord).isEmpty();
+                });
+        read.setQueryTimeout(3);
+        assertThat(Site.rows(read.executeQuery("SELECT id FROM notes WHERE id = 1")))
+            .containsExactly("1");
+      }
+    }
   }
 
   @ParameterizedTest

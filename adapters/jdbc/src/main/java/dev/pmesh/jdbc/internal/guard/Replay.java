@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.replication.LogSequenceNumber;
 
 /**
  * Holds a connection to a standby back until it shows every commit that the primary has
@@ -18,15 +19,27 @@ import org.jspecify.annotations.Nullable;
  * rolled back is ahead of it, on a history of its own. So the standby must also have a random token
  * that this run of the primary committed.
  */
-final class Replay {
+public final class Replay {
   private static final long POLL_NANOS = 500_000;
-  private static final String POSITION =
+
+  /** For the primary: how far a standby must replay, or '' if it does not follow, and a token. */
+  public static final String POSITION =
       "SELECT coalesce(pmesh.at(?), pmesh.position_for(?)::text, ''),"
           + " (SELECT id || '/' || token FROM pmesh.tokens ORDER BY id DESC LIMIT 1)";
+
   private static final String REACHED = "SELECT 1 WHERE pg_last_wal_replay_lsn() >= ?::pg_lsn";
-  private static final String HAS_TOKEN =
+  public static final String HAS_TOKEN =
       "SELECT 1 FROM pmesh.tokens, string_to_array(?, '/') given"
           + " WHERE id = given[1]::bigint AND token = given[2]::uuid";
+
+  /**
+   * With no commit, a primary flushes only whole pages. A standby cannot replay the record that the
+   * last one cuts in two, until this has sent the rest.
+   */
+  private static final String FLUSH =
+      "SELECT set_config('synchronous_commit', 'local', true), pg_logical_emit_message(true, 'pmesh', ''::text)";
+
+  private static final int PAGE_BYTES = 8192;
 
   private final Connection physical;
   private final Transaction transaction;
@@ -62,6 +75,10 @@ final class Replay {
                 schema.stamp(),
                 name)
             .get(0);
+    if (!position.lsn.isEmpty()
+        && LogSequenceNumber.valueOf(position.lsn).asLong() % PAGE_BYTES == 0) {
+      primary.run(FLUSH);
+    }
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(primary.timeoutSeconds());
     while (position.lsn.isEmpty() || Queries.run(physical, REACHED, position.lsn).isEmpty()) {
       if (position.lsn.isEmpty() || System.nanoTime() - deadline >= 0) {
