@@ -19,6 +19,7 @@
     <module>adapters/kafka</module>
     <module>adapters/exits</module>
     <module>adapters/jdbc</module>
+    <module>adapters/pipeline</module>
     <module>adapters/sql</module>
     <module>adapters/spring</module>
     <module>servers/control</module>
@@ -189,6 +190,11 @@
       <dependency>
         <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-jdbc</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-pipeline</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -78,6 +78,11 @@
       </dependency>
       <dependency>
         <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-pipeline</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-spring-boot-starter</artifactId>
         <version>${project.version}</version>
       </dependency>

@@ -111,6 +111,9 @@ public final class GuardedDataSource implements DataSource, AutoCloseable {
 
   @Override
   public <T> T unwrap(Class<T> type) throws SQLException {
+    if (type == Guard.class) {
+      return type.cast(guard);
+    }
     if (!isWrapperFor(type)) {
       throw new SQLFeatureNotSupportedException("the guard hands out no " + type.getName());
     }

@@ -108,6 +108,11 @@ final class PrimaryFinder {
     suspectTicks = SUSPECT_TICKS;
   }
 
+  /** Null for an address that is none of the servers'. */
+  @Nullable Server at(String address) {
+    return servers.get(address);
+  }
+
   /** Whether keepers choose the primary. */
   synchronized boolean hasTerm() {
     return term > 0;

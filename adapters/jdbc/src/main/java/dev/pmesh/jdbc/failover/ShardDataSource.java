@@ -29,6 +29,25 @@ public final class ShardDataSource extends PGSimpleDataSource {
 
   private record Routes(PrimaryFinder finder, Map<String, PGSimpleDataSource> asPrimary) {}
 
+  /** For an adapter: a connection to the primary that another driver holds. */
+  public interface Line {
+    /** Whether a caller is waiting, and nothing was answered since this was last asked. */
+    boolean isSilent();
+
+    /** Its server has been replaced. This must not block. */
+    void cut();
+  }
+
+  /** For an adapter: watches a line like this source's own, until the result is run. */
+  public synchronized Runnable watch(String address, Line line) {
+    Server server = routes == null ? null : routes.finder.at(address);
+    if (server == null) {
+      return () -> {};
+    }
+    server.traffic().lines.add(line);
+    return () -> server.traffic().lines.remove(line);
+  }
+
   @Override
   public Connection getConnection(@Nullable String user, @Nullable String password)
       throws SQLException {

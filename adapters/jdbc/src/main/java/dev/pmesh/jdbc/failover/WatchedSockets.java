@@ -29,16 +29,21 @@ public final class WatchedSockets extends SocketFactory {
   static final class Traffic {
     final String key = UUID.randomUUID().toString();
     private final Set<Watched> open = ConcurrentHashMap.newKeySet();
+    final Set<ShardDataSource.Line> lines = ConcurrentHashMap.newKeySet();
     private volatile boolean answered;
 
     /** Whether a caller is waiting, and nobody has had an answer since this was last asked. */
     boolean isSilent() {
       boolean silent = !answered && open.stream().anyMatch(socket -> socket.waiting);
       answered = false;
+      for (ShardDataSource.Line line : lines) {
+        silent |= line.isSilent();
+      }
       return silent;
     }
 
     void closeAll() {
+      lines.forEach(ShardDataSource.Line::cut);
       for (Watched socket : open) {
         try {
           socket.close();

@@ -42,6 +42,31 @@ public class ProfilesTest {
     }
   }
 
+  @Test
+  void soDoesOneThatIsPipelined(@TempDir Path dir) throws SQLException {
+    try (TestMesh mesh = TestMesh.start(POLICY)) {
+      withTheTable(mesh, dir, servers -> runPipelined(mesh, servers));
+    }
+  }
+
+  private static void runPipelined(TestMesh mesh, List<String> servers) {
+    try (Bios matcher = new Bios(mesh.enforcer("matcher"), servers);
+        Bios ads = new Bios(mesh.enforcer("ads"), servers)) {
+      try (Scope request = mesh.enforcer("matcher").enter("edit-faith")) {
+        matcher.save(1, "a quaker").toCompletableFuture().join();
+      }
+      try (Scope request = mesh.enforcer("matcher").enter("browse")) {
+        matcher.save(2, "plays chess").toCompletableFuture().join();
+        assertThat(matcher.find(1).toCompletableFuture().join()).contains("a quaker");
+      }
+      try (Scope request = mesh.enforcer("ads").enter("browse")) {
+        assertThat(ads.find(2).toCompletableFuture().join()).contains("plays chess");
+        assertThatThrownBy(ads.find(1).toCompletableFuture()::join)
+            .hasCauseInstanceOf(BlockedException.class);
+      }
+    }
+  }
+
   public static void withTheTable(TestMesh mesh, Path dir, ThrowingConsumer<List<String>> use)
       throws SQLException {
     PostgresNode node =

@@ -47,14 +47,18 @@ public abstract class MeshSocketFactory extends WrappedFactory {
                         .getSocketFactory());
   }
 
-  @Override
-  public Socket createSocket(Socket plain, String host, int port, boolean autoClose)
-      throws IOException {
+  public static void keepAlive(Socket plain) throws IOException {
     for (Map.Entry<SocketOption<Integer>, Integer> option : KEEP_ALIVE.entrySet()) {
       if (plain.supportedOptions().contains(option.getKey())) {
         plain.setOption(option.getKey(), option.getValue());
       }
     }
+  }
+
+  @Override
+  public Socket createSocket(Socket plain, String host, int port, boolean autoClose)
+      throws IOException {
+    keepAlive(plain);
     SilentPeers.watch(plain);
     return super.createSocket(plain, host, port, autoClose);
   }

@@ -21,6 +21,9 @@ public final class Queries {
   /** SQL's code for "statement completion unknown". */
   public static final String OUTCOME_UNKNOWN = "40003";
 
+  /** The routine that warns of a commit which no standby has confirmed. */
+  public static final String UNCONFIRMED = "SyncRepWaitForLSN";
+
   private Queries() {}
 
   /** Makes a value from the current row. */
@@ -106,7 +109,7 @@ public final class Queries {
   public static void requireReplicated(@Nullable SQLWarning warnings) throws SQLException {
     for (SQLWarning warning = warnings; warning != null; warning = warning.getNextWarning()) {
       ServerErrorMessage sent = warning instanceof PSQLWarning w ? w.getServerErrorMessage() : null;
-      if (sent != null && "SyncRepWaitForLSN".equals(sent.getRoutine())) {
+      if (sent != null && UNCONFIRMED.equals(sent.getRoutine())) {
         throw new SQLException(
             "the standby did not confirm the commit, which a failover may undo", OUTCOME_UNKNOWN);
       }

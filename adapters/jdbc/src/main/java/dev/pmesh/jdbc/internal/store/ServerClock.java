@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates a lease's deadline to the server's wall clock, erring on the early side. */
 public final class ServerClock {
+  public static final String NOW = "SELECT date_part('epoch', clock_timestamp())";
+
   private static final long SAMPLE_LIFE_NANOS = 10_000_000_000L;
 
   /** More than two clocks drift apart in the life of a sample. */
@@ -18,16 +20,27 @@ public final class ServerClock {
   private record Sample(double serverSeconds, long localNanos) {}
 
   public boolean hasSample() {
+    return isYoungerThan(SAMPLE_LIFE_NANOS);
+  }
+
+  /** Whether a client that cannot wait for {@link #NOW} should ask it ahead of need. */
+  public boolean isDue() {
+    return !isYoungerThan(SAMPLE_LIFE_NANOS / 2);
+  }
+
+  public void note(double serverSeconds) {
+    sample = new Sample(serverSeconds, HolderClock.nanos());
+  }
+
+  private boolean isYoungerThan(long nanos) {
     Sample known = sample;
-    return known != null && HolderClock.nanos() - known.localNanos <= SAMPLE_LIFE_NANOS;
+    return known != null && HolderClock.nanos() - known.localNanos <= nanos;
   }
 
   /** Reads the server's clock, unless that was done lately. */
   public ServerClock sampled(Connection connection) throws SQLException {
     if (!hasSample()) {
-      String now = "SELECT date_part('epoch', clock_timestamp())";
-      double seconds = Queries.list(connection, now, row -> row.getDouble(1)).get(0);
-      sample = new Sample(seconds, HolderClock.nanos());
+      note(Queries.list(connection, NOW, row -> row.getDouble(1)).get(0));
     }
     return this;
   }

@@ -1,0 +1,31 @@
+package dev.pmesh.pipeline;
+
+import dev.pmesh.jdbc.internal.store.Queries;
+import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
+import java.sql.SQLTransientException;
+import org.jspecify.annotations.Nullable;
+
+/** The client's own errors. None holds data, and after each nothing was written, but the last. */
+final class Failures {
+  private Failures() {}
+
+  static SQLException late() {
+    return new SQLTimeoutException(
+        "the database did not answer within the client's timeout", "57014");
+  }
+
+  static SQLException overload() {
+    return new SQLTransientException("too many statements wait for the database", "53000");
+  }
+
+  static SQLException closed() {
+    return new SQLException("the client is closed", "08003");
+  }
+
+  static SQLException unknown(@Nullable String state) {
+    return new SQLException(
+        "the write was not confirmed (SQL state " + state + "), and may yet take effect",
+        Queries.OUTCOME_UNKNOWN);
+  }
+}

@@ -1,0 +1,223 @@
+package dev.pmesh.pipeline;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.jdbc.internal.guard.Deadline;
+import dev.pmesh.jdbc.internal.guard.Trip;
+import dev.pmesh.jdbc.internal.store.Database;
+import dev.pmesh.jdbc.internal.store.Schema;
+import dev.pmesh.protocol.audit.AuditEvent;
+import io.vertx.sqlclient.RowSet;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement of one zone. It has no rule of its own: the guard makes its {@link Trip} and judges
+ * the answer, and whatever that does not settle runs on a guarded connection. So only those show a
+ * server's error or record a block. One thread at a time works on it.
+ */
+final class GuardedCall<T> {
+  private static final int MAX_TRIPS = 5;
+
+  private final GuardedSender sender;
+  private final Statement<T> statement;
+  private final Reply<T> reply;
+  private final boolean plain;
+
+  /** The zone as it was at the call. What it reads later cannot be in values that were copied. */
+  private final Zone asker;
+
+  private int trips;
+  private boolean isLookup;
+  private @Nullable Schema tried;
+  private long policyVersion;
+
+  /** A write whose columns the driver may be unable to read, which would show too late. */
+  private @Nullable Text unproved;
+
+  GuardedCall(GuardedSender sender, Statement<T> statement, Reply<T> reply) {
+    this.sender = sender;
+    this.statement = statement;
+    this.reply = reply;
+    this.plain = Values.arePlain(statement.values());
+    var unusedButCaughtUp = reply.zone().label();
+    this.asker = plain ? reply.zone().subZone() : reply.zone();
+  }
+
+  /** On the caller's thread. */
+  void start() {
+    try {
+      pipeOrPool();
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  private void pipeOrPool() {
+    if (!tryPipe()) {
+      toPool();
+    }
+  }
+
+  private boolean tryPipe() {
+    if (!plain || trips >= MAX_TRIPS || !sender.primary().isUsable()) {
+      return false;
+    }
+    policyVersion = sender.guard().gate().lastPolicy().version();
+    Trip trip = sender.guard().trip(statement.sql(), statement.values());
+    if (trip == null) {
+      return false;
+    }
+    trips++;
+    Database.Current current = trip.current();
+    tried = current.schema();
+    isLookup = !trip.writes();
+    Text text = sender.primary().texts.of(trip.sql().text());
+    unproved = trip.writes() && trip.width() > 0 && !text.isDescribed() ? text : null;
+    if (unproved != null || !text.suitsAPipe(trip.sql().parameters().size())) {
+      var unused = trip.failed(Request.UNSENT);
+      return false;
+    }
+    List<@Nullable Object> values = new ArrayList<>(trip.sql().parameters().size());
+    for (int number : trip.sql().parameters()) {
+      values.add(trip.value(number));
+    }
+    boolean toDescribe = isLookup && !text.isDescribed();
+    Request request =
+        new Request(
+            text.typedFor(values, toDescribe),
+            List.of(Values.toDriver(values)),
+            trip.writes(),
+            trip.appends() ? trip.deadline() : null,
+            statement.deadline(),
+            toDescribe ? none -> described(trip, text, none) : rows -> answered(trip, text, rows),
+            failure -> in(asker, () -> failed(trip, text, failure)));
+
+    Loop.run(() -> sender.copies().send(request, current.schema(), current.lease()));
+    return true;
+  }
+
+  private void described(Trip trip, Text text, RowSet<io.vertx.sqlclient.Row> none) {
+    text.describe(none.columnDescriptors());
+    var unused = trip.failed(Request.UNSENT);
+    in(asker, this::pipeOrPool);
+  }
+
+  private void answered(Trip trip, Text text, RowSet<io.vertx.sqlclient.Row> rows) {
+    if (trip.writes() && policyVersion != sender.guard().gate().lastPolicy().version()) {
+      // Its result may be blocked now, and that waits for the audit.
+      Loop.ASIDE.execute(() -> in(reply.zone(), () -> deliver(trip, text, rows)));
+    } else {
+      in(reply.zone(), () -> deliver(trip, text, rows));
+    }
+  }
+
+  private void deliver(Trip trip, Text text, RowSet<io.vertx.sqlclient.Row> rows)
+      throws SQLException {
+    io.vertx.sqlclient.Row row = rows.size() == 0 ? null : rows.iterator().next();
+    int count =
+        row == null
+            ? trip.answered(null, null)
+            : trip.answered(row.getString(trip.width()), row.getString(trip.width() + 1));
+    if (count == Trip.GENERAL) {
+      toPool();
+    } else {
+      boolean shown = count > 0 && (trip.width() > 0 || !trip.writes());
+      give(
+          statement
+              .result()
+              .of(shown ? Values.rows(rows, trip.width(), text.columnTypes()) : List.of(), count));
+    }
+  }
+
+  private void failed(Trip trip, Text text, SQLException failure) {
+    String state = failure.getSQLState();
+    text.heed(failure);
+    sender.primary().heed(failure);
+    boolean late = System.nanoTime() - statement.deadline() >= 0;
+    if (!trip.failed(state)) {
+      if (late) {
+        sender.guard().database().noteAbandonedCommit();
+      }
+      fail(Failures.unknown(state));
+    } else if (failure instanceof Request.Hopeless) {
+      fail(requireNonNull(failure.getCause()));
+    } else if (late) {
+      fail(Failures.late());
+    } else if (failure instanceof Request.Outdated) {
+      trips--;
+      pipeOrPool();
+    } else if (Pipe.LOST.equals(state)) {
+      pipeOrPool();
+    } else {
+      toPool();
+    }
+  }
+
+  private void toPool() {
+    sender.pool().run(() -> in(asker, this::onPool), this::fail);
+  }
+
+  /** After a start or a failover, the first in the queue prepares the trips of those behind it. */
+  private void onPool() throws SQLException {
+    if (tried == sender.guard().database().schema() || !tryPipe()) {
+      sender.pool().lend(this::runOn, statement.deadline(), this::give, this::failedOnPool);
+    }
+  }
+
+  /** The pool may have lent a connection that a failover had just ended. */
+  private void failedOnPool(Throwable failure) {
+    if (isLookup
+        && trips++ < MAX_TRIPS
+        && failure instanceof SQLException error
+        && Deadline.isOutcomeUnknown(error)) {
+      toPool();
+    } else {
+      fail(failure);
+    }
+  }
+
+  private T runOn(Connection connection) throws SQLException {
+    Text text = unproved;
+    return statement.runOn(connection, text == null ? types -> {} : text::noteReturned);
+  }
+
+  private interface Step {
+    void run() throws SQLException;
+  }
+
+  private void in(Zone zone, Step step) {
+    try (Scope scope = zone.bind()) {
+      step.run();
+    } catch (SQLException | RuntimeException | Error e) {
+      fail(e);
+    }
+  }
+
+  private void give(T result) {
+    raiseZone();
+    reply.give(result);
+  }
+
+  private void fail(Throwable failure) {
+    raiseZone();
+    reply.fail(failure);
+  }
+
+  /** Step by step, so that the audit can name the table that each part came from. */
+  private void raiseZone() {
+    if (reply.zone().label().covers(asker.label())) {
+      return;
+    }
+    for (AuditEvent.Entry rise : asker.trail()) {
+      if (!reply.zone().label().covers(rise.label())) {
+        reply.zone().join(rise.label(), rise.origin());
+      }
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.pmesh.pipeline;
+
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.jdbc.GuardedDataSource;
+import dev.pmesh.jdbc.internal.guard.Guard;
+import dev.pmesh.jdbc.internal.guard.Trip;
+import dev.pmesh.jdbc.internal.store.Database;
+import dev.pmesh.jdbc.internal.store.Login;
+import java.sql.SQLException;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the guard's {@link Trip}s through pipes, and all else through its connections. */
+record GuardedSender(
+    GuardedDataSource source, Guard guard, Primary primary, Copies copies, Pool pool)
+    implements Sender {
+  record Source(Guard guard) implements Primary.Source {
+    @Override
+    public Login logIn() throws SQLException {
+      return Login.guarded(guard.database());
+    }
+
+    /** Without keepers, a new connection is when a guard looks for a rollback. */
+    @Override
+    public boolean routeLasts() {
+      Database.Current current = guard.database().current();
+      return current != null && current.lease() != null;
+    }
+
+    @Override
+    public long policyVersion() {
+      return guard.gate().lastPolicy().version();
+    }
+  }
+
+  @Override
+  public <T> CompletionStage<T> send(Statement<T> statement) {
+    Reply<T> reply = new Reply<>(guard.gate().zone());
+    new GuardedCall<>(this, statement, reply).start();
+    return reply.stage;
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletionStage<T> lend(
+      SqlClient.Task<T> task, long deadline) {
+    Reply<T> reply = new Reply<>(guard.gate().zone());
+    pool.run(
+        () -> {
+          try (Scope scope = reply.zone().bind()) {
+            pool.lend(task, deadline, reply::give, reply::fail);
+          }
+        },
+        reply::fail);
+    return reply.stage;
+  }
+
+  @Override
+  public void close() {
+    Loop.run(primary::close);
+    Loop.run(copies::close);
+    pool.close();
+    source.close();
+  }
+}

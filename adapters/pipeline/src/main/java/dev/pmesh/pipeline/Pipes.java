@@ -1,0 +1,154 @@
+package dev.pmesh.pipeline;
+
+import com.google.common.collect.ImmutableList;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pipes to the primary for one kind of statement, and those that wait for room. A server runs a
+ * pipe's statements in series, so another is opened when all are backed up.
+ */
+final class Pipes implements Pipe.Owner {
+  /**
+   * The measurements are in journal/pipelined-sql.md.
+   *
+   * @param most how many pipes there may be
+   * @param crowded the depth of every pipe at which another is opened
+   * @param full the depth at which statements wait here, where a lost connection leaves no doubt
+   */
+  record Size(int most, int crowded, int full) {
+    static final Size READS = new Size(2, 64, 256);
+    static final Size WRITES = new Size(8, 2, 2);
+  }
+
+  private static final int FOR_APPENDS = 2;
+  private static final int MAX_SHARING = 64;
+  private static final Duration LAST_IDLES = Duration.ofMinutes(1);
+  private static final Duration OTHERS_IDLE = Duration.ofSeconds(10);
+
+  private final Primary primary;
+  private final Size size;
+  private final int maxWaiting;
+  private final List<Pipe> pipes = new ArrayList<>();
+  private final ArrayDeque<Request> backlog = new ArrayDeque<>();
+  private long arrived;
+
+  /** A server that has turned one more pipe away is not asked again at once. */
+  private long growsFrom = System.nanoTime();
+
+  Pipes(Primary primary, Size size, int maxWaiting) {
+    this.maxWaiting = maxWaiting;
+    this.primary = primary;
+    this.size = size;
+  }
+
+  void send(Request request) {
+    if (backlog.size() >= maxWaiting) {
+      request.giveUp(Failures.overload());
+      return;
+    }
+    backlog.add(request);
+    arrived++;
+    drain();
+  }
+
+  void drain() {
+    while (!backlog.isEmpty()) {
+      Pipe best = null;
+      boolean opening = false;
+      for (Pipe pipe : pipes) {
+        opening |= !pipe.wasReady();
+        if (pipe.wasReady() && (best == null || pipe.depth() < best.depth())) {
+          best = pipe;
+        }
+      }
+      int most = backlog.element().commitsBy() == null ? size.most : FOR_APPENDS;
+      if (!opening
+          && pipes.size() < most
+          && (best == null
+              || (best.depth() >= size.crowded && System.nanoTime() - growsFrom >= 0))) {
+        openAnother();
+      }
+      if (best == null || best.depth() >= size.full || backlog.isEmpty()) {
+        return;
+      }
+      best.send(next());
+    }
+  }
+
+  /** Appends that have had to wait share a commit. Other writes would deadlock on busy rows. */
+  private Request next() {
+    Request first = backlog.remove();
+    if (first.commitsBy() == null || backlog.isEmpty()) {
+      return first;
+    }
+    List<Request> all = new ArrayList<>(List.of(first));
+    backlog.removeIf(
+        other -> all.size() < MAX_SHARING && first.mayShareWith(other) && all.add(other));
+    return all.size() == 1 ? first : Request.together(all, this::send);
+  }
+
+  private void openAnother() {
+    Pipe pipe = new Pipe(this);
+    pipes.add(pipe);
+    primary.open(pipe);
+  }
+
+  @Override
+  public void hasRoom(Pipe pipe) {
+    primary.answered();
+    drain();
+  }
+
+  @Override
+  public void ended(Pipe pipe, @Nullable Throwable cause) {
+    pipes.remove(pipe);
+    if (!pipe.wasReady()) {
+      growsFrom = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
+    }
+    if (cause != null) {
+      primary.lost(pipe, cause);
+    }
+    Loop.run(this::drain);
+  }
+
+  /** Says whether anything is left to look after. */
+  boolean tick(long now) {
+    while (!backlog.isEmpty() && backlog.element().isLate(now)) {
+      backlog.remove().giveUp(Failures.late());
+    }
+    for (Pipe pipe : ImmutableList.copyOf(pipes).reverse()) {
+      pipe.tick(now, pipes.size() == 1 ? LAST_IDLES : OTHERS_IDLE);
+    }
+    return !pipes.isEmpty() || !backlog.isEmpty();
+  }
+
+  /** Whether any has been waiting here since this was last asked. */
+  boolean areStuck() {
+    boolean stuck = backlog.size() > arrived;
+    arrived = 0;
+    return stuck;
+  }
+
+  void turnAwayIfCutOff(SQLException unsent) {
+    if (pipes.stream().noneMatch(Pipe::wasReady)) {
+      turnAway(unsent);
+    }
+  }
+
+  void turnAway(SQLException unsent) {
+    for (Request request; (request = backlog.poll()) != null; ) {
+      request.onFailure().accept(unsent);
+    }
+  }
+
+  void endUnless(Predicate<Pipe> kept) {
+    List.copyOf(pipes).stream().filter(kept.negate()).forEach(pipe -> pipe.end(null));
+  }
+}

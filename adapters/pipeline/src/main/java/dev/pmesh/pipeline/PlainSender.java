@@ -1,0 +1,96 @@
+package dev.pmesh.pipeline;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pmesh.jdbc.internal.guard.Deadline;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+
+/** Sends every statement that a pipe can carry, as it is. */
+record PlainSender(Primary primary, Pool pool) implements Sender {
+  @Override
+  public <T> CompletionStage<T> send(Statement<T> statement) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    send(statement, result);
+    return result;
+  }
+
+  private <T> void send(Statement<T> statement, CompletableFuture<T> result) {
+    Text text = primary.texts.of(statement.sql());
+    List<@Nullable Object> values = statement.values();
+    Runnable toPool =
+        () ->
+            lend(
+                connection -> statement.runOn(connection, types -> {}),
+                statement.deadline(),
+                result);
+    if (!primary.isUsable()
+        || !Values.arePlain(values)
+        || !text.suitsAPipe(values.size())
+        || text.mayWriteAndReturn()
+        // The columns behind a star may change under a prepared text.
+        || statement.sql().contains("*")) {
+      toPool.run();
+      return;
+    }
+    boolean writes = !text.isSelect();
+    boolean toDescribe = !writes && !text.isDescribed();
+    Request request =
+        new Request(
+            text.typedFor(values, toDescribe),
+            List.of(Values.toDriver(values)),
+            writes,
+            text.isAppend() ? Double.POSITIVE_INFINITY : null,
+            statement.deadline(),
+            rows -> {
+              if (writes) {
+                result.complete(statement.result().of(List.of(), rows.rowCount()));
+              } else if (!toDescribe) {
+                result.complete(
+                    statement
+                        .result()
+                        .of(
+                            Values.rows(rows, text.columnTypes().size(), text.columnTypes()),
+                            rows.size()));
+              } else {
+                text.describe(rows.columnDescriptors());
+                send(statement, result);
+              }
+            },
+            failure -> {
+              text.heed(failure);
+              primary.heed(failure);
+              if (failure instanceof Request.Hopeless) {
+                result.completeExceptionally(requireNonNull(failure.getCause()));
+              } else if (writes && Deadline.isOutcomeUnknown(failure)) {
+                result.completeExceptionally(Failures.unknown(failure.getSQLState()));
+              } else {
+                toPool.run();
+              }
+            });
+    Loop.run(() -> primary.send(request));
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletionStage<T> lend(
+      SqlClient.Task<T> task, long deadline) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    lend(task, deadline, result);
+    return result;
+  }
+
+  private <T extends @Nullable Object> void lend(
+      SqlClient.Task<T> task, long deadline, CompletableFuture<T> result) {
+    pool.run(
+        () -> pool.lend(task, deadline, result::complete, result::completeExceptionally),
+        result::completeExceptionally);
+  }
+
+  @Override
+  public void close() {
+    Loop.run(primary::close);
+    pool.close();
+  }
+}

@@ -1,0 +1,119 @@
+package dev.pmesh.pipeline;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.pmesh.jdbc.internal.guard.Deadline;
+import io.vertx.sqlclient.RowSet;
+import io.vertx.sqlclient.Tuple;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement on its way through a pipe.
+ *
+ * @param values for each of its runs, which are one transaction
+ * @param commitsBy null unless it may share its commit with others of its text. Then it is the time
+ *     by the server's clock after which the statement fails, and may be infinite
+ * @param deadline by {@link System#nanoTime}
+ * @param onAnswer runs on the loop and in no zone, and must not throw
+ * @param onFailure runs in its place
+ */
+record Request(
+    String text,
+    List<Tuple> values,
+    boolean writes,
+    @Nullable Double commitsBy,
+    long deadline,
+    Consumer<RowSet<io.vertx.sqlclient.Row>> onAnswer,
+    Consumer<SQLException> onFailure) {
+
+  /** The state of a statement that never reached the server, which is SQL's for a cancelled one. */
+  static final String UNSENT = "57014";
+
+  private static final Text.Cache OWN = new Text.Cache();
+
+  /** Says that a statement was not sent, and that no other path would do better. */
+  static final class Hopeless extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    Hopeless(SQLException cause) {
+      super(cause.getMessage(), UNSENT, cause);
+    }
+  }
+
+  /** Says that a write was not sent, and should be checked again. */
+  static final class Outdated extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    Outdated() {
+      super("its check is out of date", UNSENT);
+    }
+  }
+
+  /** A query of the client's own. */
+  static Request own(
+      String sql,
+      Duration patience,
+      Consumer<RowSet<io.vertx.sqlclient.Row>> onAnswer,
+      Consumer<SQLException> onFailure,
+      Object... values) {
+    List<@Nullable Object> all = Arrays.asList(values);
+    return new Request(
+        OWN.of(sql).typedFor(all, false),
+        List.of(Values.toDriver(all)),
+        false,
+        null,
+        System.nanoTime() + patience.toNanos(),
+        onAnswer,
+        onFailure);
+  }
+
+  boolean mayShareWith(Request other) {
+    return commitsBy != null && other.commitsBy != null && text.equals(other.text);
+  }
+
+  Request alone() {
+    return new Request(text, values, writes, null, deadline, onAnswer, onFailure);
+  }
+
+  /**
+   * Appends that commit together. The last to run has the earliest limit, and so checks for all. An
+   * error may be any one's, so each then tries again alone.
+   */
+  static Request together(List<Request> appends, Consumer<Request> again) {
+    List<Request> all = new ArrayList<>(appends);
+    all.sort(Comparator.comparingDouble(one -> -requireNonNull(one.commitsBy)));
+    return new Request(
+        all.get(0).text,
+        all.stream().map(one -> one.values.get(0)).toList(),
+        true,
+        null,
+        appends.get(0).deadline,
+        first -> {
+          RowSet<io.vertx.sqlclient.Row> rows = first;
+          for (Request one : all) {
+            one.onAnswer.accept(rows);
+            rows = rows.next();
+          }
+        },
+        failure ->
+            all.forEach(
+                Deadline.isOutcomeUnknown(failure)
+                    ? one -> one.onFailure.accept(failure)
+                    : one -> again.accept(one.alone())));
+  }
+
+  boolean isLate(long now) {
+    return now - deadline >= 0;
+  }
+
+  void giveUp(SQLException why) {
+    onFailure.accept(new Hopeless(why));
+  }
+}

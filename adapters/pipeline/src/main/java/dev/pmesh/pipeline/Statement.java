@@ -1,0 +1,35 @@
+package dev.pmesh.pipeline;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a caller asked for.
+ *
+ * @param result makes the caller's result from the rows and the count
+ * @param deadline by {@link System#nanoTime}
+ */
+record Statement<T>(String sql, List<@Nullable Object> values, Result<T> result, long deadline) {
+  interface Result<T> {
+    T of(List<Row> rows, long count);
+  }
+
+  /** If it gives rows, it tells of their columns' types. */
+  T runOn(Connection connection, Consumer<List<String>> onTypes) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int i = 0; i < values.size(); i++) {
+        statement.setObject(i + 1, values.get(i));
+      }
+      statement.setQueryTimeout((int) Math.max(1, Math.ceil((deadline - System.nanoTime()) / 1e9)));
+      if (!statement.execute()) {
+        return result.of(List.of(), statement.getLargeUpdateCount());
+      }
+      List<Row> rows = Values.rows(statement.getResultSet(), onTypes);
+      return result.of(rows, rows.size());
+    }
+  }
+}

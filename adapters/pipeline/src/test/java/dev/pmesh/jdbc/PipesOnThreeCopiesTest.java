@@ -1,0 +1,108 @@
+package dev.pmesh.jdbc;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.jdbc.Site.Answer;
+import dev.pmesh.local.postgres.PostgresNode;
+import dev.pmesh.pipeline.SqlClient;
+import dev.pmesh.protocol.tls.Role;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
+
+@Timeout(150)
+class PipesOnThreeCopiesTest extends OnThreeCopies {
+  @Test
+  void readsLeaveASlowPrimaryAndStillShowEveryAcknowledgedWrite() throws Exception {
+    PostgresNode leader = primary();
+    List<PostgresNode> standbys =
+        copies.keySet().stream().filter(node -> !node.equals(leader)).toList();
+    PGSimpleDataSource source = site.plain(Role.SERVICE, "app");
+    int[] ports = source.getPortNumbers();
+    int at = List.copyOf(copies.keySet()).indexOf(leader);
+    try (SlowLink link = new SlowLink(ports[at]);
+        Clients clients = new Clients(site)) {
+      ports[at] = link.port();
+      source.setPortNumbers(ports);
+      clients.use("app", SqlClient.newBuilder(source).timeout(PATIENCE));
+      clients.ask("app", Clients.READ, 1L).get();
+      link.delay(60);
+      Site.patiently()
+          .until(
+              () ->
+                  clients.ask("app", Clients.READ, 1L).get().label().isEmpty()
+                      && hasRead(standbys));
+      for (PostgresNode standby : standbys) {
+        try (Connection admin = standby.admin()) {
+          Fixtures.run(admin, "ALTER SYSTEM SET recovery_min_apply_delay = '150ms'");
+          Fixtures.run(admin, "SELECT pg_reload_conf()");
+        }
+      }
+      for (long id = 10; id < 20; id++) {
+        site.write("INSERT INTO notes (id, body) VALUES (" + id + ", 'quaker')", "religion");
+        assertThat(clients.ask("app", Clients.READ, id).get())
+            .isEqualTo(new Answer(List.of("[quaker]"), List.of("religion")));
+      }
+      requireNonNull(copies.get(standbys.get(0))).pause();
+      assertThat(clients.ask("app", Clients.READ, 10L).get().rows()).containsExactly("[quaker]");
+    }
+  }
+
+  private static boolean hasRead(List<PostgresNode> standbys) throws SQLException {
+    for (PostgresNode standby : standbys) {
+      try (Connection admin = standby.admin()) {
+        String readers =
+            "SELECT 1 FROM pg_stat_activity WHERE usename = 'service:app' AND query LIKE '%notes%'";
+        if (!Fixtures.run(admin, readers).isEmpty()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statementsFollowAFailoverAndNoAcknowledgedWriteIsLost(boolean frozen) throws Exception {
+    try (Clients clients = new Clients(site)) {
+      clients.put(1, "quaker", "religion").get();
+      clients.put(1, "quaker", "religion").get();
+      clients.ask("app", Clients.READ, 1L).get();
+      clients.ask("app", Clients.READ, 1L).get();
+      var keeper = requireNonNull(copies.get(primary()));
+      List<CompletableFuture<Answer>> writes =
+          LongStream.range(100, 600).mapToObj(id -> clients.put(id, "sikh", "religion")).toList();
+      writes.get(0).get();
+      if (frozen) {
+        keeper.pause();
+      } else {
+        keeper.kill();
+      }
+      assertThat(clients.ask("app", Clients.READ, 1L).get())
+          .isEqualTo(new Answer(List.of("[quaker]"), List.of("religion")));
+      CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
+          .exceptionally(failure -> null)
+          .get();
+      clients.put(2, "later", "religion").get();
+      try (AutoCloseable held = clients.holdPool("app")) {
+        assertThat(clients.put(3, "pipelined again", "religion").get().rows()).containsExactly("1");
+        for (int i = 0; i < writes.size(); i++) {
+          Answer found = clients.ask("app", Clients.READ, 100L + i).get();
+          if (!writes.get(i).isCompletedExceptionally()) {
+            assertThat(found).isEqualTo(new Answer(List.of("[sikh]"), List.of("religion")));
+          } else if (!Clients.stateOf(writes.get(i)).matches("40003|08...|57P..")) {
+            assertThat(found.rows()).isEmpty();
+          }
+        }
+      }
+    }
+  }
+}

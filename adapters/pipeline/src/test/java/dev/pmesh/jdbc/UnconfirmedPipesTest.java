@@ -1,0 +1,94 @@
+package dev.pmesh.jdbc;
+
+import static dev.pmesh.jdbc.Clients.READ;
+import static dev.pmesh.jdbc.Clients.stateOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.jdbc.Site.Answer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Pipelined writes on a server whose standby is away. */
+@Timeout(100)
+class UnconfirmedPipesTest {
+  private static final String WAITING =
+      " FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE '%::int8%'";
+
+  private final Server server = Server.single();
+  private Site site;
+  private Clients clients;
+
+  private void loseTheStandby(Duration timeout, int maxWaiting) throws Exception {
+    site = new Site(server);
+    clients = new Clients(site);
+    clients.use("app", clients.builder("app").timeout(timeout).maxWaiting(maxWaiting).poolSize(4));
+    Site.patiently()
+        .ignoreExceptions()
+        .until(
+            () ->
+                clients.put(1, "first").get() != null
+                    && clients.put(1, "first").get() != null
+                    && clients.ask("app", READ, 1L).get() != null);
+    pick().get();
+    site.admin("ALTER SYSTEM SET synchronous_standby_names = 'away'");
+    site.admin("SELECT pg_reload_conf()");
+    // The checkpointer is what makes commits wait, and it reloads before its next checkpoint.
+    Site.patiently().until(() -> site.admin("SHOW synchronous_standby_names").contains("away"));
+    site.admin("CHECKPOINT");
+  }
+
+  private CompletableFuture<Answer> pick() {
+    String sql = Clients.PUT.replace("notes", "ads_picks");
+    return clients.in("app", List.of("location"), client -> client.update(sql, 1L, "Oslo"));
+  }
+
+  @AfterEach
+  void close() throws Exception {
+    clients.close();
+    try (Server closing = server;
+        Site open = site) {}
+  }
+
+  @Test
+  void aCommitWhoseWaitIsCancelledIsOfUnknownOutcomeAndReadsGoOn() throws Exception {
+    loseTheStandby(Duration.ofMinutes(1), 8);
+    CompletableFuture<Answer> write = clients.put(2, "second");
+    Site.patiently().until(() -> !site.admin("SELECT 1" + WAITING).isEmpty());
+    assertThat(clients.ask("app", READ, 1L).get().rows()).containsExactly("[first]");
+    site.admin("SELECT pg_cancel_backend(pid)" + WAITING);
+    assertThat(stateOf(write)).isEqualTo("40003");
+  }
+
+  @Test
+  void aWriteThatIsQueuedBehindThemNeitherHoldsUpATighteningNorOutlivesIt() throws Exception {
+    loseTheStandby(Duration.ofMinutes(1), 100);
+    var unused = LongStream.range(2, 19).mapToObj(id -> clients.put(id, "stuck")).toList();
+    CompletableFuture<Answer> queued = pick();
+    site.mesh.apply(Site.TIGHTER);
+    assertThat(Clients.failureOf(queued)).isInstanceOf(BlockedException.class);
+  }
+
+  @Test
+  void writesEndInTimeAndOnlyThoseThatWereSentAreInDoubt() throws Exception {
+    loseTheStandby(Duration.ofSeconds(5), 8);
+    List<CompletableFuture<Answer>> writes =
+        LongStream.range(2, 200).mapToObj(id -> clients.put(id, "late")).toList();
+    List<String> states = writes.stream().map(Clients::stateOf).toList();
+    assertThat(states).startsWith("40003").contains("53000").isSubsetOf("40003", "53000", "57014");
+    assertThat(site.admin("SELECT id FROM notes"))
+        .as("nothing was cancelled into view")
+        .containsExactly("1");
+    site.admin("ALTER SYSTEM RESET synchronous_standby_names");
+    site.admin("SELECT pg_reload_conf()");
+    Site.patiently().ignoreExceptions().until(() -> clients.put(1, "again").get() != null);
+    for (String id : site.admin("SELECT id FROM notes WHERE id > 1")) {
+      assertThat(states.get(Integer.parseInt(id) - 2)).isEqualTo("40003");
+    }
+  }
+}

@@ -1,0 +1,66 @@
+# Pipelined SQL
+
+## The problem
+
+A tenth of the fleet held 22,000 requests a second and failed at 28,000, with 30% of its cores idle. Statements waited for one of eight blocking connections, each of which kept a thread and a backend for every round trip.
+A shard had 720 backends at three tenths. A larger pool would only add to those.
+
+The floor for a read is one round trip, on one connection whatever the rate. A write adds a flush and the standby's round trip, during which its backend can do nothing else.
+
+## The driver
+
+One connection, lookups of 200 bytes, Poisson arrivals, no TLS, three turns in alternation on a shared machine. The CPU includes the generator's. The program is in the commit "Compare drivers and ways to pipeline writes".
+
+| | Vert.x 5.2.3 | r2dbc-postgresql 1.1.1 |
+| --- | --- | --- |
+| CPU a lookup at 2,000 a second, µs | 85 to 113 | 130 to 168 |
+| Offered 20,000: completed; µs | All; 32 to 35 | 6,600 to 7,500; 84 to 93 |
+| Offered 5,000 with a round trip of 1.5 ms | All, p99 2.5 to 3.0 ms | 535 to 589 |
+
+The guess that both pipeline was wrong. r2dbc joins each statement's messages to a sink that it closes only after the answer, so that it can prepare again, and sends those in series. Vert.x writes Bind, Execute and Sync for each statement at once,
+and completes it at ReadyForQuery, so an error stays with its own. Its source and the tests showed four traps:
+
+- It takes a parameter's type from the server, and narrows a `long` to an `int` in silence. The client casts each parameter to its value's type, as JDBC would send it.
+- It reads `varbit`, `xml` and some others as null, and a row with a time of `24:00` hung its whole connection. The client takes a short list of types from it, and has the server print the rest.
+- A commit whose wait for the standby was cancelled is a success with a notice. The client watches for that notice.
+- An error that ends the connection is given to every statement under way. The client takes it for an unknown outcome, whatever its state.
+
+gRPC's Netty is shaded, so the driver cannot share a service's event loop. Each statement still crosses threads twice. Shading Vert.x onto gRPC's copy was not built.
+
+## No rule twice
+
+The guard makes a `Trip`, and judges its answer. The client only carries it. Whatever a trip does not settle runs again on a guarded JDBC connection, so errors get their labels and blocks their records in one place.
+The JDBC driver also finds the primary, and a pipe copies the settings of a session that the guard has set up. The driver is only ever called on its own thread and in no zone.
+
+A statement that waits for the pool runs in a copy of its zone as it was at the call. Otherwise a row's label would depend on how long its write had queued.
+
+## Writes
+
+A backend runs its pipeline in series, so reads have connections of their own. Inserts, with a synchronous standby and 0.5 ms added each way on every link; median and p99 in ms, the middle of three turns:
+
+| Connections | 200 a second | 1,000 a second |
+| --- | --- | --- |
+| 1 | 6.2; 21 | Only 314 to 458 completed |
+| 2 | 4.3; 7.4 | Only 660 to 949 |
+| 4 | 4.6; 9.7 | 5.0; 11.5 |
+| 8 | 4.4; 10.1 | 5.0; 10.7 |
+| 1, and those that wait share a commit | 5.8; 11.0 | 7.5; 13.5 |
+| 4, likewise | 4.8; 8.1 | 4.2; 9.9 |
+
+So pipelining alone gives a write little: a connection commits about 350 a second. Sharing commits removes that ceiling for 1 to 3 ms. The client does so for plain inserts, on two connections.
+Upserts and updates get up to eight and share nothing, since two such transactions would deadlock on busy rows. That was argued, not measured.
+
+At most two commits are under way on a connection. The rest wait in the client, where a failover leaves no doubt about them, and where they are checked again if the policy changes.
+
+## Reads on a standby
+
+A read must show every acknowledged write. Three ways to know that a standby has them:
+
+| Way | Catch |
+| --- | --- |
+| Ask the primary for its position, as `Replay` does | The slow machine stays in each read's path |
+| `remote_apply` on both standbys | Either standby, when slow, sets the rate of writes |
+| Ask both standbys what they have received | Needs both, and two or three round trips |
+
+Only the third was built. Each commit is on one of the two before it is acknowledged, and the primary's lease shows that no other server has committed. As it is dearer than a healthy primary, it is used only while that one is slow.
+The lease's renewals show when it has recovered, so no caller's read is spent on finding out.
