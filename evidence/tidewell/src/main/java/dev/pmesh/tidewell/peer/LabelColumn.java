@@ -1,16 +1,17 @@
 package dev.pmesh.tidewell.peer;
 
+import dev.pmesh.pipeline.Row;
 import dev.pmesh.tidewell.platform.RowLabels;
+import dev.pmesh.tidewell.platform.Unit;
 import dev.pmesh.tidewell.store.Sql;
 import dev.pmesh.tidewell.workload.Workload.Table;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 
 /** A text column with each row's label, and the statements that read and write it. */
 public final class LabelColumn implements RowLabels {
@@ -25,8 +26,7 @@ public final class LabelColumn implements RowLabels {
                 FROM unnest(string_to_array(a, '&') || string_to_array(b, '&')) c);
       END $$""";
 
-  private static final int READ_AT = 3;
-  private static final int WRITTEN_AT = 4;
+  private static final int READ_AT = 2;
 
   private final Checks checks;
   private final Map<String, String> statements = new HashMap<>();
@@ -65,14 +65,15 @@ public final class LabelColumn implements RowLabels {
   }
 
   @Override
-  public void read(ResultSet row) throws SQLException {
-    Checks.await(PeerUnit.current().receive(Label.parse(row.getString(READ_AT))));
+  public @Nullable CompletionStage<RuntimeException> checkRead(Unit reader, Row row) {
+    return ((PeerUnit) reader)
+        .receive(Label.parse((String) Objects.requireNonNull(row.get(READ_AT))));
   }
 
   @Override
-  public void write(PreparedStatement row, String table) throws SQLException {
+  public @Nullable CompletionStage<RuntimeException> checkWrite(String table, List<Object> more) {
     Label label = PeerUnit.current().held();
-    Checks.await(checks.check(label, table));
-    row.setString(WRITTEN_AT, label.expression());
+    more.add(label.expression());
+    return checks.check(label, table);
   }
 }

@@ -2,6 +2,7 @@ package dev.pmesh.tidewell.peer;
 
 import dev.pmesh.checker.Provenance;
 import dev.pmesh.grpc.EventLoop;
+import dev.pmesh.pipeline.SqlClient;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.tidewell.plan.Plan;
 import dev.pmesh.tidewell.plan.RunFolder;
@@ -25,7 +26,6 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import javax.sql.DataSource;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -115,7 +115,7 @@ public final class PeerPlatform implements Platform {
   }
 
   @Override
-  public DataSource database(List<String> replicas) {
+  public SqlClient database(List<String> replicas) {
     return plain.database(replicas);
   }
 

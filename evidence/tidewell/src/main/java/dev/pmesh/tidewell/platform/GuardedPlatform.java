@@ -7,11 +7,11 @@ import dev.pmesh.enforcer.Zone;
 import dev.pmesh.exits.FileSink;
 import dev.pmesh.grpc.EventLoop;
 import dev.pmesh.grpc.MeshGrpc;
-import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.kafka.GuardedConsumer;
 import dev.pmesh.kafka.GuardedKafka;
 import dev.pmesh.kafka.GuardedProducer;
+import dev.pmesh.pipeline.SqlClient;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.query.QueryClient;
@@ -28,7 +28,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import javax.sql.DataSource;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -125,9 +124,8 @@ public final class GuardedPlatform implements Platform {
   }
 
   @Override
-  public DataSource database(List<String> replicas) {
-    return Pools.of(
-        new GuardedDataSource(enforcer, Postgres.dataSource(replicas, enforcer.credentials())));
+  public SqlClient database(List<String> replicas) {
+    return Pools.client(Postgres.dataSource(replicas, enforcer.credentials())).build(enforcer);
   }
 
   @Override

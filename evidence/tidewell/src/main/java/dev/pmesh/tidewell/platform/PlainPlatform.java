@@ -6,6 +6,7 @@ import dev.pmesh.grpc.Fleet;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.kafka.KafkaSettings;
 import dev.pmesh.kafka.SilentBrokers;
+import dev.pmesh.pipeline.SqlClient;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.GrpcTls;
 import dev.pmesh.tidewell.workload.Flow;
@@ -83,17 +84,17 @@ public final class PlainPlatform implements Platform {
   }
 
   @Override
-  public DataSource database(List<String> replicas) {
+  public SqlClient database(List<String> replicas) {
     var source = Postgres.dataSource(replicas, credentials);
     // The guard sends a batch as one statement, and this is the driver's way to do the like.
     source.setReWriteBatchedInserts(true);
-    return Pools.of(source);
+    return Pools.client(source).buildUnguarded();
   }
 
   /** The query engine exists only to guard, so the baseline has none. */
   @Override
   public Warehouse warehouse(List<String> replicas, List<String> engines) {
-    DataSource pool = database(replicas);
+    DataSource pool = Pools.of(Postgres.dataSource(replicas, credentials));
     return (sql, reader, first, last) -> {
       try (Connection connection = pool.getConnection();
           PreparedStatement select = connection.prepareStatement(sql)) {

@@ -2,6 +2,7 @@ package dev.pmesh.tidewell.platform;
 
 import dev.pmesh.checker.Provenance;
 import dev.pmesh.grpc.EventLoop;
+import dev.pmesh.pipeline.SqlClient;
 import dev.pmesh.query.QueryClient.RowReader;
 import dev.pmesh.tidewell.workload.Flow;
 import io.grpc.ServerBuilder;
@@ -15,7 +16,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
-import javax.sql.DataSource;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -41,8 +41,7 @@ public interface Platform extends AutoCloseable {
 
   Subscription subscribe(String bootstrap, Flow.Consumer consumer, Subscriber subscriber);
 
-  /** A pool of connections to a shard's primary. */
-  DataSource database(List<String> replicas);
+  SqlClient database(List<String> replicas);
 
   default RowLabels rowLabels() {
     return RowLabels.NONE;

@@ -2,7 +2,10 @@ package dev.pmesh.tidewell.platform;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
+import dev.pmesh.pipeline.SqlClient;
+import java.time.Duration;
 import javax.sql.DataSource;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** Connection pools, alike on both sides. */
 public final class Pools {
@@ -13,6 +16,11 @@ public final class Pools {
 
   private Pools() {}
 
+  static SqlClient.Builder client(PGSimpleDataSource source) {
+    return SqlClient.newBuilder(source).timeout(Duration.ofSeconds(2));
+  }
+
+  /** For the warehouse. */
   static DataSource of(DataSource source) {
     HikariConfig config = new HikariConfig();
     config.setDataSource(source);

@@ -1,8 +1,9 @@
 package dev.pmesh.tidewell.platform;
 
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.SQLException;
+import dev.pmesh.pipeline.Row;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 
 /** What a side adds to Tidewell's statements by hand. Only the peer adds anything. */
 public interface RowLabels {
@@ -13,9 +14,13 @@ public interface RowLabels {
     return statement;
   }
 
-  /** Comes before a row's values are used, and throws if they may not be. */
-  default void read(ResultSet row) throws SQLException {}
+  /** Null if a row's values may be used, and otherwise the block, once that may be known. */
+  default @Nullable CompletionStage<RuntimeException> checkRead(Unit reader, Row row) {
+    return null;
+  }
 
-  /** Comes before a row is written, and throws if it may not be. */
-  default void write(PreparedStatement row, String table) throws SQLException {}
+  /** The same for a write by the current unit of work. It may add values for each row. */
+  default @Nullable CompletionStage<RuntimeException> checkWrite(String table, List<Object> more) {
+    return null;
+  }
 }

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 /** Joins over the warehouse. */
 final class Queries {
   private final Setting setting;
-  private final List<Lane<Warehouse>> lanes;
+  private final List<Lane> lanes;
 
   Queries(Setting setting) {
     this.setting = setting;
@@ -32,16 +32,12 @@ final class Queries {
     Join join = setting.draws().join(query, work.cause);
     return lanes
         .get(setting.plan().warehouseShardOf(join.seed()))
-        .submit(
-            work,
-            query.service(),
-            List.of(),
-            (warehouse, from) -> read(warehouse, join, work, from));
+        .submit(work, query.service(), (warehouse, from) -> read(warehouse, join, work, from));
   }
 
-  private Lane<Warehouse> lane(int shard) {
+  private Lane lane(int shard) {
     List<String> replicas = setting.plan().shards().get(shard);
-    return new Lane<>(
+    return new Lane(
         setting, setting.platform().warehouse(replicas, setting.plan().enginesOf(shard)));
   }
 

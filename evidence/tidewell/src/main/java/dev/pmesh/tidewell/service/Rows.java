@@ -1,6 +1,9 @@
 package dev.pmesh.tidewell.service;
 
+import com.google.common.collect.ObjectArrays;
 import dev.pmesh.checker.Provenance;
+import dev.pmesh.pipeline.Row;
+import dev.pmesh.pipeline.SqlClient;
 import dev.pmesh.tidewell.meter.Count;
 import dev.pmesh.tidewell.platform.RowLabels;
 import dev.pmesh.tidewell.store.Sql;
@@ -14,23 +17,29 @@ import dev.pmesh.tidewell.workload.Workload.Table;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.sql.Types;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import javax.sql.DataSource;
 
 /** Reads and writes of rows by key. */
 final class Rows implements Interpreter.Hop {
+  private static final int TRUTH = 2;
+
   private final Setting setting;
   private final RowLabels labels;
-  private final Map<Integer, Lane<DataSource>> lanes = new HashMap<>();
+  private final Map<Integer, SqlClient> shards = new HashMap<>();
 
   /** Ids of appended rows start above every member, where no other process is likely to be. */
   private final long firstId = new SecureRandom().nextLong() >>> 3 | 1L << 62;
@@ -40,13 +49,13 @@ final class Rows implements Interpreter.Hop {
   Rows(Setting setting) {
     this.setting = setting;
     this.labels = setting.platform().rowLabels();
-    // A lane that a request made would give that one's label to all that use it.
+    // A client that a request made would give that one's label to all that use it.
     for (Step.Op op : List.of(Step.Op.READ, Step.Op.WRITE)) {
       for (String table : setting.destinations(op)) {
         setting
             .plan()
             .shardsOf(table)
-            .forEach(shard -> lanes.computeIfAbsent(shard, this::connect));
+            .forEach(shard -> shards.computeIfAbsent(shard, this::connect));
       }
     }
   }
@@ -71,29 +80,31 @@ final class Rows implements Interpreter.Hop {
 
   private CompletableFuture<Outcome> runOnShard(
       Step step, Table table, Work work, long seed, List<Integer> members) {
-    Lane<DataSource> lane = lane(setting.plan().shardOf(table.name(), members.get(0)));
+    SqlClient client = client(setting.plan().shardOf(table.name(), members.get(0)));
+    long from = setting.now();
+    if (from > work.deadline) {
+      return CompletableFuture.completedFuture(
+          setting
+              .recorder()
+              .failure(table.name(), new SQLTimeoutException("the deadline has passed")));
+    }
     if (step.op() == Step.Op.READ) {
-      return lane.submit(
-          work, table.name(), List.of(), (pool, from) -> read(pool, table, work, members, from));
+      return new Visit(client, table, work, List.of(), from).read(members);
     }
     // An appended row starts as every row does. One that exists has that part already.
     List<String> added =
         step.key() == Step.Key.NEW && !table.origin().tagGroups().isEmpty()
             ? Stream.concat(step.add().stream(), origin(table, members.get(0)).stream()).toList()
             : step.add();
-    return lane.submit(
-        work,
-        table.name(),
-        added,
-        (pool, from) -> write(pool, step, table, work, seed, members, added, from));
+    return new Visit(client, table, work, added, from).write(step, seed, members);
   }
 
-  private Lane<DataSource> lane(int shard) {
-    return Objects.requireNonNull(lanes.get(shard));
+  private SqlClient client(int shard) {
+    return Objects.requireNonNull(shards.get(shard));
   }
 
-  private Lane<DataSource> connect(int shard) {
-    return new Lane<>(setting, setting.platform().database(setting.plan().shards().get(shard)));
+  private SqlClient connect(int shard) {
+    return setting.platform().database(setting.plan().shards().get(shard));
   }
 
   /** It rises with time. A shared counter would give each request the labels of those before it. */
@@ -109,32 +120,14 @@ final class Rows implements Interpreter.Hop {
       if (step.op() == Step.Op.READ || step.op() == Step.Op.WRITE) {
         Table table = Objects.requireNonNull(setting.workload().tables().get(step.to()));
         for (int shard : setting.plan().shardsOf(table.name())) {
-          Lane.Job<DataSource> job = (pool, from) -> rehearse(pool, step, table);
-          all = Interpreter.both(all, lane(shard).submit(work, table.name(), List.of(), job));
+          all =
+              Interpreter.both(
+                  all,
+                  new Visit(client(shard), table, work, List.of(), setting.now()).rehearse(step));
         }
       }
     }
     return all;
-  }
-
-  private void rehearse(DataSource pool, Step step, Table table) throws SQLException {
-    boolean reads = step.op() == Step.Op.READ;
-    try (Connection connection = pool.getConnection();
-        PreparedStatement statement =
-            connection.prepareStatement(
-                labels.sql(reads ? Sql.select(table) : writing(step, table)))) {
-      statement.setLong(1, newId());
-      if (reads) {
-        statement.executeQuery().close();
-      } else {
-        connection.setAutoCommit(false);
-        statement.setBytes(2, Payloads.filler(1));
-        statement.setObject(3, setting.truths().toBits(Provenance.NONE), Types.OTHER);
-        labels.write(statement, table.name());
-        statement.executeUpdate();
-        connection.rollback();
-      }
-    }
   }
 
   private static String writing(Step step, Table table) {
@@ -145,66 +138,185 @@ final class Rows implements Interpreter.Hop {
     return setting.draws().population().categories(table.origin(), member);
   }
 
-  private void read(DataSource pool, Table table, Work work, List<Integer> members, long from)
-      throws SQLException {
-    try (Connection connection = pool.getConnection();
-        PreparedStatement select = connection.prepareStatement(labels.sql(Sql.select(table)))) {
-      for (int member : members) {
-        select.setLong(1, member);
-        try (ResultSet row = select.executeQuery()) {
-          if (!row.next() || row.getBytes(1).length == 0) {
-            throw new SQLException("a row that was loaded is missing");
-          }
-          labels.read(row);
-          setting.recorder().received(work, table.name(), Truths.fromBits(row.getString(2)), from);
-        }
-        if (!work.unit.isPlain()) {
+  /** The statements of one step on one shard. Only their rows get the added categories. */
+  private final class Visit {
+    private final SqlClient client;
+    private final Table table;
+    private final Work work;
+    private final List<String> added;
+    private final long from;
+    private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+
+    Visit(SqlClient client, Table table, Work work, List<String> added, long from) {
+      this.client = client;
+      this.table = table;
+      this.work = work;
+      this.added = added;
+      this.from = from;
+    }
+
+    CompletableFuture<Outcome> read(List<Integer> members) {
+      return run(
+          () -> client.query(labels.sql(Sql.select(table)), (long) members.get(0)),
+          rows -> accept(rows, members));
+    }
+
+    private void accept(List<Row> rows, List<Integer> members) {
+      if (rows.isEmpty() || rows.get(0).get(0) == null) {
+        fail(new SQLException("a row that was loaded is missing"));
+        return;
+      }
+      CompletionStage<RuntimeException> block = labels.checkRead(work.unit, rows.get(0));
+      if (block != null) {
+        var unused = block.thenAccept(this::fail);
+        return;
+      }
+      Provenance truth = Truths.fromBits((String) Objects.requireNonNull(rows.get(0).get(1)));
+      setting.recorder().received(work, table.name(), truth, from);
+      if (!work.unit.isPlain()) {
+        setting
+            .recorder()
+            .record(
+                work.second, h -> h.rowRead(table.name(), members.get(0), work.unit.label(), from));
+      }
+      setting.meter().count(work.second, Count.ROWS_READ);
+      if (members.size() == 1) {
+        outcome.complete(Outcome.OK);
+      } else {
+        var unused = read(members.subList(1, members.size()));
+      }
+    }
+
+    CompletableFuture<Outcome> write(Step step, long seed, List<Integer> members) {
+      String sql = labels.sql(writing(step, table));
+      return run(
+          () -> {
+            Provenance truth = work.truth().join(setting.truths().of(added));
+            List<Object> more = new ArrayList<>(List.of(setting.truths().toBits(truth)));
+            CompletionStage<RuntimeException> block = labels.checkWrite(table.name(), more);
+            if (block != null) {
+              return block.<Provenance>thenCompose(CompletableFuture::failedFuture);
+            }
+            if (members.size() == 1) {
+              return client
+                  .update(Sql.withCast(sql), row(step, seed, members.get(0), more))
+                  .thenApply(count -> truth);
+            }
+            return client.withConnection(
+                connection -> {
+                  batch(
+                      connection,
+                      sql,
+                      members.stream().map(member -> row(step, seed, member, more)).toList());
+                  return truth;
+                });
+          },
+          truth -> written(step, members, truth));
+    }
+
+    private Object[] row(Step step, long seed, int member, List<Object> more) {
+      Object[] first = {
+        step.key() == Step.Key.NEW ? newId() : (long) member,
+        Payloads.filler(Draws.bytes(table.size(), Seeds.mix(seed, member)))
+      };
+      return ObjectArrays.concat(first, more.toArray(), Object.class);
+    }
+
+    private void written(Step step, List<Integer> members, Provenance truth) {
+      long at = setting.now();
+      setting.meter().count(work.second, Count.ROWS_WRITTEN, members.size());
+      setting.recorder().delivered(work, table.name(), truth, from);
+      if (step.key() != Step.Key.NEW) {
+        for (int member : members) {
           setting
               .recorder()
-              .record(work.second, h -> h.rowRead(table.name(), member, work.unit.label(), from));
+              .record(work.second, h -> h.rowWritten(table.name(), member, truth, at));
         }
       }
+      outcome.complete(Outcome.OK);
     }
-    setting.meter().count(work.second, Count.ROWS_READ, members.size());
+
+    CompletableFuture<Outcome> rehearse(Step step) {
+      if (step.op() == Step.Op.READ) {
+        // A guard pipelines a statement from its second run on.
+        String sql = labels.sql(Sql.select(table));
+        return run(
+            () -> client.query(sql, newId()).thenCompose(none -> client.query(sql, newId())),
+            none -> outcome.complete(Outcome.OK));
+      }
+      return run(
+          () -> {
+            List<Object> row =
+                new ArrayList<>(
+                    List.of(newId(), Payloads.filler(1), setting.truths().toBits(Provenance.NONE)));
+            var unusedSincePublic = labels.checkWrite(table.name(), row);
+            return client.withConnection(
+                connection -> {
+                  connection.setAutoCommit(false);
+                  batch(
+                      connection,
+                      Sql.withCast(labels.sql(writing(step, table))),
+                      List.<Object[]>of(row.toArray()));
+                  connection.rollback();
+                  return Outcome.OK;
+                });
+          },
+          outcome::complete);
+    }
+
+    private <T> CompletableFuture<Outcome> run(
+        Callable<CompletionStage<T>> statement, Consumer<T> then) {
+      try {
+        work.unit.callAdding(
+            added,
+            () ->
+                statement
+                    .call()
+                    .whenComplete(
+                        (result, error) ->
+                            resume(
+                                () -> {
+                                  if (error == null) {
+                                    then.accept(result);
+                                  } else {
+                                    fail(error);
+                                  }
+                                })));
+      } catch (Exception e) {
+        fail(e);
+      }
+      return outcome;
+    }
+
+    private void fail(Throwable error) {
+      outcome.complete(
+          setting.recorder().failed(work, table.name(), setting.truths().of(added), from, error));
+    }
+
+    /** In the work's own zone, which the added categories must not reach. */
+    private void resume(Runnable rest) {
+      try {
+        work.unit.call(Executors.callable(rest));
+      } catch (Exception e) {
+        fail(e);
+      }
+    }
   }
 
-  private void write(
-      DataSource pool,
-      Step step,
-      Table table,
-      Work work,
-      long seed,
-      List<Integer> members,
-      List<String> added,
-      long from)
+  private static void batch(Connection connection, String sql, List<Object[]> rows)
       throws SQLException {
-    boolean append = step.key() == Step.Key.NEW;
-    Provenance truth = work.truth().join(setting.truths().of(added));
-    String bits = setting.truths().toBits(truth);
-    try (Connection connection = pool.getConnection();
-        PreparedStatement write = connection.prepareStatement(labels.sql(writing(step, table)))) {
-      for (int member : members) {
-        write.setLong(1, append ? newId() : member);
-        write.setBytes(2, Payloads.filler(Draws.bytes(table.size(), Seeds.mix(seed, member))));
-        write.setObject(3, bits, Types.OTHER);
-        labels.write(write, table.name());
-        if (members.size() > 1) {
-          write.addBatch();
+    try (PreparedStatement write = connection.prepareStatement(sql)) {
+      for (Object[] row : rows) {
+        for (int i = 0; i < row.length; i++) {
+          if (i == TRUTH) {
+            write.setObject(i + 1, row[i], Types.OTHER);
+          } else {
+            write.setObject(i + 1, row[i]);
+          }
         }
+        write.addBatch();
       }
-      if (members.size() > 1) {
-        write.executeBatch();
-      } else {
-        write.executeUpdate();
-      }
-    }
-    long at = setting.now();
-    setting.meter().count(work.second, Count.ROWS_WRITTEN, members.size());
-    setting.recorder().delivered(work, table.name(), truth, from);
-    if (!append) {
-      for (int member : members) {
-        setting.recorder().record(work.second, h -> h.rowWritten(table.name(), member, truth, at));
-      }
+      write.executeBatch();
     }
   }
 }

@@ -33,6 +33,11 @@ public final class Sql {
         + ".truth, excluded.truth)";
   }
 
+  /** A write that takes its {@code truth} as a string, which can be pipelined. */
+  public static String withCast(String write) {
+    return write.replace("VALUES (?, ?, ?", "VALUES (?, ?, ?::varbit");
+  }
+
   public static String join(List<Table> tables) {
     StringJoiner columns =
         new StringJoiner(", ", "SELECT ", " FROM " + name(tables.get(0)) + " t0");
