@@ -16,6 +16,7 @@ public enum Family {
       "dev.pmesh.kafka.",
       "dev.pmesh.sql.",
       "dev.pmesh.jdbc.",
+      "dev.pmesh.pipeline.",
       "dev.pmesh.query."),
 
   /** The clients under its adapters, and other code whose tasks serve every request at once. */
