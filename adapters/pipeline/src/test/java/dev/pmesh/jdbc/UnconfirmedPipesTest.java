@@ -32,7 +32,7 @@ class UnconfirmedPipesTest {
         .ignoreExceptions()
         .until(
             () ->
-                clients.put(1, "first").get() != null
+                clients.put(1, "cold").get() != null
                     && clients.put(1, "first").get() != null
                     && clients.ask("app", READ, 1L).get() != null);
     pick().get();
