@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.Scope;
+import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Installation;
 import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,7 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * The samples are dumps of a {@link Site}. In format 1 its notes have clicks, religion and a
  * tombstone. In format 2 one of a member's likes has a tombstone with religion. The sample of
- * release 0.2 also has a renamed column, an operator's copy of that, and a view.
+ * release 0.2 also has a renamed column, an operator's copy of that, and a view. So has that of
+ * format 3, but for the copy.
  */
 class EnrolledSampleTest extends OnDatabase {
   private static final String OBJECTS =
@@ -58,7 +61,7 @@ class EnrolledSampleTest extends OnDatabase {
       load(format, restoring);
     }
     operator = server.plain(database, Role.OPERATOR, "ops").getConnection();
-    name = Site.run(operator, "SELECT name FROM pmesh.state").get(0);
+    name = Installation.name(Access.on(operator)).orElseThrow();
   }
 
   @AfterEach
@@ -152,6 +155,25 @@ class EnrolledSampleTest extends OnDatabase {
     }
     assertBlocked(() -> ask("ads", "SELECT body FROM notes WHERE id = 2"));
     assertThat(ask("matcher", "SELECT belief FROM beliefs").rows()).contains("quaker");
+  }
+
+  @Test
+  void aDatabaseInFormatThreeKeepsItsLabelsAndEndsLikeANewOne() throws Exception {
+    restore("3");
+    site.mesh.apply(Site.POLICY + "  members.belief: []\n");
+    assertThatThrownBy(() -> ask("ads", "SELECT name FROM members"))
+        .hasMessageContaining("earlier format");
+    migrate();
+    assertThat(ask("app", "INSERT INTO notes (id) VALUES (4)").rows()).containsExactly("1");
+    assertThat(ask("ads", "SELECT body FROM notes WHERE id = 1").rows()).containsExactly("hello");
+    for (String secret :
+        List.of(
+            "belief FROM beliefs", "id FROM notes WHERE id = 2", "id FROM notes WHERE id = 3")) {
+      assertBlocked(() -> ask("ads", "SELECT " + secret));
+    }
+    assertFails("42501", () -> Site.run(operator, "UPDATE members SET name = ''"));
+    assertThat(Site.run(operator, OBJECTS))
+        .containsExactlyInAnyOrderElementsOf(site.admin(OBJECTS));
   }
 
   @Test
