@@ -49,6 +49,9 @@ final class Scripts {
 
   private static final String EARLIER = "SELECT 1 WHERE to_regclass('pmesh.installation') IS NULL";
 
+  private static final String CHANGED =
+      "SELECT rel::oid FROM pmesh.tables WHERE pmesh.changed_unseen(rel)";
+
   private static final String OPEN_TABLES =
       "SELECT rel::oid FROM pmesh.tables WHERE EXISTS (SELECT FROM pmesh.openings(rel))";
 
@@ -107,7 +110,9 @@ final class Scripts {
             return Queries.run(operator, "SELECT pmesh.new_epoch()");
           });
     }
-    run(operator, List.of("events.sql", "catch-up.sql", "reloaded.sql"));
+    run(operator, List.of("events.sql"));
+    catchUp(operator);
+    run(operator, List.of("reloaded.sql"));
     Roles.share(operator, GRANTS + (Roles.admitGuardRole(operator) ? "" : " WHERE relacl IS NULL"));
     for (List<String> some :
         Lists.partition(
@@ -121,7 +126,12 @@ final class Scripts {
     Queries.run(operator, "UPDATE pmesh.installation SET version = ?", Installation.VERSION);
   }
 
+  /** Follows every migration that no guard has met yet. */
   static void catchUp(Connection operator) throws SQLException {
+    for (List<String> some :
+        Lists.partition(Queries.run(operator, CHANGED), Enrolment.TABLES_PER_TRANSACTION)) {
+      Queries.run(operator, "SELECT pmesh.catch_up('{" + String.join(",", some) + "}')");
+    }
     run(operator, List.of("catch-up.sql"));
   }
 

@@ -132,6 +132,7 @@ BEGIN
   IF TG_EVENT = 'sql_drop' THEN
     PERFORM pmesh.forget(ARRAY(SELECT id FROM pg_event_trigger_dropped_objects() JOIN pmesh.tables
       ON rel = objid WHERE classid = 'pg_class'::regclass AND objsubid = 0));
+    DELETE FROM pmesh.views USING pg_event_trigger_dropped_objects() WHERE object_type = 'view' AND rel = objid;
     -- Columns that went with their type, or with a function.
     PERFORM pmesh.follow(objid) FROM pg_event_trigger_dropped_objects()
     WHERE object_type = 'table column' AND TG_TAG <> 'ALTER TABLE';

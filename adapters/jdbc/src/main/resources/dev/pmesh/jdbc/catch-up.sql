@@ -1,5 +1,5 @@
--- Follows every migration that no guard has met yet.
-SELECT pmesh.catch_up(ARRAY(SELECT rel FROM pmesh.tables WHERE pmesh.changed_unseen(rel)));
+-- Notes dropped tables and new views.
+SELECT pmesh.catch_up('{}');
 
 -- As after a dump or VACUUM FULL. One that a migration has replaced meanwhile is left alone.
 WITH moved AS MATERIALIZED (

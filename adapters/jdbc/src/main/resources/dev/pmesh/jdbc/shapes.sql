@@ -184,6 +184,13 @@ CREATE TABLE IF NOT EXISTS pmesh.views (rel regclass PRIMARY KEY, names text[] N
 CREATE OR REPLACE FUNCTION pmesh.names_in(view regclass) RETURNS text[] LANGUAGE sql STABLE AS $$
   SELECT pmesh.name_of(view) || ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = view ORDER BY attnum) $$;
 
+-- Whether it has changed, or came from a dump, so that a later change could not be told.
+CREATE OR REPLACE FUNCTION pmesh.is_behind(target regclass) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN pmesh.changed_unseen(target) OR EXISTS (SELECT FROM pg_attribute, pmesh.last_shape(target) past
+    WHERE attrelid = target AND attnum = -1 AND (past ->> 'oid', past ->> 'born') <> (attrelid::text, xmin::text));
+END $$;
+
 -- Follows those of these tables that have changed, and notes new views. A guard calls it when it meets one.
 CREATE OR REPLACE FUNCTION pmesh.catch_up(targets regclass[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -191,10 +198,23 @@ DECLARE
   -- A dump has the number of such a table, which on another server may be anything's.
   dropped int[] := ARRAY(SELECT id FROM pmesh.tables
     WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = rel AND relkind = 'r'));
+  name text;
+  target regclass;
 BEGIN
+  -- A further migration in the middle of this would be recorded as followed.
+  FOREACH target IN ARRAY targets LOOP
+    name := NULL;
+    WHILE name IS DISTINCT FROM target::text AND EXISTS (SELECT FROM pg_class WHERE oid = target) LOOP
+      name := target::text;
+      BEGIN
+        EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE', name);
+      EXCEPTION WHEN undefined_table THEN
+      END;
+    END LOOP;
+  END LOOP;
   PERFORM pg_advisory_xact_lock(hashtext('pmesh.epoch')) WHERE dropped <> '{}' OR targets <> '{}';
   PERFORM pmesh.forget(dropped);
-  PERFORM pmesh.follow(target) FROM unnest(targets) target WHERE pmesh.changed_unseen(target);
+  PERFORM pmesh.follow(rel) FROM unnest(targets) rel WHERE pmesh.is_behind(rel);
   DELETE FROM pmesh.views WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = rel AND relkind = 'v');
   INSERT INTO pmesh.views
   SELECT c.oid, present FROM pg_class c LEFT JOIN pmesh.views ON rel = c.oid, pmesh.names_in(c.oid) present

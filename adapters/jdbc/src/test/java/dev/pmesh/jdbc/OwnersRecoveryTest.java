@@ -75,6 +75,19 @@ class OwnersRecoveryTest extends Recovery {
     assertLostRowsKeepTheirLabels();
   }
 
+  @Test
+  void aColumnThatIsRefilledAfterARestoreIsRefusedThoughNobodyEnrolled() throws Exception {
+    String city = "SELECT city FROM members WHERE id = 1";
+    start(false);
+    asOwner("pg_dump", "--enable-row-security", "-Fc", "-f" + backup);
+    asOwner("pg_restore", "--clean", "--if-exists", "-e", "" + backup);
+    assertThat(site.ask("ads", city).rows()).containsExactly("Oslo");
+
+    site.admin("ALTER TABLE members ALTER city TYPE text USING faith");
+
+    OnDatabase.assertFails("55000", () -> site.ask("ads", city));
+  }
+
   private void asOwner(String program, String... arguments) throws Exception {
     List<String> command =
         new ArrayList<>(

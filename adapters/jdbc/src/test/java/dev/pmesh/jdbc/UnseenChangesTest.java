@@ -8,6 +8,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -142,6 +143,20 @@ class UnseenChangesTest extends OnDatabase {
     site.closeGuard("app");
     site.unseen("ALTER TABLE notes DROP CONSTRAINT notes_pkey, ADD PRIMARY KEY (n)");
     assertCatchesUp("SELECT id FROM notes WHERE n = 7");
+  }
+
+  @Test
+  void aChangeIsNotFollowedInTheMiddleOfTheNext() throws Exception {
+    site.unseen("ALTER TABLE members RENAME faith TO belief");
+    Future<List<String>> following;
+    try (Connection migration = site.lock("LOCK members")) {
+      following = site.waiting(() -> site.admin("SELECT pmesh.catch_up('{members}')"));
+      assertThat(
+              site.admin("SELECT backend_xid FROM pg_stat_activity WHERE wait_event = 'relation'"))
+          .containsExactly("null");
+    }
+    following.get();
+    assertCatchesUp("SELECT belief FROM members WHERE id = 1");
   }
 
   @Test

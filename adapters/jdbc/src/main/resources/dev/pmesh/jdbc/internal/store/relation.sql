@@ -3,7 +3,7 @@
 SELECT
   c.oid::int8, relname, t.id, t.key, t.names, t.floor, t.doubt,
   pmesh.relation_print(c.oid) AS print,
-  CASE WHEN relkind <> 'v' THEN pmesh.changed_unseen(c.oid) ELSE v.names IS DISTINCT FROM v.present AND NOT v.renamed
+  CASE WHEN relkind <> 'v' THEN pmesh.is_behind(c.oid) ELSE v.names IS DISTINCT FROM v.present AND NOT v.renamed
     AND c.oid >= 16384 AND relnamespace <> 'pmesh'::regnamespace END AS changed,
   -- A write under this label need not be announced.
   CASE WHEN EXISTS (SELECT FROM pmesh.brought WHERE table_key = t.key) THEN '-'
