@@ -29,7 +29,7 @@ Rows with no label are new, so a seed row no longer closes a table that has tomb
 A table that is not enrolled has no trigger. Its rows take the source that its owners approve. That left one way round: rebuild `members` with `faith` under a new name, and enrol it under the old source.
 The columns that its namesake lacked now count as added, and need sources.
 
-Table triggers and a table of declarations need only an owner's rights. The event triggers still need a superuser.
+Table triggers and a table of declarations need only an owner's rights. [So does the rest](no-superuser.md).
 
 ## Cost
 

@@ -7,7 +7,7 @@ The first missed [swapped names](bugs/event-triggers-off.md), and the second [to
 
 ## The design
 
-`pmesh.shapes` has each table's columns by number, their types and its key. `pmesh.follow` compares that with the catalog, at the end of a command or at enrolment, so seen and unseen changes have one rule.
+`pmesh.shapes` has each table's columns by number, their types and its key. `pmesh.follow` compares that with the catalog, at the end of a command, at enrolment, or when a guard meets the table, so seen and unseen changes have one rule.
 
 | Difficulty | Answer |
 | --- | --- |
@@ -17,10 +17,10 @@ The first missed [swapped names](bugs/event-triggers-off.md), and the second [to
 
 Not taken: a check or an index over all columns, which PostgreSQL would make anew at each retyping. Every write would pay for it. A policy that names all columns would forbid retyping altogether.
 
-A guard's statement calls `pmesh.unchanged`, which the server evaluates when it plans. Comparing whole shapes took 75 to 136 µs of CPU a table. With a fingerprint first it takes 34 to 50, and a kept plan pays nothing.
+Statements compared shapes too, until they got [fingerprints of their own](no-superuser.md). Comparing whole shapes took 75 to 136 µs of CPU a table. With a fingerprint first it takes 34 to 50, and a kept plan pays nothing.
 A repeated enrolment went from 61 to 135 µs a table, and the doctor from 53 to 147. All were measured once, on PostgreSQL 15 and a busy machine.
 
 ## What it cannot see
 
-With event triggers off: a refill that keeps the type, of a column with a lazy default that was dropped, in a table with no TOAST table; a refill between a dump's restore and the next enrolment; and which function a `USING` called.
-A running guard also keeps what it knew of triggers, defaults, functions and views until the next change that is seen.
+With no event triggers, in a table with no TOAST table: a refill of a column whose own grants changed too, and one that keeps the type of a column whose lazy default was dropped.
+In any table: a refill after a dump's restore, before enrolment or a guard has met the table.

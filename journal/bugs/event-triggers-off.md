@@ -19,3 +19,12 @@ Comparing names could not find a column that took another's name, a `USING` that
 Each table's [shape](../table-shapes.md) is now recorded, and compared whenever the server plans a guarded statement. That entry also says what stays unseen. A view that is renamed unseen is no different from a new one.
 
 **Test.** `UnseenChangesTest`, on PostgreSQL 15 and 18. Its refills and its changed key go unnoticed at 87e1fe6a.
+
+## Triggers, defaults, functions and views
+
+**How it showed.** Shapes covered only names, columns and keys. A running guard kept inserting into a table whose new trigger copied a faith into each row, and kept calling a function that now read one.
+A transaction with one snapshot also missed swapped columns, and a `USING` that read another table got only its own table's sources.
+
+**Fix.** Guards [no longer rely on event triggers](../no-superuser.md). Each statement carries fingerprints of all that its guard read. A column that was filled unseen is refused until an operator vouches for it, and so is a renamed view until it is made anew.
+
+**Test.** `UnseenChangeTest`, on PostgreSQL 14, 15 and 18. On 18, its 13 new cases fail at c989eea8.

@@ -89,7 +89,7 @@ public final class DatabaseCheck {
     return problems;
   }
 
-  /** One sentence for each thing that works otherwise here for want of a superuser. */
+  /** One sentence for each thing that works otherwise here, mostly for want of a superuser. */
   public static List<String> limits(Connection operator) throws SQLException {
     Access access = Access.on(operator);
     List<String> limits = new ArrayList<>();
@@ -98,6 +98,11 @@ public final class DatabaseCheck {
     }
     if (Installation.name(access).isEmpty() || Installation.awaitsMigration(access)) {
       return limits;
+    }
+    List<String> open =
+        access.run("SELECT pmesh.name_of(rel) FROM pmesh.tables WHERE open ORDER BY 1");
+    if (!open.isEmpty()) {
+      limits.add("open to clients with no guard: " + String.join(", ", open));
     }
     if (!access.run(LACKING_EVENTS).isEmpty()) {
       limits.add(
@@ -160,6 +165,7 @@ public final class DatabaseCheck {
     }
     open.ifPresent(problems::add);
     Triggers.problem(operator).ifPresent(problems::add);
+    problems.addAll(new OpenTables(operator, policy).problems());
     UntracedColumns.find(operator).values().forEach(column -> problems.add(Table.untraced(column)));
     problems.addAll(new SourceNames(operator).problems(registry, policy));
     return problems;

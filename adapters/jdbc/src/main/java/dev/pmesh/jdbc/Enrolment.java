@@ -68,7 +68,7 @@ public final class Enrolment {
       """
           .formatted(NEW_TABLES);
 
-  private static final String OPEN_SCHEMAS =
+  static final String OPEN_SCHEMAS =
       """
       SELECT format(rights, nspname)
       FROM pg_namespace n, unnest('{"USAGE, CREATE ON SCHEMA %I", USAGE ON ALL SEQUENCES IN SCHEMA %I}'::text[]) rights
@@ -124,6 +124,24 @@ public final class Enrolment {
       Registry registry,
       Policy policy)
       throws SQLException {
+    return enrol(operator, name, operators, registry, policy, Set.of());
+  }
+
+  /**
+   * The same. Tables stay open to clients with no guard while the policy has a sink {@code
+   * unguarded:DATABASE.TABLE} for them.
+   *
+   * @param only the tables to enrol, as a policy names them, or none for all
+   */
+  @CanIgnoreReturnValue
+  public static List<Enrolled> enrol(
+      Connection operator,
+      String name,
+      Work<Connection> operators,
+      Registry registry,
+      Policy policy,
+      Set<String> only)
+      throws SQLException {
     prepare(operator, name);
     Map<String, Set<String>> namesByDatabase = new HashMap<>();
     Queries.list(operator, ORIGINS, row -> Map.entry(row.getString(1), row.getString(2)), name)
@@ -144,7 +162,49 @@ public final class Enrolment {
       new Renamings(registry, origin.getKey()).recall(Access.on(operator), origin.getValue());
     }
     registerNames(operator, registry, policy);
-    return enrolWaiting(operator, operators);
+    List<Enrolled> enrolled = addSingly(operator, policy, only);
+    if (only.isEmpty()) {
+      enrolled.addAll(enrolWaiting(operator, operators));
+    } else {
+      Roles.share(operator, OPEN_SCHEMAS);
+    }
+    new OpenTables(operator, policy).follow();
+    return enrolled;
+  }
+
+  /** Those that are named or stay open may be in use, so none waits long for its lock. */
+  private static List<Enrolled> addSingly(Connection operator, Policy policy, Set<String> only)
+      throws SQLException {
+    for (String name : only) {
+      if (Queries.run(
+              operator,
+              "SELECT 1 FROM pg_class WHERE relkind = 'r' AND pmesh.name_of(oid) = ?",
+              name)
+          .isEmpty()) {
+        throw new SQLException("the database has no table " + name, "42P01");
+      }
+    }
+    OpenTables open = new OpenTables(operator, policy);
+    List<Enrolled> enrolled = new ArrayList<>();
+    for (Map.Entry<String, String> table :
+        Queries.list(
+            operator,
+            "SELECT pmesh.name_of(rel), rel FROM (" + NEW_TABLES + ") waiting (rel)",
+            row -> Map.entry(row.getString(1), row.getString(2)))) {
+      boolean listed = open.isListed(table.getKey());
+      if (only.isEmpty() ? listed : only.contains(table.getKey())) {
+        Locks.briefly(
+            operator,
+            () -> {
+              enrolled.addAll(add(operator, List.of(table.getValue())));
+              if (listed) {
+                open.keepOpen(table.getValue());
+              }
+              return enrolled;
+            });
+      }
+    }
+    return enrolled;
   }
 
   /**

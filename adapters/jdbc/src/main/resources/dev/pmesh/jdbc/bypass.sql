@@ -52,7 +52,7 @@ BEGIN
     END IF;
     RETURN NEW;
   END IF;
-  SELECT t.id, key, high_water, kind, label, pid INTO own FROM pmesh.tables t
+  SELECT t.id, key, high_water, open, kind, label, pid INTO own FROM pmesh.tables t
   LEFT JOIN pmesh.declarations d ON (d.id, tbl) = (current_setting('pmesh.declaration', true), t.id)
   WHERE rel = TG_RELID;
   IF NOT FOUND THEN
@@ -63,6 +63,10 @@ BEGIN
       AND current_setting('transaction_isolation') IN ('repeatable read', 'serializable') FOR SHARE;
     PERFORM pmesh.raise_floor(own.id, own.high_water);
     RETURN NULL;
+  ELSIF own.open AND own.kind IS NULL THEN
+    -- Owners have approved the table's source, which every read carries, for what such clients write.
+    own.kind := 'write';
+    own.label := '-';
   ELSIF (own.kind = 'write' OR (own.kind, TG_OP) IN (('load', 'INSERT'), ('correction', 'UPDATE')))
     IS NOT TRUE OR TG_LEVEL = 'STATEMENT' AND NOT pmesh.is_connected(own.pid) THEN
     RAISE insufficient_privilege USING
@@ -73,7 +77,8 @@ BEGIN
   returned := 'pmesh.returned_' || own.id;
   IF TG_LEVEL = 'STATEMENT' THEN
     IF TG_OP = 'DELETE' THEN
-      PERFORM pmesh.remember(names, columns, high_water) FROM pmesh.tables WHERE id = own.id;
+      -- For an open table pmesh.shut does this, so that its deletes do not wait for each other.
+      PERFORM pmesh.remember(names, columns, high_water) FROM pmesh.tables WHERE id = own.id AND NOT open;
     ELSIF current_setting(returned, true) = 'on' THEN
       INSERT INTO pmesh.copied VALUES (own.key) ON CONFLICT DO NOTHING;
       PERFORM pmesh.take_back(TG_RELID), set_config(returned, '', true);

@@ -42,10 +42,10 @@ BEGIN
   INSERT INTO pmesh.tables (key, rel, names, columns, high_water, floor)
   SELECT free, target, ARRAY[name], coalesce(jsonb_object_agg(c, '[]'::jsonb), '{}'), label, label
   FROM pmesh.columns_of(target) c;
-  PERFORM pmesh.quietly(format('ALTER TABLE %1$s ALTER pmesh_label SET NOT NULL, ALTER pmesh_label DROP DEFAULT;
-    REVOKE ALL ON %1$s FROM PUBLIC', target));
+  PERFORM pmesh.quietly(format(
+    'ALTER TABLE %s ALTER pmesh_label SET NOT NULL, ALTER pmesh_label DROP DEFAULT', target));
   PERFORM pmesh.share('SELECT, INSERT, UPDATE, DELETE ON ' || target);
-  PERFORM pmesh.close_table(target);
+  PERFORM pmesh.shut(target);
   PERFORM pmesh.watch(target);
   INSERT INTO pmesh.shapes SELECT id, pmesh.shape(rel) FROM pmesh.tables WHERE rel = target;
   FOR sequence IN
@@ -77,7 +77,9 @@ BEGIN
     RETURN NULL;
   END;
   PERFORM set_config('pmesh.operator', 'on', true);
-  EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM %s', target) INTO label;
+  -- The table is locked, so it is read only if its rows can differ.
+  EXECUTE format('SELECT string_agg(DISTINCT pmesh_label, '','') FROM (SELECT pmesh_label FROM %s LIMIT $1) r', target)
+  INTO label USING CASE WHEN NOT came_labelled THEN 1 END;
   has_rows := label IS NOT NULL;
   IF NOT has_rows AND pmesh.is_made_like_another(target, passport) THEN
     passport := NULL;
@@ -120,6 +122,16 @@ BEGIN
   DELETE FROM pmesh.shapes WHERE tbl = ANY (dropped);
   DELETE FROM pmesh.copied USING pmesh.tables WHERE table_key = key AND id = ANY (dropped);
   DELETE FROM pmesh.tables WHERE id = ANY (dropped);
+END $$;
+
+-- Undoes pmesh.enrol.
+CREATE OR REPLACE FUNCTION pmesh.release(target regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pmesh.reopen(target), pmesh.share('ALL ON ' || target, false);
+  PERFORM pmesh.quietly(string_agg(format('DROP TRIGGER %I ON %s', tgname, target), ';')) FROM pg_trigger
+  WHERE tgrelid = target AND tgfoid = 'pmesh.on_bypass'::regproc;
+  PERFORM pmesh.quietly(format('ALTER TABLE %s DROP IF EXISTS pmesh_label', target));
+  PERFORM pmesh.forget(ARRAY(SELECT id FROM pmesh.tables WHERE rel = target));
 END $$;
 
 CREATE OR REPLACE FUNCTION pmesh.on_ddl() RETURNS event_trigger

@@ -1,7 +1,7 @@
 -- The relations that hold labelled data. Those with the same owner and grants need asking about only
 -- once, so this gives one of each kind.
 WITH RECURSIVE labelled (rel) AS (
-  SELECT rel::oid FROM pmesh.tables
+  SELECT rel::oid FROM pmesh.tables WHERE NOT open
   UNION SELECT 'pmesh.tombstones'::regclass::oid
   UNION SELECT way FROM labelled JOIN (
     -- A view reads with its owner's rights.

@@ -179,7 +179,7 @@ BEGIN
 END $$;
 
 -- Each view's name, and then those of its columns, as they were first seen. Sources go by these.
-CREATE TABLE IF NOT EXISTS pmesh.views (rel regclass PRIMARY KEY, names text[] NOT NULL);
+CREATE TABLE IF NOT EXISTS pmesh.views (rel regclass PRIMARY KEY, names text[] NOT NULL, undo text);
 
 CREATE OR REPLACE FUNCTION pmesh.names_in(view regclass) RETURNS text[] LANGUAGE sql STABLE AS $$
   SELECT pmesh.name_of(view) || ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = view ORDER BY attnum) $$;

@@ -22,6 +22,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Set;
 import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,6 +48,12 @@ public final class EnrolCommand implements Subcommand {
       split = ",",
       description = "Also admit services that the policy covers only by a name with *.")
   private List<String> services = List.of();
+
+  @Option(
+      names = "--table",
+      paramLabel = "TABLE",
+      description = "Enrol only this table. Repeatable.")
+  private Set<String> only = Set.of();
 
   @Option(
       names = "--login",
@@ -100,7 +107,7 @@ public final class EnrolCommand implements Subcommand {
       }
       List<Enrolled> tables;
       try {
-        tables = Enrolment.enrol(operator, name, primary::getConnection, registry, policy);
+        tables = Enrolment.enrol(operator, name, primary::getConnection, registry, policy, only);
       } catch (IllegalArgumentException | SQLException e) {
         if (schema != null) {
           output.note(schema + " has run, so leave out --schema when you try again.");

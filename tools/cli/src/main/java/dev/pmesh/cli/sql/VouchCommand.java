@@ -3,22 +3,12 @@ package dev.pmesh.cli.sql;
 import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
-import dev.pmesh.enforcer.internal.audit.AuditClient;
-import dev.pmesh.enforcer.link.RemoteRegistry;
-import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.Vouching;
-import dev.pmesh.protocol.Cell;
-import dev.pmesh.protocol.admin.AdminClient;
-import dev.pmesh.protocol.audit.AuditEvent;
-import dev.pmesh.protocol.audit.AuditId;
-import dev.pmesh.protocol.tls.Credentials;
-import dev.pmesh.protocol.tls.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -63,30 +53,22 @@ public final class VouchCommand implements Subcommand {
 
   @Override
   public Integer call() throws SQLException {
-    Credentials credentials = control.credentials(Role.ADMIN);
-    List<AuditId> recorded = new ArrayList<>();
-    try (AdminClient admin = control.client(credentials);
+    String id;
+    try (Decisions admin = new Decisions(control);
         Connection operator = database.connect(control)) {
-      Registry registry = new RemoteRegistry(admin.registry());
       if (claim == null || (claim.rolledBack == claim.whole && claim.columns.isEmpty())) {
-        return withoutAClaim(Vouching.isDue(operator, registry));
+        return withoutAClaim(Vouching.isDue(operator, admin.registry()));
       }
-      List<Cell> cells = admin.cells();
-      try (AuditClient audit = new AuditClient(credentials, () -> cells)) {
-
-        String who = credentials.identity().toString();
-        Consumer<AuditEvent> record = event -> recorded.add(audit.append(event).join());
-        if (claim.rolledBack) {
-          Vouching.admitLoss(operator, registry, admin.policy(), who, record);
-        } else if (claim.whole) {
-          Vouching.vouch(operator, registry, admin.policy(), who, record);
-        }
-        for (String column : claim.columns) {
-          Vouching.vouchForColumn(operator, column, admin.policy(), who, record);
-        }
+      if (claim.rolledBack) {
+        Vouching.admitLoss(operator, admin.registry(), admin.policy(), admin.who(), admin::record);
+      } else if (claim.whole) {
+        Vouching.vouch(operator, admin.registry(), admin.policy(), admin.who(), admin::record);
       }
+      for (String column : claim.columns) {
+        Vouching.vouchForColumn(operator, column, admin.policy(), admin.who(), admin::record);
+      }
+      id = admin.firstId();
     }
-    String id = recorded.get(0).toString();
     String subject = claim.whole ? "the database" : String.join(", ", claim.columns);
     String done = claim.rolledBack ? "Recorded a possible rollback" : "Vouched for " + subject;
     output.result(Map.of("auditId", id), done + " (audit id " + id + ")");

@@ -5,15 +5,9 @@ import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
 import dev.pmesh.cli.cluster.RunCommand;
-import dev.pmesh.enforcer.internal.audit.AuditClient;
-import dev.pmesh.enforcer.link.RemoteRegistry;
 import dev.pmesh.jdbc.Loader;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
-import dev.pmesh.protocol.Cell;
-import dev.pmesh.protocol.admin.AdminClient;
-import dev.pmesh.protocol.tls.Credentials;
-import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -95,28 +89,19 @@ public final class WriteCommand implements Subcommand {
   }
 
   private Loader declare(Connection operator) throws SQLException {
-    Credentials credentials = control.credentials(Role.ADMIN);
-    try (AdminClient admin = control.client(credentials)) {
+    try (Decisions admin = new Decisions(control)) {
       Policy policy = admin.policy();
       Label label = policy.label(declared.categories);
-      List<Cell> cells = admin.cells();
-      try (AuditClient audit = new AuditClient(credentials, () -> cells)) {
-        Loader loader =
-            new Loader(
-                operator,
-                new RemoteRegistry(admin.registry()),
-                policy,
-                credentials.identity().toString(),
-                event -> output.note("Declared (audit id " + audit.append(event).join() + ")"));
-        Map<String, Label> labels =
-            Maps.toMap(tables.isEmpty() ? loader.tables() : tables, table -> label);
-        if (onlyRows) {
-          loader.declareRows(labels);
-        } else {
-          loader.declare(labels);
-        }
-        return loader;
+      Loader loader = new Loader(operator, admin.registry(), policy, admin.who(), admin::record);
+      Map<String, Label> labels =
+          Maps.toMap(tables.isEmpty() ? loader.tables() : tables, table -> label);
+      if (onlyRows) {
+        loader.declareRows(labels);
+      } else {
+        loader.declare(labels);
       }
+      output.note("Declared (audit id " + admin.firstId() + ")");
+      return loader;
     }
   }
 }

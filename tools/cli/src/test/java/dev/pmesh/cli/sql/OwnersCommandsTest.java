@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 class OwnersCommandsTest {
   private static final String POLICY =
       Fixtures.CATEGORIES
-          + "destinations: {notes: {kind: table, carrier: true}}\nsources: {notes: [profile]}";
+          + "destinations: {notes: {kind: table, carrier: true}, 'unguarded:shop.*': {kind: sink, purposes: [matchmaking]}}\nsources: {notes: [profile]}";
 
   @TempDir Path dir;
 
@@ -67,6 +67,13 @@ class OwnersCommandsTest {
       assertThat(pmesh(1, "doctor", url.replace(password, "mistyped")))
           .contains("password authentication failed")
           .doesNotContain("mistyped");
+
+      assertThat(pmesh(0, "sql", "unenrol", url)).contains("Tables unenrolled: 1");
+      assertThat(pmesh(0, "audit", "--json")).contains("unenrolled the database");
+      assertThat(pmesh(1, "sql", "unenrol", url)).contains("is not enrolled");
+      assertThat(pmesh(1, "sql", "enrol", "shop", url, "--table", "nots"))
+          .contains("no table nots");
+      assertThat(pmesh(0, "sql", "enrol", "shop", url, "--table", "notes")).contains("shop: 1");
     }
   }
 

@@ -95,7 +95,7 @@ public record HighWater(Control control, String database) {
   }
 
   /** Gives the control plane the database's own labels, also those of rows that are gone. */
-  void registerAll(Access access) throws SQLException {
+  public void registerAll(Access access) throws SQLException {
     Map<String, Label> labels = new HashMap<>();
     access
         .list(

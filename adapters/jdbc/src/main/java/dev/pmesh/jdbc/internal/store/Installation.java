@@ -89,7 +89,7 @@ public record Installation(String name, String stamp, long code) {
     return found.get(0);
   }
 
-  Installation at(String laterStamp) {
+  public Installation at(String laterStamp) {
     return new Installation(name, laterStamp, code);
   }
 

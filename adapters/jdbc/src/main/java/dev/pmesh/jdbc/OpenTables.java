@@ -1,0 +1,170 @@
+package dev.pmesh.jdbc;
+
+import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.jdbc.internal.store.Access;
+import dev.pmesh.jdbc.internal.store.Installation;
+import dev.pmesh.jdbc.internal.store.Queries;
+import dev.pmesh.jdbc.internal.store.Schema;
+import dev.pmesh.jdbc.internal.store.Table;
+import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Tables that clients with no guard may use. The policy has a sink {@code unguarded:DATABASE.TABLE}
+ * for those clients, so it is the data's owners who approve that.
+ */
+final class OpenTables {
+  private static final String TABLES =
+      """
+      SELECT c.oid, nspname, relname, pmesh.name_of(rel), open, concat_ws(',', high_water, floor, doubt)
+      FROM pmesh.tables JOIN pg_class c ON c.oid = rel JOIN pg_namespace n ON n.oid = relnamespace""";
+
+  private final Connection operator;
+  private final Policy policy;
+  private final Schema schema;
+
+  /** An enrolled table, with all that its rows may have. */
+  record Entry(
+      long oid, String schema, String relation, String name, boolean open, StoredLabel held) {}
+
+  OpenTables(Connection operator, Installation installation, Policy policy) {
+    this.operator = operator;
+    this.policy = policy;
+    this.schema = new Schema(installation);
+  }
+
+  OpenTables(Connection operator, Policy policy) throws SQLException {
+    this(operator, Installation.read(Access.on(operator)), policy);
+  }
+
+  List<Entry> all() throws SQLException {
+    return entries(TABLES + " ORDER BY 1");
+  }
+
+  boolean isListed(String table) {
+    return Exits.entry(policy, sinkOf(table)).isPresent();
+  }
+
+  /**
+   * Call in the transaction that enrols a listed table, so that its clients are never turned away.
+   */
+  void keepOpen(String sqlName) throws SQLException {
+    for (Entry table : entries(TABLES + " WHERE rel = ?::regclass", sqlName)) {
+      Optional<String> objection = toStayingOpen(table);
+      if (objection.isPresent()) {
+        throw new SQLException(objection.get(), "42501");
+      }
+      Queries.run(operator, "SELECT pmesh.reopen(" + table.oid + ")");
+    }
+  }
+
+  /** Opens and closes tables as the policy says. */
+  void follow() throws SQLException {
+    for (Entry table : all()) {
+      boolean allowed = isListed(table.name) && toStayingOpen(table).isEmpty();
+      if (allowed != table.open) {
+        Locks.briefly(
+            operator, "SELECT pmesh.%s(%s)".formatted(allowed ? "reopen" : "shut", table.oid));
+      }
+    }
+  }
+
+  /** One sentence for each table that is open or listed, and must not be open. */
+  List<String> problems() throws SQLException {
+    List<String> problems = new ArrayList<>();
+    for (Entry table : all()) {
+      if (table.open || isListed(table.name)) {
+        toStayingOpen(table)
+            .map(why -> why + (table.open ? ". Run 'pmesh sql enrol' to close it" : ""))
+            .ifPresent(problems::add);
+      }
+    }
+    return problems;
+  }
+
+  /** The objection to giving such clients what a table holds now. */
+  Optional<String> toRelease(Entry table) throws SQLException {
+    if (!isListed(table.name)) {
+      return objection(table, "the policy has no sink " + sinkOf(table.name));
+    }
+    Label label = label(table);
+    Destination sink = sink(table);
+    return sink.letsThrough(label) ? Optional.empty() : objection(table, sink.why(label).text());
+  }
+
+  /** All that a read of it could carry. */
+  Label label(Entry entry) throws SQLException {
+    Table table = load(entry);
+    Qualifier database = Qualifier.database(schema.database());
+    return table.sourceNames(table.relation().columnNames()).stream()
+        .flatMap(name -> policy.source(database, name).stream())
+        .reduce(entry.held.label(), Label::join)
+        .join(
+            table.source(policy).orElse(entry.held.predates() ? policy.anything() : Label.PUBLIC));
+  }
+
+  /** Guards check their writes only against the table, so that must admit no more than the sink. */
+  private Optional<String> toStayingOpen(Entry entry) throws SQLException {
+    Optional<String> now = toRelease(entry);
+    if (now.isPresent()) {
+      return now;
+    }
+    Table table = load(entry);
+    if (table.source(policy).isEmpty()) {
+      return objection(entry, "it has no source, for the rows that they write");
+    }
+    Destination sink = sink(entry);
+    Destination store = policy.destination(table.qualifiedName());
+    boolean bounded =
+        !store.observes()
+            && !store.carrier()
+            && (!store.known() || store.purposes().containsAll(sink.purposes()));
+    return bounded || sink.letsThrough(policy.anything())
+        ? Optional.empty()
+        : objection(
+            entry,
+            "guards may write what "
+                + sink.name()
+                + " does not admit: give the table that sink's purposes, or let the sink observe");
+  }
+
+  private static Optional<String> objection(Entry table, String why) {
+    return Optional.of("clients with no guard must not use " + table.name + ": " + why);
+  }
+
+  private Destination sink(Entry table) {
+    return policy.destination(sinkOf(table.name)).asExit();
+  }
+
+  private String sinkOf(String table) {
+    return "unguarded:" + schema.database() + "." + table;
+  }
+
+  private Table load(Entry table) throws SQLException {
+    return schema
+        .find(Access.on(operator), table.schema, table.relation)
+        .orElseThrow(() -> new SQLException(table.name + " is gone", "42P01"));
+  }
+
+  private List<Entry> entries(String query, Object... arguments) throws SQLException {
+    return Queries.list(
+        operator,
+        query,
+        row ->
+            new Entry(
+                row.getLong(1),
+                row.getString(2),
+                row.getString(3),
+                row.getString(4),
+                row.getBoolean(5),
+                StoredLabel.parse(row.getString(6))),
+        arguments);
+  }
+}

@@ -1,0 +1,167 @@
+package dev.pmesh.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.tls.Role;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Going in and out while a client with no guard is at work. */
+@Tag("owner")
+class GradualEnrolmentTest extends OnDatabase {
+  private static final String MATCHING = "{kind: sink, purposes: [matchmaking]}";
+  private static final String ADS = "{kind: sink, purposes: [ads]}";
+  private static final String TABLES =
+      """
+      CREATE TABLE t_likes (id int PRIMARY KEY, faith text); CREATE TABLE t_later (id serial);
+      CREATE VIEW liked AS SELECT id FROM t_likes; GRANT SELECT ON t_later TO PUBLIC;
+      GRANT UPDATE (id) ON t_likes TO PUBLIC""";
+
+  private static final String CATALOG =
+      """
+      SELECT concat_ws(' ', c.oid::regclass, relowner, relrowsecurity, relforcerowsecurity, reloptions,
+        coalesce(relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner)), attname, attacl,
+        ARRAY(SELECT tgname FROM pg_trigger WHERE tgrelid = c.oid), ARRAY(SELECT polname FROM pg_policy WHERE polrelid = c.oid))
+      FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+      WHERE relname ~ '^(t_l|liked)' ORDER BY 1""";
+
+  @Test
+  void oneTableIsEnrolledUnderItsWriterAndClosedLater() throws Exception {
+    site.admin(TABLES);
+    apply("t_likes", MATCHING);
+    AtomicInteger written = new AtomicInteger();
+    AtomicBoolean stop = new AtomicBoolean();
+    try (Connection old = site.operator()) {
+      Future<?> writer =
+          site.inBackground(
+              () -> {
+                for (; !stop.get(); written.incrementAndGet()) {
+                  Site.run(old, "INSERT INTO t_likes VALUES (?, 'sikh')", written.get());
+                }
+                return true;
+              });
+      Site.patiently().until(() -> written.get() > 0);
+      enrol("t_likes");
+      int before = written.get();
+      Site.patiently().until(() -> writer.isDone() || written.get() > before + 1);
+      stop.set(true);
+      writer.get();
+
+      assertThat(site.ask("ads", "SELECT count(*) FROM t_likes"))
+          .isEqualTo(new Site.Answer(List.of("" + written), List.of("clicks")));
+      assertBlocked(() -> site.ask("ads", "SELECT faith FROM t_likes"));
+      assertThatThrownBy(() -> site.ask("ads", "TABLE t_later"))
+          .hasMessageContaining("not enrolled");
+      site.write("INSERT INTO t_likes (id) VALUES (-1)", "religion");
+      assertThat(Site.run(old, "UPDATE t_likes SET faith = '' WHERE id = -1")).containsExactly("1");
+      assertThat(Site.run(old, "DELETE FROM t_likes WHERE id = 0")).containsExactly("1");
+      Site.run(old, "UPDATE t_likes SET pmesh_label = '-'");
+      assertFails("42501", () -> Site.run(old, "TABLE members"));
+      assertBlocked(() -> site.ask("ads", "SELECT id FROM t_likes WHERE id = -1"));
+      assertThat(site.problems()).isEmpty();
+
+      apply("nothing", MATCHING);
+      assertThat(site.problems()).singleElement().asString().contains("t_likes", "to close it");
+      enrol();
+      assertFails("42501", () -> Site.run(old, "TABLE liked"));
+      assertThat(site.ask("ads", "SELECT id FROM t_likes WHERE id = 1").rows()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aTableIsNotLeftOpenToClientsThatMayNotHaveItsData() throws SQLException {
+    site.admin(TABLES);
+    List<String> plain = site.admin(CATALOG);
+    apply("*", ADS);
+
+    assertThatThrownBy(() -> enrol("t_likes")).hasMessageContaining("religion");
+    assertThatThrownBy(() -> enrol("t_later")).hasMessageContaining("guards may write");
+    assertThat(site.admin(CATALOG)).isEqualTo(plain);
+
+    enrol("ads_picks");
+    try (Connection old = site.operator()) {
+      assertThat(Site.run(old, "INSERT INTO ads_picks VALUES (1)")).containsExactly("1");
+      assertFails("42501", () -> Site.run(old, "TABLE members"));
+    }
+    assertBlocked(() -> site.write("INSERT INTO ads_picks (id) VALUES (2)", "religion"));
+  }
+
+  @Test
+  void unenrolmentLeavesTheDatabaseAsItWasAndLabelsComeBackWithTheNextEnrolment()
+      throws SQLException {
+    site.admin(TABLES);
+    List<String> plain = site.admin(CATALOG);
+    apply("nothing", MATCHING);
+    try (Connection superuser =
+        server.byCertificate(site.database, Role.OPERATOR, "ops").getConnection()) {
+      // Adds grants and event triggers.
+      Enrolment.enrol(superuser, site.database);
+    }
+    site.write("INSERT INTO t_later VALUES (1)", "religion");
+    List<AuditEvent> records = new ArrayList<>();
+
+    assertThatThrownBy(() -> unenrol(records)).hasMessageContaining("no sink unguarded:");
+    apply("*", ADS);
+    assertThatThrownBy(() -> unenrol(records)).hasMessageContaining("religion");
+    apply("*", MATCHING);
+    assertThatThrownBy(() -> unenrol(List.of())).isInstanceOf(UnsupportedOperationException.class);
+    assertThat(site.ask("matcher", "TABLE t_later").label()).contains("religion");
+
+    unenrol(records);
+
+    assertThat(records).singleElement().asString().contains("unenrolled");
+    assertThat(site.admin(CATALOG)).isEqualTo(plain);
+    assertThat(
+            site.admin("SELECT to_regnamespace('pmesh'), (SELECT count(*) FROM pg_event_trigger)"))
+        .containsExactly("null|0");
+    assertThatThrownBy(() -> site.ask("ads", "TABLE t_later"))
+        .hasMessageContaining("pmesh sql enrol");
+    try (Connection old = site.operator()) {
+      assertThat(Site.run(old, "TABLE t_later")).containsExactly("1");
+    }
+
+    apply("nothing", MATCHING);
+    enrol();
+    assertBlocked(() -> site.ask("ads", "TABLE t_later"));
+    assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows())
+        .containsExactly("Ann");
+  }
+
+  private void apply(String tables, String sink) {
+    String open = "  'unguarded:%s.%s': %s\n".formatted(site.database, tables, sink);
+    site.mesh.apply(
+        Site.POLICY.replace("sources:", open + "sources:")
+            + "  t_likes: [clicks]\n  t_likes.faith: [religion]\n  t_later: []\n  ads_picks: []\n");
+  }
+
+  private void enrol(String... only) throws SQLException {
+    try (Connection operator = site.operator()) {
+      Enrolment.enrol(
+          operator,
+          site.database,
+          site::operator,
+          site.mesh.registry(),
+          site.mesh.policy(),
+          Set.of(only));
+    }
+  }
+
+  private void unenrol(List<AuditEvent> audit) throws SQLException {
+    try (Connection operator = site.operator()) {
+      assertThat(
+              Unenrolment.unenrol(
+                  operator, site.mesh.registry(), site.mesh.policy(), "ops", audit::add))
+          .hasSize(5);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.pmesh.cli.sql;
+
+import dev.pmesh.cli.ControlOptions;
+import dev.pmesh.enforcer.internal.audit.AuditClient;
+import dev.pmesh.enforcer.link.RemoteRegistry;
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.Cell;
+import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.audit.AuditId;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.Role;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An admin's way to the control plane, for commands whose audit record comes first. */
+final class Decisions implements AutoCloseable {
+  private final Credentials credentials;
+  private final AdminClient admin;
+  private final List<AuditId> recorded = new ArrayList<>();
+
+  Decisions(ControlOptions control) {
+    credentials = control.credentials(Role.ADMIN);
+    admin = control.client(credentials);
+  }
+
+  Registry registry() {
+    return new RemoteRegistry(admin.registry());
+  }
+
+  Policy policy() {
+    return admin.policy();
+  }
+
+  String who() {
+    return credentials.identity().toString();
+  }
+
+  /** Returns once it is durable. */
+  void record(AuditEvent event) {
+    List<Cell> cells = admin.cells();
+    try (AuditClient audit = new AuditClient(credentials, () -> cells)) {
+      recorded.add(audit.append(event).join());
+    }
+  }
+
+  String firstId() {
+    return recorded.get(0).toString();
+  }
+
+  @Override
+  public void close() {
+    admin.close();
+  }
+}
