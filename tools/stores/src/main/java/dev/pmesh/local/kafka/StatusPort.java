@@ -225,7 +225,7 @@ final class StatusPort {
   /** An empty name ends the list, which the peer sends whole before it reads. */
   private void sendEnds(DataInputStream in, DataOutputStream out) throws IOException {
     List<Path> partitions = new ArrayList<>();
-    for (String name; !(name = in.readUTF()).isEmpty(); ) {
+    for (String name = in.readUTF(); !name.isEmpty(); name = in.readUTF()) {
       partitions.add(folder(name));
     }
     for (Path partition : partitions) {
