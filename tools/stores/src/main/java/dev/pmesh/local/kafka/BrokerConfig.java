@@ -100,7 +100,7 @@ final class BrokerConfig {
   private static void comingBack(Properties config) {
     // After a crash it reads every partition's last segment.
     config.put("log.segment.bytes", Integer.toString(64 << 20));
-    config.put("num.recovery.threads.per.data.dir", "8");
+    config.put("num.recovery.threads.per.data.dir", "32");
     // A partition that has caught up shares its fetches with those that have not, and each write
     // to it waits for a whole fetch.
     config.put("replica.fetch.max.bytes", Integer.toString(256 << 10));
@@ -121,7 +121,8 @@ final class BrokerConfig {
     config.put("log.cleaner.dedupe.buffer.size", Integer.toString(8 << 20));
     config.put("offsets.topic.num.partitions", "6");
     config.put("transaction.state.log.num.partitions", "3");
-    config.put("log.index.size.max.bytes", Integer.toString(2 << 20));
+    // Enough for a whole segment. The kernel may fill all of an index's pages at its first read.
+    config.put("log.index.size.max.bytes", Integer.toString(200 << 10));
     // A node reads its newest KRaft segment whenever a starting peer asks where it ends.
     config.put("metadata.log.segment.bytes", Integer.toString(8 << 20));
   }
