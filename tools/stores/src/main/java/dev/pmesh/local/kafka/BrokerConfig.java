@@ -80,6 +80,10 @@ final class BrokerConfig {
     config.put("broker.heartbeat.interval.ms", "300");
     config.put("controller.quorum.fetch.timeout.ms", "800");
     config.put("replica.lag.time.max.ms", "5000");
+    // A firewall may forget a connection, and Kafka would wait 30 s for each such one in turn.
+    config.put("replica.socket.timeout.ms", "5000");
+    config.put("request.timeout.ms", "5000");
+    config.put("controller.socket.timeout.ms", "10000");
     config.put("controller.quorum.append.linger.ms", "0");
     // After a change of leader, a write waits until the follower's fetcher has sat out these two.
     config.put("replica.fetch.backoff.ms", "50");

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.pmesh.local.health.DiskProbe;
+import dev.pmesh.local.health.Health;
 import dev.pmesh.local.kafka.StatusPort.Stage;
 import dev.pmesh.local.kafka.StatusPort.Status;
 import dev.pmesh.local.kafka.commit.GroupCommit;
@@ -75,7 +77,9 @@ public final class BrokerMain {
     RetentionClock.start(logs, Time.SYSTEM);
     MarkerHook.install();
     Withdrawal.install();
-    StatusPort status = new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs));
+    Health health = new Health(cluster.others(index).size(), Time.SYSTEM::hiResClockMs);
+    StatusPort status =
+        new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs), health);
     Heirs heirs = new Heirs(cluster.others(index), logs, status::introduce);
     // While all its peers serve, it catches up whatever its disk is.
     await(
@@ -111,7 +115,7 @@ public final class BrokerMain {
         .addShutdownHook(new Thread(() -> stop(node, heirs, whole.get()), "broker-stop"));
     node.controller().startup();
     LocalController controller = new LocalController(node.controller());
-    PeerWatch.start(cluster, index, status, controller);
+    PeerWatch watch = PeerWatch.start(cluster, index, status, controller);
     Handback.start(controller);
 
     FirstBroker first = new FirstBroker(cluster, index, status, gate);
@@ -133,6 +137,11 @@ public final class BrokerMain {
     status.reached(Stage.SERVING);
     if (cluster.brokers().size() > 1) {
       Fitness.watch(node, controller);
+      DiskProbe.start(logs.resolveSibling("."), health);
+      cluster
+          .others(index)
+          .forEach(peer -> Routine.repeat("health-of-" + peer, 200, () -> status.checkOn(peer)));
+      SickLeave.watch(node, controller, watch, health);
     }
     disks.awaitCatchUp(controller::image, node.broker().lifecycleManager().brokerEpoch());
     whole.set(true);

@@ -3,6 +3,7 @@ package dev.pmesh.local.kafka;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Sets;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.HashSet;
@@ -21,6 +22,7 @@ final class PeerWatch {
   private static final int HURRIED_MILLIS = 5;
   private static final int RECONNECT_MILLIS = 100;
 
+  private final int self;
   private final Suspicion suspicion;
   private final LocalController controller;
   private final Semaphore news = new Semaphore(0);
@@ -30,13 +32,18 @@ final class PeerWatch {
 
   private volatile Set<Integer> announced = Set.of();
 
-  private PeerWatch(Suspicion suspicion, LocalController controller) {
+  private volatile boolean sick;
+
+  private PeerWatch(int self, Suspicion suspicion, LocalController controller) {
+    this.self = self;
     this.suspicion = suspicion;
     this.controller = controller;
   }
 
-  static void start(KafkaCluster cluster, int self, StatusPort status, LocalController controller) {
-    PeerWatch watch = new PeerWatch(new Suspicion(cluster.brokers().size(), self), controller);
+  static PeerWatch start(
+      KafkaCluster cluster, int self, StatusPort status, LocalController controller) {
+    PeerWatch watch =
+        new PeerWatch(self, new Suspicion(cluster.brokers().size(), self), controller);
     status.sendPulses(watch::pulse);
     for (int id : cluster.ids()) {
       if (id != self) {
@@ -44,12 +51,20 @@ final class PeerWatch {
       }
     }
     Routine.repeat("peer-watch", 0, watch::look);
+    return watch;
+  }
+
+  /** Has the others treat this node as lost. */
+  synchronized void suspectSelf(boolean now) {
+    sick = now;
+    notifyAll();
   }
 
   private void pulse(DataOutputStream out) throws IOException, InterruptedException {
     while (true) {
       Set<Integer> suspects = announced;
-      new Pulse(suspects, controller.logEnd()).write(out);
+      new Pulse(sick ? Sets.union(suspects, Set.of(self)) : suspects, controller.logEnd())
+          .write(out);
       out.flush();
       awaitChange(suspects);
     }

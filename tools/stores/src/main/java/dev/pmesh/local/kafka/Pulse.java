@@ -9,7 +9,7 @@ import java.util.Set;
 /**
  * What a running node keeps telling its peers.
  *
- * @param suspects the nodes that it no longer hears
+ * @param suspects the nodes that it no longer hears, and itself while it is sick
  * @param logEnd the end of its KRaft log
  */
 record Pulse(Set<Integer> suspects, long logEnd) {

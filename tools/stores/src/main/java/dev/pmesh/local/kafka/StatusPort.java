@@ -5,7 +5,9 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Table;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import dev.pmesh.local.health.Health;
 import dev.pmesh.local.witness.Lives;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
@@ -71,6 +73,7 @@ final class StatusPort {
   private static final int ASK_FILES = 2;
   private static final int ASK_PULSES = 3;
   private static final int ASK_ENDS = 4;
+  private static final int ASK_HEALTH = 5;
   private static final int TIMEOUT_MILLIS = 10_000;
 
   /** After a cut, a new connection is back sooner than the old one's retransmissions. */
@@ -82,6 +85,7 @@ final class StatusPort {
   private final Path logs;
   private final LogEnd age;
   private final Lives lives = new Lives();
+  private final Health health;
   private volatile Stage stage = Stage.WAITING;
   private volatile PulseSource pulses = out -> {};
 
@@ -121,7 +125,14 @@ final class StatusPort {
     }
   }
 
-  StatusPort(KafkaCluster cluster, int self, Credentials credentials, Path logs, LogEnd age) {
+  StatusPort(
+      KafkaCluster cluster,
+      int self,
+      Credentials credentials,
+      Path logs,
+      LogEnd age,
+      Health health) {
+    this.health = health;
     this.cluster = cluster;
     this.self = self;
     this.tls = credentials.sslContext(peer -> peer.role() == Role.STORE);
@@ -171,6 +182,23 @@ final class StatusPort {
     }
   }
 
+  /** Keeps asking a peer whether it is well, and returns when it no longer answers. */
+  void checkOn(int peer) throws InterruptedException {
+    try (Socket socket = tls.getSocketFactory().createSocket()) {
+      DataInputStream in = ask(socket, peer, ASK_HEALTH);
+      socket.setSoTimeout(PULSE_TIMEOUT_MILLIS);
+      while (true) {
+        long sent = System.nanoTime();
+        socket.getOutputStream().write(Ints.toByteArray(self));
+        boolean well = in.readBoolean();
+        health.answeredBy(peer, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sent), well);
+        Thread.sleep(Health.ASK_MILLIS);
+      }
+    } catch (IOException e) {
+      LOG.debug("no word of node {}'s health", peer, e);
+    }
+  }
+
   /** Answers peers for as long as the process lives. */
   void listen() throws IOException {
     BrokerAddress address = cluster.brokers().get(self);
@@ -179,7 +207,8 @@ final class StatusPort {
     server.setReuseAddress(true);
     server.bind(new InetSocketAddress(address.host(), address.statusPort()));
     ExecutorService workers =
-        new ThreadPoolExecutor(0, 16, 5, TimeUnit.SECONDS, new SynchronousQueue<>());
+        new ThreadPoolExecutor(
+            0, 16 + 2 * cluster.brokers().size(), 5, TimeUnit.SECONDS, new SynchronousQueue<>());
     Thread acceptor = new Thread(() -> accept(server, workers), "broker-status");
     acceptor.setDaemon(true);
     acceptor.start();
@@ -215,6 +244,12 @@ final class StatusPort {
       } else if (question == ASK_PULSES) {
         socket.setTcpNoDelay(true);
         pulses.sendTo(out);
+      } else if (question == ASK_HEALTH) {
+        socket.setTcpNoDelay(true);
+        while (true) {
+          out.writeBoolean(health.askedBy(in.readInt()) && stage == Stage.SERVING);
+          out.flush();
+        }
       }
       out.flush();
     } catch (IOException | InterruptedException e) {

@@ -30,13 +30,14 @@ final class Suspicion {
   private static final class Peer {
     Pulse last = new Pulse(Set.of(), 0);
     boolean connected;
+    boolean sick;
     long silence;
 
     /** The longest recent silence that ended by itself. A busy machine has them often. */
     double hiccup;
 
     boolean isSuspect() {
-      return !connected || silence > Math.max(LEAST_PATIENCE_MILLIS, 2 * hiccup);
+      return !connected || sick || silence > Math.max(LEAST_PATIENCE_MILLIS, 2 * hiccup);
     }
   }
 
@@ -51,6 +52,7 @@ final class Suspicion {
       peer.hiccup = Math.max(peer.hiccup, (double) peer.silence);
     }
     peer.last = pulse;
+    peer.sick = pulse.suspects().contains(id);
     peer.connected = true;
     peer.silence = 0;
   }

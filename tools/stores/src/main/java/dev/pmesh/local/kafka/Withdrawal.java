@@ -18,6 +18,7 @@ import org.apache.kafka.server.BrokerLifecycleManager;
  */
 public final class Withdrawal {
   private static volatile boolean withdrawn;
+  private static volatile boolean sick;
 
   private Withdrawal() {}
 
@@ -30,9 +31,19 @@ public final class Withdrawal {
 
   static void set(BrokerServer broker, boolean out) {
     withdrawn = out;
+    tellHeartbeats(broker);
+  }
+
+  /** A sick broker still follows the metadata, so it can send clients to the new leaders. */
+  static void setSick(BrokerServer broker, boolean now) {
+    sick = now;
+    tellHeartbeats(broker);
+  }
+
+  private static void tellHeartbeats(BrokerServer broker) {
     BrokerLifecycleManager heartbeats = broker.lifecycleManager();
     Field ready = LocalController.field(BrokerLifecycleManager.class, "readyToUnfence");
-    heartbeats.eventQueue().append(() -> ready.setBoolean(heartbeats, !out));
+    heartbeats.eventQueue().append(() -> ready.setBoolean(heartbeats, !withdrawn && !sick));
   }
 
   /** For the hook. */

@@ -61,7 +61,7 @@ final class Campaign {
     var unused = send(shard.others(self), question());
   }
 
-  private Request question() {
+  Request question() {
     return Request.ask(self, life, allegiance.leftBy());
   }
 

@@ -1,6 +1,8 @@
 package dev.pmesh.local.keeper;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.local.health.DiskProbe;
+import dev.pmesh.local.health.Health;
 import dev.pmesh.local.keeper.Request.Mandate;
 import dev.pmesh.local.keeper.Request.Reply;
 import dev.pmesh.local.postgres.PostgresNode;
@@ -48,6 +50,7 @@ public final class Keeper {
   private final Campaign campaign;
   private final DiskWitness witness;
   private final Lives lives = new Lives();
+  private final Health health = new Health(Shard.COPIES - 1, Keeper::millis);
   private final Path farewell;
   private final String seat;
 
@@ -108,6 +111,12 @@ public final class Keeper {
     new Listener(self, this::answer, allegiance::lose).start(node.credentials());
     shard.noteIn(node.dir());
     witness.start(() -> allegiance.standing().whole() && node.hasData());
+    DiskProbe.start(node.dir(), health);
+    for (int other : shard.others(shard.indexOf(node.name()))) {
+      spawn(
+          "checkup",
+          new Checkup(new Link(shard, other, node.credentials()), campaign::question, health));
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(this::shutDown));
     long inTouchAt = millis();
     for (long backoff = 0; !stopping; ) {
@@ -189,6 +198,16 @@ public final class Keeper {
     }
     own.flushed(server.extendLease(own.leaseEndsAt()));
     server.report(own.unfit());
+    Optional<String> sick =
+        own.isUnfollowed(server.isFollowed())
+            ? Optional.of("no standby can fetch its log")
+            : health.reasonToYield();
+    if (sick.isPresent() && own.unfit().isEmpty()) {
+      // To the others this is a crash, and they choose without it.
+      log.warn("This primary stands aside, as {}", sick.get());
+      allegiance.setReady(false);
+      allegiance.resign(own.term);
+    }
   }
 
   /** PostgreSQL would take minutes over it, and until then this copy could not be rewound. */
@@ -212,17 +231,22 @@ public final class Keeper {
 
   private Reply answer(Request request) {
     return switch (request.kind()) {
-      case ASK ->
-          new Reply(
-              true,
-              allegiance.standing(),
-              null,
-              0,
-              request.introducesTo(lives) ? Reply.RETURNED : "");
+      case ASK -> new Reply(true, allegiance.standing(), null, 0, remark(request));
       case BEAT -> hear(request);
       case VOTE -> !stopping && allegiance.vote(request.term()) ? vote() : reply(false);
       case LEAD -> reply(takeLead(request.term(), Objects.requireNonNull(request.mandate())));
     };
+  }
+
+  private String remark(Request question) {
+    Standing own = allegiance.standing();
+    boolean well =
+        question.beat() != null
+            && health.askedBy(question.beat().from())
+            && own.ready()
+            && own.whole()
+            && own.needs() == Standing.NOBODY;
+    return question.introducesTo(lives) ? Reply.RETURNED : well ? Reply.WELL : "";
   }
 
   /** A frozen server's other processes go on streaming, so only its keeper can report it. */

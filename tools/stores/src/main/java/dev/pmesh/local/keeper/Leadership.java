@@ -25,6 +25,13 @@ final class Leadership {
 
   private static final long ABSENT_MILLIS = 1000;
 
+  /**
+   * In looks at the server, one for each beat. Standbys get longer to connect for the first time.
+   */
+  private static final int UNFOLLOWED_LOOKS = 20;
+
+  private static final int FIRST_UNFOLLOWED_LOOKS = 300;
+
   final long term;
   final Mandate mandate;
   private final Shard shard;
@@ -33,6 +40,7 @@ final class Leadership {
   private final AtomicLong leaseEnd;
   private final AtomicLongArray answeredAt = new AtomicLongArray(Shard.COPIES);
   private final AtomicLongArray fitAt = new AtomicLongArray(Shard.COPIES);
+  private long looksLeft = FIRST_UNFOLLOWED_LOOKS;
   private volatile @Nullable Reign reign;
   private volatile Sample sample = new Sample(0, 0);
 
@@ -71,6 +79,16 @@ final class Leadership {
 
   void flushed(long position) {
     sample = new Sample(sample.number + 1, position);
+  }
+
+  /** Whether no standby has been connected for a while, though both say that they are fit. */
+  boolean isUnfollowed(boolean followedNow) {
+    if (followedNow) {
+      looksLeft = UNFOLLOWED_LOOKS;
+    } else if (!unfit().isEmpty()) {
+      looksLeft = FIRST_UNFOLLOWED_LOOKS;
+    }
+    return --looksLeft < 0;
   }
 
   /** The standbys that could not vote for a successor now. */

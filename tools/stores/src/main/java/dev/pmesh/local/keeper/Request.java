@@ -73,5 +73,8 @@ record Request(Kind kind, long term, @Nullable Beat beat, @Nullable Mandate mand
       String seat) {
     /** In place of the seat, an heir's answer to a question: your disk is the one that left. */
     static final String RETURNED = "returned";
+
+    /** Otherwise, from a keeper that could take over now. */
+    static final String WELL = "well";
   }
 }

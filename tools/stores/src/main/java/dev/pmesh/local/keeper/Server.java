@@ -280,6 +280,10 @@ final class Server {
     return query("SELECT pg_is_in_recovery()").equals("f");
   }
 
+  boolean isFollowed() throws SQLException {
+    return query("SELECT EXISTS (SELECT FROM pg_stat_get_wal_senders())").equals("t");
+  }
+
   void promote() throws SQLException {
     query("SELECT pg_promote(false)");
     awaitFalse("SELECT pg_is_in_recovery()");

@@ -1,11 +1,13 @@
 package dev.pmesh.local.keeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.ProcessTrees;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,24 +79,18 @@ class FrozenStandbysTest extends Failovers {
 
   @Test
   void primaryFromWhichNoStandbyCanFetchIsReplaced() throws Exception {
-    // Load alone may cause one failover.
-    int failovers = 0;
-    while (failovers < 3 && replacesDeafPrimary()) {
-      failovers++;
-    }
-    boolean replaced = failovers == 3;
-    ExpectedFailure.of("keeper-deaf-primary", () -> assertThat(replaced).isTrue());
-  }
-
-  private boolean replacesDeafPrimary() throws Exception {
     awaitServing(nodes);
     Node deaf = primary(nodes);
     Path access = deaf.server().dir().resolve("conf/pg_hba.conf");
     Files.writeString(access, Files.readString(access).replaceAll(".* replication .*", ""));
     run(deaf, "SELECT pg_reload_conf()");
     String cut = "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_replication";
-    eventually(() -> run(deaf, cut).equals("0"));
-    Keeper.pause(10 * Allegiance.TIMEOUT_MILLIS);
-    return without(deaf).stream().anyMatch(this::isPrimary);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> !isPrimary(deaf) || run(deaf, cut).equals("0"));
+
+    write(without(deaf));
+    assertThat(deaf.keeper().launch().log()).content().contains("no standby can fetch its log");
   }
 }

@@ -1,0 +1,24 @@
+package dev.pmesh.local.keeper;
+
+import dev.pmesh.local.health.Health;
+import dev.pmesh.local.keeper.Request.Reply;
+import java.io.IOException;
+import java.util.function.Supplier;
+
+/** Keeps asking one peer whether it is well, and times its answers. */
+record Checkup(Link link, Supplier<Request> question, Health health) implements Runnable {
+  @Override
+  public void run() {
+    while (true) {
+      long sent = Keeper.millis();
+      try {
+        Reply reply = link.call(question.get());
+        boolean well = reply.seat().equals(Reply.WELL);
+        health.answeredBy(reply.standing().copy(), Keeper.millis() - sent, well);
+      } catch (IOException down) {
+        // It then counts as unwell.
+      }
+      Keeper.pause(Health.ASK_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.pmesh.local.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One node of three, 1 ms from one peer and 70 ms from the other. */
+class HealthTest {
+  private long now;
+  private final Health health = new Health(2, () -> now);
+  private boolean peersAsk = true;
+  private boolean secondIsWell = true;
+
+  @BeforeEach
+  void learnTheLinks() {
+    rounds(10, 1, 70);
+  }
+
+  @Test
+  void aSlowDiskYieldsOnlyWhileAllPeersSayThatTheyAreWell() {
+    health.waitedForDisk(500);
+    assertThat(health.askedBy(1)).isFalse();
+    assertThat(health.reasonToYield()).isEmpty();
+    health.waitedForDisk(500);
+    assertThat(health.reasonToYield()).contains("its disk is slow");
+
+    now += 1000;
+    assertThat(health.reasonToYield()).isEmpty();
+    secondIsWell = false;
+    rounds(1, 1, 70);
+    assertThat(health.reasonToYield()).isEmpty();
+
+    secondIsWell = true;
+    health.syncedQuickly();
+    rounds(1, 1, 70);
+    assertThat(health.reasonToYield()).isEmpty();
+    assertThat(health.askedBy(1)).isTrue();
+  }
+
+  @Test
+  void linksAreSickOnlyIfAllAreSlowerThanUsualForAWhile() {
+    rounds(20, 100, 70);
+    assertThat(health.reasonToYield()).isEmpty();
+    rounds(1, 9000, 9000);
+    assertThat(health.reasonToYield()).isEmpty();
+    rounds(5, 100, 250);
+    assertThat(health.reasonToYield()).contains("its links are slow");
+    rounds(20_000, 100, 250);
+    assertThat(health.reasonToYield()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatCallsOutAndIsNeverCalledYields() {
+    peersAsk = false;
+    rounds(20, 1, 70);
+    assertThat(health.reasonToYield()).contains("no peer can connect to it");
+    assertThat(health.askedBy(1)).isTrue();
+  }
+
+  private void rounds(int count, long firstMillis, long secondMillis) {
+    for (int i = 0; i < count; i++) {
+      now += Health.ASK_MILLIS;
+      for (int peer = 1; peersAsk && peer <= 2; peer++) {
+        var unused = health.askedBy(peer);
+      }
+      health.answeredBy(1, firstMillis, true);
+      health.answeredBy(2, secondMillis, secondIsWell);
+    }
+  }
+}
