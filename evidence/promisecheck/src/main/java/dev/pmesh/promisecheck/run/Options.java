@@ -31,10 +31,18 @@ public final class Options {
     OVERLOAD,
     /** The control plane is lost for a minute, and roots restart while another is away. */
     BLACKOUTS,
+    /**
+     * Brokers and copies restart while another is away, and the site loses power. Nobody vouches.
+     */
+    STORES,
     NONE;
 
     boolean overlap() {
-      return this != OUTAGES && this != OVERLOAD && this != BLACKOUTS && this != NONE;
+      return this != OUTAGES
+          && this != OVERLOAD
+          && this != BLACKOUTS
+          && this != STORES
+          && this != NONE;
     }
   }
 

@@ -201,6 +201,9 @@ public final class Run {
           if (options.upgrades()) {
             machine.upgrade.migrate(start);
           }
+          if (options.faults == Options.Faults.STORES) {
+            return;
+          }
           new Doubts(
                   Postgres.dataSource(machine.databases(), machine.operator),
                   machine.control,

@@ -42,6 +42,8 @@ final class Timeline {
           20, 1, kind -> timeline.each(layout.wardens(), 0, Action.STARVE, Site.SURGE) + 20);
     } else if (options.faults == Options.Faults.BLACKOUTS) {
       timeline.lane(20, 3, timeline::blackout);
+    } else if (options.faults == Options.Faults.STORES) {
+      timeline.lane(10, 3, timeline::stores);
     } else if (options.faults.overlap()) {
       // Once on its own, since another fault can keep the admin from proposing anything meanwhile.
       timeline.now = WARDENS_FREEZE;
@@ -239,6 +241,25 @@ final class Timeline {
       case 5 -> add(0, Rules.ADS, Action.PAUSE, 8) + 8;
       default -> each(layout.control(), 0, Action.BLACKOUT, 8) + 22;
     };
+  }
+
+  private int stores(int kind) {
+    if (kind == 0) {
+      Stream.of(layout.control(), layout.brokers(), Layout.DATABASES, Layout.CLIENTS)
+          .forEach(tier -> each(tier, 0, Action.KILL, 2));
+      return 50;
+    }
+    if (kind == 1) {
+      Layout.DATABASES.forEach(copy -> add(10, copy, Action.FAILOVER, 0));
+      add(20, shuffled(layout.brokers()).get(0), Action.KILL, 1);
+      return each(layout.control(), 0, Action.BLACKOUT, 60) + 20;
+    }
+    for (List<String> tier : List.of(shuffled(layout.brokers()), shuffled(Layout.DATABASES))) {
+      add(0, tier.get(0), Action.KILL, 65);
+      add(5, tier.get(1), Action.STOP, 0);
+      add(30, tier.get(2), Action.STOP, 0);
+    }
+    return 85;
   }
 
   private int blackout(int kind) {
