@@ -2,6 +2,7 @@ package dev.pmesh.jdbc.internal.store;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.jdbc.internal.store.Mark.Token;
 import dev.pmesh.jdbc.internal.store.Place.Commits;
@@ -72,9 +73,28 @@ public final class RestoreToken {
    */
   @CanIgnoreReturnValue
   public String verify(Access access) throws SQLException {
-    String run = settle(access).run();
-    hearWriters(access, run);
-    return run;
+    return verify(access, null).run();
+  }
+
+  /**
+   * The same, but a failover among three copies also passes while the roots are away.
+   *
+   * @param verified what this gave last, unless a takeover has been announced since
+   */
+  Mark verify(Access access, @Nullable Mark verified) throws SQLException {
+    try {
+      Mark mark = settle(access);
+      hearWriters(access, mark.run());
+      return mark;
+    } catch (RefusedException e) {
+      if (verified != null && Place.isKept(verified.run())) {
+        Place place = Place.read(access, verified);
+        if (place.run().equals(verified.run()) && !place.wentBackSince(verified, access)) {
+          return verified;
+        }
+      }
+      throw e;
+    }
   }
 
   private void hearWriters(Access access, String run) throws SQLException {
