@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.expected.ExpectedFailure;
-import dev.pmesh.kafka.admin.Calls;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 
 /** Each of these shows a bug that is still open. */
@@ -28,17 +26,5 @@ class OpenBugsTest extends KafkaScenario {
       }
     }
     ExpectedFailure.of("K49", () -> assertThat(read).isEmpty());
-  }
-
-  /** Shows the cause. The stall itself needs a firewall between brokers, and a clock. */
-  @Test
-  void aBrokerWaitsLongerForAPeerThanAClientDoesForIt() {
-    var node = new ConfigResource(ConfigResource.Type.BROKER, "0");
-    var config = Calls.await(broker.brokers.admin().describeConfigs(List.of(node)).all()).get(node);
-    for (String wait : List.of("replica.socket.timeout.ms", "request.timeout.ms")) {
-      int millis = Integer.parseInt(config.get(wait).value());
-      ExpectedFailure.of(
-          "kafka-brokers-keep-dead-links", () -> assertThat(millis).isLessThanOrEqualTo(5000));
-    }
   }
 }

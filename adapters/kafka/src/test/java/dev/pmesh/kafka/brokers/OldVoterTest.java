@@ -9,23 +9,27 @@ class OldVoterTest extends RecoveryScenario {
   @Test
   void anOldDiskDoesNotVoteWhileTheOnlyFullCopyIsAway() throws Exception {
     write("early");
-    kafka.broker(2).kill();
-    kafka.broker(1).pause();
-    copy(kafka.folder(1), dir.resolve("backup"));
-    kafka.broker(1).resume();
+    int first = killLeader();
+    int leader = quorum().leaderId();
+    int follower = 3 - first - leader;
+    kafka.broker(leader).pause();
+    copy(kafka.folder(leader), dir.resolve("backup"));
+    kafka.broker(leader).resume();
     awaitBrokers(2);
     write("early");
 
-    kafka.broker(0).kill();
-    kafka.broker(1).kill();
-    wipe(1);
-    copy(dir.resolve("backup"), kafka.folder(1));
-    kafka.broker(1).start();
-    kafka.broker(2).start();
-    Awaitility.await().atMost(LONG).until(() -> kafka.broker(1).logTail().contains("Not starting"));
+    kafka.broker(follower).kill();
+    kafka.broker(leader).kill();
+    wipe(leader);
+    copy(dir.resolve("backup"), kafka.folder(leader));
+    kafka.broker(leader).start();
+    kafka.broker(first).start();
+    Awaitility.await()
+        .atMost(LONG)
+        .until(() -> kafka.broker(leader).logTail().contains("Not starting"));
     assertNoneListens();
 
-    kafka.broker(0).start();
+    kafka.broker(follower).start();
     awaitBrokers(3);
     assertNothingLost();
   }

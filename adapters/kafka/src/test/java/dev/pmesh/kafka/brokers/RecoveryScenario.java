@@ -139,6 +139,14 @@ abstract class RecoveryScenario {
     }
   }
 
+  /** Gives the node that led the controllers, once the other two have chosen. */
+  int killLeader() {
+    int leader = quorum().leaderId();
+    kafka.broker(leader).kill();
+    Awaitility.await().atMost(LONG).ignoreExceptions().until(() -> quorum().leaderId() != leader);
+    return leader;
+  }
+
   QuorumInfo quorum() {
     try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
       return await(brokers.admin().describeMetadataQuorum().quorumInfo());

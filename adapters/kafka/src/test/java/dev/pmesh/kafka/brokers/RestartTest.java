@@ -1,11 +1,14 @@
 package dev.pmesh.kafka.brokers;
 
+import static dev.pmesh.kafka.admin.Calls.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.kafka.admin.Brokers;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
 
 /** Brokers are started again, one at a time or by mistake. */
@@ -35,14 +38,16 @@ class RestartTest extends RecoveryScenario {
   @Test
   void writesGoOnWhileOneNodeAtATimeIsStoppedKilledOrWiped() throws Exception {
     write("rolling");
-    for (int node = 0; node < 3; node++) {
-      if (node == 0) {
+    assertSilentLinksAreGivenUp();
+    for (int round = 0; round < 3; round++) {
+      int node = quorum().leaderId();
+      if (round == 0) {
         kafka.broker(node).stop();
       } else {
         kafka.broker(node).kill();
       }
       write("rolling");
-      if (node == 2) {
+      if (round == 2) {
         wipe(node);
       }
       kafka.broker(node).start();
@@ -51,5 +56,16 @@ class RestartTest extends RecoveryScenario {
     }
     kafka.broker(0).kill();
     assertNothingLost();
+  }
+
+  /** Only a firewall between the brokers, and a clock, could show what these settings do. */
+  private void assertSilentLinksAreGivenUp() {
+    var node = new ConfigResource(ConfigResource.Type.BROKER, "0");
+    try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
+      var config = await(brokers.admin().describeConfigs(List.of(node)).all()).get(node);
+      for (String wait : List.of("replica.socket.timeout.ms", "request.timeout.ms")) {
+        assertThat(Integer.parseInt(config.get(wait).value())).isLessThanOrEqualTo(5000);
+      }
+    }
   }
 }

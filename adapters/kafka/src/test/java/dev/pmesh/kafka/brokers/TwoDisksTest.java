@@ -2,6 +2,7 @@ package dev.pmesh.kafka.brokers;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 
@@ -11,22 +12,25 @@ class TwoDisksTest extends RecoveryScenario {
   void afterTwoLostDisksNoBrokerServesUntilOneIsFoundAgain() throws Exception {
     write("pair");
     awaitInSync();
-    kafka.broker(2).kill();
+    int first = killLeader();
+    int leader = quorum().leaderId();
+    int follower = 3 - first - leader;
+    List<Integer> pair = Stream.of(leader, follower).sorted().toList();
     write("pair");
     write("unknown-to-the-third");
-    List.of(0, 1).forEach(node -> kafka.broker(node).kill());
-    takeOut(1, dir.resolve("found"));
-    wipe(0);
-    wipe(1);
+    pair.forEach(node -> kafka.broker(node).kill());
+    takeOut(leader, dir.resolve("found"));
+    wipe(follower);
+    wipe(leader);
     IntStream.range(0, 3).forEach(i -> kafka.broker(i).start());
     for (int node : List.of(0, 1, 2)) {
-      Awaitility.await().atMost(LONG).until(() -> saysLost(node, "[0, 1]"));
+      Awaitility.await().atMost(LONG).until(() -> saysLost(node, pair.toString()));
     }
     assertNoneListens();
 
-    kafka.broker(1).kill();
-    putBack(dir.resolve("found"), 1);
-    kafka.broker(1).start();
+    kafka.broker(leader).kill();
+    putBack(dir.resolve("found"), leader);
+    kafka.broker(leader).start();
     awaitBrokers(3);
     assertNothingLost();
   }
@@ -35,27 +39,30 @@ class TwoDisksTest extends RecoveryScenario {
   void twoBackupsDoNotServeWithoutTheirDisksButAWholeCopiedClusterDoes() throws Exception {
     write("pair");
     awaitInSync();
-    kafka.broker(2).kill();
+    int first = killLeader();
+    int leader = quorum().leaderId();
+    int follower = 3 - first - leader;
+    List<Integer> pair = Stream.of(leader, follower).sorted().toList();
     write("pair");
-    List.of(0, 1).forEach(node -> kafka.broker(node).pause());
+    pair.forEach(node -> kafka.broker(node).pause());
     for (int node : List.of(0, 1)) {
       copy(kafka.folder(node), dir.resolve("backup-" + node));
     }
-    List.of(0, 1).forEach(node -> kafka.broker(node).resume());
+    pair.forEach(node -> kafka.broker(node).resume());
     write("pair");
-    List.of(0, 1).forEach(node -> kafka.broker(node).kill());
+    pair.forEach(node -> kafka.broker(node).kill());
     for (int node : List.of(0, 1)) {
       takeOut(node, dir.resolve("found-" + node));
       copy(dir.resolve("backup-" + node), kafka.folder(node));
     }
     IntStream.range(0, 3).forEach(i -> kafka.broker(i).start());
     for (int node : List.of(0, 1, 2)) {
-      Awaitility.await().atMost(LONG).until(() -> saysLost(node, "[0, 1]"));
+      Awaitility.await().atMost(LONG).until(() -> saysLost(node, pair.toString()));
     }
     assertNoneListens();
 
     IntStream.range(0, 3).forEach(i -> kafka.broker(i).kill());
-    takeOut(2, dir.resolve("found-2"));
+    takeOut(first, dir.resolve("found-" + first));
     for (int node = 0; node < 3; node++) {
       wipe(node);
       copy(dir.resolve("found-" + node), kafka.folder(node));
