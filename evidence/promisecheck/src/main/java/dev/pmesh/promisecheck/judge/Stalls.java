@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 /**
  * Finds flows that stood still for longer than the faults explain. A flow is excused while a
  * process that it needs is down, or more than one control node or copy of the database. In a run of
- * blackouts, which are shorter than a reserve, control nodes excuse only what needs the audit.
+ * blackouts, which are shorter than a reserve, control nodes excuse only what needs the audit. A
+ * run of stores is judged so too, and a single broker excuses nothing.
  */
 final class Stalls {
   /** Each flow, and what it needs. Ads may read no row of a restored table, by design. */
@@ -83,6 +84,7 @@ final class Stalls {
   private final long start;
   private final int end;
   private final boolean blackouts;
+  private final boolean sparesBroker;
   private final Map<String, BitSet> moved = new TreeMap<>();
   private final Map<String, BitSet> down = new HashMap<>();
   private final Map<String, Integer> upgraded = new HashMap<>();
@@ -90,7 +92,8 @@ final class Stalls {
   Stalls(Evidence evidence, Event run) {
     start = run.from();
     end = tick(run.to());
-    blackouts = run.note().equals("BLACKOUTS");
+    sparesBroker = run.note().equals("STORES");
+    blackouts = sparesBroker || run.note().equals("BLACKOUTS");
     FLOWS.keySet().forEach(flow -> moved.put(flow, new BitSet()));
     for (Event fault :
         Stream.concat(evidence.faults.stream(), evidence.returns.stream()).toList()) {
@@ -167,7 +170,9 @@ final class Stalls {
     down.forEach(
         (process, ticks) -> {
           if (needs.stream().anyMatch(process::startsWith)) {
-            excused.or(process.startsWith("db") ? second(ticks, copies) : ticks);
+            boolean spared =
+                process.startsWith("db") || (sparesBroker && process.startsWith("queue"));
+            excused.or(spared ? second(ticks, copies) : ticks);
           } else if (needsControl
               && Stream.of("control", "root", "cell").anyMatch(process::startsWith)) {
             excused.or(second(ticks, control));
