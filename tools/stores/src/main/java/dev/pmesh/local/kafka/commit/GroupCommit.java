@@ -54,11 +54,18 @@ public final class GroupCommit implements AutoCloseable {
   }
 
   /** For the hooks. The KRaft log has no tail, as it syncs itself. */
-  public static @Nullable LogTail tailOf(TopicPartition partition, LogSegments segments) {
+  public static @Nullable LogTail tailOf(TopicPartition partition, LogSegments segments)
+      throws IOException {
+    if (partition.equals(Topic.CLUSTER_METADATA_TOPIC_PARTITION)) {
+      return null;
+    }
     GroupCommit commit = Objects.requireNonNull(current);
-    return partition.equals(Topic.CLUSTER_METADATA_TOPIC_PARTITION)
-        ? null
-        : new LogTail(commit.journal, commit.disk, segments);
+    LogTail tail = new LogTail(commit.journal, commit.disk, segments);
+    if (segments.sizeInBytes() > 0) {
+      // Logs are opened side by side, where their first appends come one after another.
+      tail.beforeAppend();
+    }
+    return tail;
   }
 
   /**

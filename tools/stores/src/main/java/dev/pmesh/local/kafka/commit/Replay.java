@@ -2,16 +2,21 @@ package dev.pmesh.local.kafka.commit;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.apache.kafka.common.utils.Utils;
 
@@ -20,6 +25,8 @@ import org.apache.kafka.common.utils.Utils;
  * were, so doing it twice is harmless. Kafka then rebuilds the indexes, as after any crash.
  */
 final class Replay {
+  private static final int SYNCS_AT_ONCE = 32;
+
   /** Only a partition's newest segment is ever appended to. */
   private final Map<String, FileChannel> newest = new HashMap<>();
 
@@ -43,9 +50,7 @@ final class Replay {
       for (JournalFile file : files) {
         file.forEach(replay::apply);
       }
-      for (var segment : replay.newest.entrySet()) {
-        disk.force(logs.resolve(segment.getKey()), segment.getValue(), true);
-      }
+      replay.syncAll(logs, disk);
     } finally {
       Utils.closeAll(replay.newest.values().toArray(FileChannel[]::new));
     }
@@ -60,6 +65,27 @@ final class Replay {
       if (segment.isPresent()) {
         newest.put(Group.nameOf(segment.get()), FileChannel.open(segment.get(), WRITE));
       }
+    }
+  }
+
+  /** Side by side, so that the file system shares its commits among them. */
+  private void syncAll(Path logs, Disk disk) throws IOException {
+    ExecutorService threads = Executors.newFixedThreadPool(SYNCS_AT_ONCE);
+    try {
+      List<Future<?>> syncs = new ArrayList<>();
+      newest.forEach(
+          (name, file) ->
+              syncs.add(
+                  threads.submit(
+                      () -> {
+                        disk.force(logs.resolve(name), file, true);
+                        return file;
+                      })));
+      for (Future<?> sync : syncs) {
+        Futures.getChecked(sync, IOException.class);
+      }
+    } finally {
+      threads.shutdown();
     }
   }
 
