@@ -22,6 +22,7 @@ final class Handback {
   private static final int PARTITIONS_A_MOVE = 100;
 
   private Map<TopicPartition, Integer> stepsInSync = Map.of();
+  private long copiesInSync;
 
   static void start(LocalController controller) {
     Handback handback = new Handback();
@@ -40,6 +41,17 @@ final class Handback {
 
   /** The partitions to move now. */
   List<TopicPartition> step(TopicsImage topics) {
+    long copies =
+        topics.topicsById().values().stream()
+            .flatMap(topic -> topic.partitions().values().stream())
+            .mapToLong(state -> state.isr.length)
+            .sum();
+    if (copies > copiesInSync) {
+      // Each move holds up the fetchers, which have yet to bring other copies back.
+      stepsInSync = Map.of();
+    }
+    copiesInSync = copies;
+
     Map<TopicPartition, Integer> waiting = new HashMap<>();
     int all = 0;
     for (TopicImage topic : topics.topicsById().values()) {
