@@ -144,7 +144,7 @@ public final class Options {
 
   /** Freezes are timed to outlast a lease of 5 s. Older builds take no option for reserves. */
   Shape withLeases(Shape usual) {
-    return reserves || faults == Faults.BLACKOUTS
+    return reserves || faults == Faults.BLACKOUTS || faults == Faults.STORES
         ? usual
         : usual.withLeases(5000, upgrades() ? usual.reserveMs() : 0);
   }
