@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
+import static net.bytebuddy.matcher.ElementMatchers.takesArguments;
 
 import dev.pmesh.local.kafka.KafkaClasses;
 import dev.pmesh.local.kafka.RetentionClock;
@@ -33,7 +34,7 @@ final class KafkaHooks {
   /**
    * To move to another version, check in its source that {@code LocalLog} has no new way to write,
    * cut or move the active segment, that a leader has no new way to raise its high watermark, and
-   * that {@code MarkerHook} and {@code Withdrawal} still fit.
+   * that {@link EpochFiles}, {@code MarkerHook} and {@code Withdrawal} still fit.
    */
   private static final String KAFKA = "4.4.0";
 
@@ -62,6 +63,7 @@ final class KafkaHooks {
   }
 
   private static void defineAll(KafkaClasses kafka) {
+    EpochFiles.define(kafka);
     kafka.define(
         LogSegments.class,
         kafka
@@ -87,6 +89,7 @@ final class KafkaHooks {
                             .filter(named("read"))
                             .getOnly())
                     .on(named("deleteRetentionMsBreachedSegments")))
+            .visit(Advice.to(EpochFiles.Flush.class).on(named("flush").and(takesArguments(2))))
             .visit(Advice.to(RaiseHighWatermark.class).on(named("maybeIncrementHighWatermark"))));
     kafka.define(
         BlockingSend.class,
@@ -102,7 +105,8 @@ final class KafkaHooks {
     static void exit(
         @Advice.FieldValue("topicPartition") TopicPartition partition,
         @Advice.FieldValue("segments") LogSegments segments,
-        @Advice.FieldValue(value = TAIL, readOnly = false) @Nullable LogTail tail) {
+        @Advice.FieldValue(value = TAIL, readOnly = false) @Nullable LogTail tail)
+        throws IOException {
       tail = GroupCommit.tailOf(partition, segments);
     }
   }

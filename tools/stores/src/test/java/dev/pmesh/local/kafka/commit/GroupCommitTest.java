@@ -74,6 +74,25 @@ class GroupCommitTest {
   }
 
   @Test
+  void newEpochsReachTheirFileOnlyWithAFlushAndOutlastAPowerCutBefore() throws Exception {
+    start();
+    Replica log = open("node", 0);
+    Path file = log.log().dir().toPath().resolve("leader-epoch-checkpoint");
+    log.append("first", 1);
+    log.append("second", 3);
+    assertThat(file).isEmptyFile();
+    assertThat(open(cut(), 0).epochs()).containsExactly("1 0", "3 1");
+
+    log.log().flush(false);
+    assertThat(Files.readAllLines(file)).endsWith("1 0", "3 1");
+
+    // An epoch that was cut off must not come back over another's records.
+    log.log().truncateTo(1);
+    log.append("another second", 2);
+    assertThat(Files.readAllLines(file)).endsWith("1 0", "2 1");
+  }
+
+  @Test
   void aLeaderAndAFollowerWaitForTheSyncThatManyAppendsShare() throws Exception {
     start();
     Replica[] logs = {open("node", 0), open("node", 1)};

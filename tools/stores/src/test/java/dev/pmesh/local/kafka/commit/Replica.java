@@ -53,8 +53,20 @@ record Replica(UnifiedLog log) {
   }
 
   void append(String value) throws IOException {
+    append(value, 0);
+  }
+
+  /** Each epoch and its first offset, as lines of Kafka's file. */
+  List<String> epochs() {
+    return log.leaderEpochCache().epochEntries().stream()
+        .map(entry -> entry.epoch() + " " + entry.startOffset())
+        .toList();
+  }
+
+  void append(String value, int epoch) throws IOException {
     log.appendAsLeader(
-        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1, value.getBytes(UTF_8))), 0);
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1, value.getBytes(UTF_8))),
+        epoch);
   }
 
   /** Does as a leader does once its followers have everything. */
