@@ -56,6 +56,7 @@ public final class Database implements AutoCloseable {
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-token").build());
   private final Future<?> ticks;
   private volatile @Nullable Known known;
+  private @Nullable Mark verifiedMark;
   private volatile boolean written;
   private volatile boolean verified;
   private int ticksSinceWrite = Integer.MAX_VALUE / 2;
@@ -355,7 +356,11 @@ public final class Database implements AutoCloseable {
     int slot = Takeovers.slot(found.name());
     long number = number(slot);
     lastCommit.meet(access, found.name());
-    String run = token(found.name()).verify(access);
+    Mark mark =
+        token(found.name())
+            .verify(access, last != null && last.number == number ? verifiedMark : null);
+    verifiedMark = mark;
+    String run = mark.run();
     new HighWater(control, found.name()).requireMeanings(access);
     clock.forget();
     verified = true;
