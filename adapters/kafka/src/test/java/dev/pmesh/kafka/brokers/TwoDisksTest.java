@@ -45,13 +45,13 @@ class TwoDisksTest extends RecoveryScenario {
     List<Integer> pair = Stream.of(leader, follower).sorted().toList();
     write("pair");
     pair.forEach(node -> kafka.broker(node).pause());
-    for (int node : List.of(0, 1)) {
+    for (int node : pair) {
       copy(kafka.folder(node), dir.resolve("backup-" + node));
     }
     pair.forEach(node -> kafka.broker(node).resume());
     write("pair");
     pair.forEach(node -> kafka.broker(node).kill());
-    for (int node : List.of(0, 1)) {
+    for (int node : pair) {
       takeOut(node, dir.resolve("found-" + node));
       copy(dir.resolve("backup-" + node), kafka.folder(node));
     }

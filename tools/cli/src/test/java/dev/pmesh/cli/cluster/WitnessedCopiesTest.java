@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -55,6 +56,28 @@ class WitnessedCopiesTest extends WholeSite {
     eventually(() -> read(1));
     eventually(() -> assertThatThrownBy(() -> read(2)).isInstanceOf(BlockedException.class));
     assertThat(pmesh(0, "sql", "vouch")).contains("Nothing is in doubt");
+  }
+
+  @Test
+  void aGuardFollowsAFailoverWhileTheRootsAreAway() throws Exception {
+    ClusterFolder folder = cluster.folder();
+    String primary;
+    try (Connection operator =
+            Postgres.dataSource(folder.shard(0), folder.credentials(Role.OPERATOR))
+                .getConnection();
+        Statement statement = operator.createStatement();
+        ResultSet name = statement.executeQuery("SHOW cluster_name")) {
+      name.next();
+      primary = name.getString(1);
+    }
+    try (Client writer = new Client("app")) {
+      String write = "UPDATE notes SET text = 'go' WHERE id = 1";
+      writer.run("browse", write);
+      kill(cluster.places(Kind.CONTROL));
+      kill(cluster.places().stream().filter(node -> node.name().equals(primary)).toList());
+
+      eventually(() -> writer.run("browse", write));
+    }
   }
 
   @Test

@@ -36,6 +36,13 @@ class HandbackTest {
     assertThat(handback.step(topic(1, 1, ALL))).containsExactly(new TopicPartition("events", 0));
   }
 
+  @Test
+  void nothingMovesWhileOtherCopiesAreStillComingBack() {
+    assertNoMoveDuringProbation(topic(1, 1, List.of(0, 1)));
+    assertNoMoveDuringProbation(topic(1, 1, ALL));
+    assertThat(handback.step(topic(1, 1, ALL))).hasSize(1);
+  }
+
   private void assertNoMoveDuringProbation(TopicsImage topics) {
     for (int step = 0; step < Handback.PROBATION_STEPS; step++) {
       assertThat(handback.step(topics)).isEmpty();
