@@ -8,12 +8,14 @@ import dev.pmesh.cluster.Place;
 import dev.pmesh.cluster.Place.Kind;
 import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.exits.Exits;
 import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.Postgres;
 import dev.pmesh.local.Child;
+import dev.pmesh.protocol.HolderClock;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
@@ -25,6 +27,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,7 +75,15 @@ class WitnessedCopiesTest extends WholeSite {
     }
     try (Client writer = new Client("app")) {
       String write = "UPDATE notes SET text = 'go' WHERE id = 1";
-      writer.run("browse", write);
+      Gate gate = writer.enforcer.gate();
+      eventually(
+          () -> {
+            writer.run("browse", write);
+            // Its word on the primary is at most that old, and a reserve covers it only after a
+            // while.
+            long oldest = HolderClock.nanos() - TimeUnit.SECONDS.toNanos(4);
+            assertThat(gate.registry().isReserved("sql/takeovers", oldest)).isTrue();
+          });
       kill(cluster.places(Kind.CONTROL));
       kill(cluster.places().stream().filter(node -> node.name().equals(primary)).toList());
 

@@ -1,5 +1,7 @@
 package dev.pmesh.jdbc.internal.store;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.enforcer.spi.Registry;
 import java.sql.SQLException;
@@ -81,7 +83,7 @@ public final class LastCommit {
   /** Call before a server is verified. */
   void meet(Access primary, String name) throws SQLException {
     database = name;
-    Reach own = last.get();
+    Reach own = requireNonNull(last.get());
     if (own.isLostBy(primary)) {
       own.record(registry, name);
     }
@@ -90,20 +92,20 @@ public final class LastCommit {
 
   /** Call when a recorded token follows the last commit. */
   void noteToken() {
-    witnessed = last.get();
+    witnessed = requireNonNull(last.get());
   }
 
   /** Leaves what only this guard knows with the control plane. */
   void close() {
     looks.cancel(false);
-    Reach own = last.get();
+    Reach own = requireNonNull(last.get());
     if (own.isPast(witnessed)) {
       witness(own, () -> own.record(registry, database));
     }
   }
 
   private void look() {
-    Reach own = last.get();
+    Reach own = requireNonNull(last.get());
     quietLooks = own.equals(seen) && own.isPast(witnessed) ? quietLooks + 1 : 0;
     seen = own;
     if (quietLooks == COUNTED) {
