@@ -58,10 +58,12 @@ class BareItemsTest extends TasksScenario {
     var sent = new CompletableFuture<Void>();
     new Thread(
             () -> {
-              for (String next; !(next = Uninterruptibles.takeUninterruptibly(queue)).isEmpty(); ) {
+              String next = Uninterruptibles.takeUninterruptibly(queue);
+              while (!next.isEmpty()) {
                 free.join();
                 send(next);
                 sent.complete(null);
+                next = Uninterruptibles.takeUninterruptibly(queue);
               }
             })
         .start();
@@ -79,10 +81,8 @@ class BareItemsTest extends TasksScenario {
   @Test
   void aWorkerThatGathersABatchHoldsItsInputsUntilAllAreSent() {
     List<Attempt> calls = List.of(callThat(() -> queue.add("a")), callThat(() -> queue.add("b")));
-    List<String> batch = new ArrayList<>();
-    for (String next; (next = queue.poll()) != null; ) {
-      batch.add(next);
-    }
+    List<String> batch = List.of(queue.remove(), queue.remove());
+    assertThat(queue.poll()).isNull();
     for (String value : batch) {
       assertThat(calls).noneMatch(Attempt::isConfirmed);
       send(value);
@@ -179,6 +179,17 @@ class BareItemsTest extends TasksScenario {
     assertThat(callThat(() -> Zones.detach(() -> queue.add("a"))).isConfirmed()).isTrue();
     assertThat(list.poll()).isEqualTo("a");
     assertThat(callThat(() -> list.add("b")).isConfirmed()).as("it has a taker").isFalse();
+  }
+
+  @Test
+  void norDoesAPoolThatTheWorkerUses() {
+    Attempt call = callThat(() -> queue.add("a"));
+    var buffers = new LinkedBlockingQueue<>(List.of(new byte[1]));
+    try (Scope job = zone("worker")) {
+      seen.add(queue.remove());
+      buffers.add(buffers.remove());
+    }
+    assertThat(call.isConfirmed()).isTrue();
   }
 
   @Test

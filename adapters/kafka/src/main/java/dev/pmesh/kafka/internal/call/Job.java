@@ -106,6 +106,11 @@ public final class Job implements Errand.Sender {
   }
 
   @Override
+  public Takings takings() {
+    return takings;
+  }
+
+  @Override
   public boolean awaitsThisThread() {
     synchronized (sends) {
       return errands.current() instanceof Work;

@@ -40,7 +40,7 @@ public final class BrokerLags {
       lag.millis = tookMillis;
       lag.memoryMillis = Math.min(2 * lag.memoryMillis, LONGEST_MEMORY_MILLIS);
     }
-    if (!isSlow(tookMillis, usualMillis)) {
+    if (!isSlow((double) tookMillis, usualMillis)) {
       lag.memoryMillis = MEMORY_MILLIS;
     }
     lag.measuredAt = now;
@@ -81,7 +81,7 @@ public final class BrokerLags {
 
   private double expected(Node broker, long now) {
     Lag lag = of(broker.id());
-    return Math.max(lag.waitingMillis, isKnown(lag, now) ? lag.millis : usualMillis);
+    return Math.max((double) lag.waitingMillis, isKnown(lag, now) ? lag.millis : usualMillis);
   }
 
   private static boolean isKnown(Lag lag, long now) {

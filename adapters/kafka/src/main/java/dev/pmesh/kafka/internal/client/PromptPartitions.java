@@ -73,6 +73,7 @@ public final class PromptPartitions implements Partitioner {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // Each update of the metadata makes a new cluster.
   public int partition(
       String topic,
       @Nullable Object key,
