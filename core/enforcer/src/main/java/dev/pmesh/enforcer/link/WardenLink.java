@@ -195,6 +195,7 @@ public final class WardenLink implements ControlLink {
         thread.after(span, () -> drained.complete(null));
       }
       var unused = drained.thenRunAsync(() -> holder.drained(version), thread);
+      Wills.lookNow();
       updateShadow();
     }
 

@@ -201,7 +201,11 @@ public final class WardenNode implements Closeable {
     boolean told = before == 0;
     while (running) {
       try {
-        highest.note(thread.ask(warden::version), directory());
+        long version = thread.ask(warden::version);
+        if (version > highest.version()) {
+          Wills.lookNow();
+        }
+        highest.note(version, directory());
         if (!told) {
           submit(Suspension.below(before, highest.restored(), longestTerm).build());
           told = true;

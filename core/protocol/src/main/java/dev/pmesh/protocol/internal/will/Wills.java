@@ -29,7 +29,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class Wills implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Wills.class);
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(400);
+
+  /** For the whole machine, whose processes take turns. */
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(200);
+
+  private static final int MOST_TURNS = 50;
   private static final Duration WHILE_MOURNING = Duration.ofMillis(50);
   private static final Duration UNCLAIMED = Duration.ofMinutes(2);
 
@@ -38,7 +42,7 @@ public final class Wills implements AutoCloseable {
 
   private static final Map<Wills, Long> LINEAGES =
       Collections.synchronizedMap(new LinkedHashMap<>());
-  private static final Semaphore JOINED = new Semaphore(0);
+  private static final Semaphore NUDGES = new Semaphore(0);
   private static final Supplier<Optional<WillFolder>> FOLDER = Suppliers.memoize(Wills::begin);
 
   private final Consumer<Filing> roots;
@@ -66,6 +70,11 @@ public final class Wills implements AutoCloseable {
     join(lineage, List.of());
   }
 
+  /** Call when a fence has begun, which may be waiting for a neighbour that died. */
+  public static void lookNow() {
+    NUDGES.release();
+  }
+
   private synchronized void join(long lineage, List<Long> holders) {
     WillFolder folder = FOLDER.get().orElse(null);
     if (closed || folder == null) {
@@ -77,7 +86,7 @@ public final class Wills implements AutoCloseable {
         folder.add(lineage, holder);
       }
       LINEAGES.put(this, lineage);
-      JOINED.release();
+      lookNow();
     } catch (IOException e) {
       warn(e);
     }
@@ -132,19 +141,24 @@ public final class Wills implements AutoCloseable {
       LINEAGES.forEach((wills, lineage) -> reporters.putIfAbsent(lineage, wills));
       Map<String, Long> earlier = Map.copyOf(foundDead);
       foundDead.clear();
-      reporters.forEach((lineage, wills) -> wills.look(folder, lineage, earlier, foundDead));
+      int turns = MOST_TURNS;
+      for (var reporter : reporters.entrySet()) {
+        int living = reporter.getValue().look(folder, reporter.getKey(), earlier, foundDead);
+        turns = Math.min(turns, Math.max(1, living));
+      }
       if (System.nanoTime() - began > UNCLAIMED.toNanos()) {
         unclaimed.forEach(folder::delete);
         unclaimed.clear();
       }
       var unused =
           Uninterruptibles.tryAcquireUninterruptibly(
-              JOINED, foundDead.isEmpty() ? BETWEEN_LOOKS : WHILE_MOURNING);
-      JOINED.drainPermits();
+              NUDGES, foundDead.isEmpty() ? BETWEEN_LOOKS.multipliedBy(turns) : WHILE_MOURNING);
+      NUDGES.drainPermits();
     }
   }
 
-  private void look(
+  /** Gives the number of living processes. */
+  private int look(
       WillFolder folder, long lineage, Map<String, Long> earlier, Map<String, Long> foundDead) {
     Map<String, List<Long>> due = new HashMap<>();
     int living = 0;
@@ -174,5 +188,6 @@ public final class Wills implements AutoCloseable {
         Uninterruptibles.sleepUninterruptibly(BETWEEN_LOOKS);
       }
     }
+    return living;
   }
 }
