@@ -72,6 +72,9 @@ final class Takeovers {
   private @Nullable RuntimeException failure;
   private int idlePolls;
 
+  /** The last reading whose end a statement has met, and has had replaced before the next tick. */
+  private @Nullable Reading hurried;
+
   /** A restore may bring back old numbers, so the version that followed it is added to them. */
   private record Reading(long sinceNanos, ByteBuffer numbers, long version, long restoredIn) {
     long number(int slot) {
@@ -172,8 +175,8 @@ final class Takeovers {
   }
 
   private boolean isValid(Reading known) {
-    return HolderClock.nanos() - known.sinceNanos < TERM_NANOS
-        || registry.isReserved(KEY, known.sinceNanos);
+    return registry.isReserved(KEY, known.sinceNanos)
+        || HolderClock.nanos() - known.sinceNanos < TERM_NANOS;
   }
 
   private synchronized void want(long version) {
@@ -193,6 +196,10 @@ final class Takeovers {
         throw failure;
       }
       want(policyVersion);
+      if (!Objects.equals(hurried, known)) {
+        hurried = known;
+        POLLERS.execute(this::poll);
+      }
       try {
         wait(POLL_MILLIS);
       } catch (InterruptedException e) {
@@ -208,9 +215,17 @@ final class Takeovers {
     wantedIn = NOT_WANTED;
     if (idlePolls > IDLE_POLLS) {
       stop(null);
-    } else {
+    } else if (needsPoll()) {
       POLLERS.execute(this::poll);
     }
+  }
+
+  /** A reading that the reserve covers is good until the next announcement. */
+  private boolean needsPoll() {
+    Reading last = reading;
+    return last == null
+        || last.version != policyVersion
+        || !registry.isReserved(KEY, last.sinceNanos);
   }
 
   private void poll() {

@@ -13,6 +13,8 @@ import dev.pmesh.testkit.TestMesh;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,32 @@ class TakeoversTest {
         .atMost(Duration.ofMinutes(1))
         .ignoreException(RefusedException.class)
         .until(() -> number("a") == before);
+  }
+
+  @Test
+  void aReservedNumberIsReadOnceAndAgainAfterAnAnnouncement() throws SQLException {
+    AtomicInteger reads = new AtomicInteger();
+    AtomicBoolean reserved = new AtomicBoolean(true);
+    Takeovers reserving =
+        Takeovers.of(
+            Reflection.newProxy(
+                Registry.class,
+                (proxy, method, arguments) -> {
+                  reads.addAndGet(method.getName().equals("get") ? 1 : 0);
+                  return method.getName().equals("isReserved")
+                      ? (Object) reserved.get()
+                      : method.invoke(registry, arguments);
+                }));
+    Policy policy = mesh.policy();
+    await()
+        .during(Takeovers.WAIT)
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> reserving.number(Takeovers.slot("a"), policy) == 0);
+    assertThat(reads).hasValue(1);
+
+    Takeovers.announce(registry, "a");
+    reserved.set(false);
+    assertThat(reserving.number(Takeovers.slot("a"), policy)).isNotZero();
   }
 
   private long number(String database) {
