@@ -20,6 +20,9 @@ public final class HeldReserve {
 
   private static final int RENEWALS = 10;
 
+  /** A gap between grants of this length is no outage yet. */
+  private static final long LATE_RENEWAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private record Cover(long expiry, long follows) {}
 
   private final LongSupplier clock;
@@ -27,6 +30,7 @@ public final class HeldReserve {
   private volatile @Nullable Cover cover;
   private volatile long announcedAt;
   private volatile boolean drawnOn;
+  private long grantedUntil;
   private Directory directory = Directory.getDefaultInstance();
 
   HeldReserve(LongSupplier clock) {
@@ -60,7 +64,10 @@ public final class HeldReserve {
   /** How long the policy may be used from now, given what is left of wardens' grants. */
   long stretch(long grantedNanos, long now) {
     long slice = Math.min(remaining(now), SLICE_NANOS);
-    drawnOn = grantedNanos == 0 && slice > 0;
+    if (grantedNanos > 0 || slice == 0) {
+      grantedUntil = now + grantedNanos;
+    }
+    drawnOn = now - grantedUntil > LATE_RENEWAL_NANOS;
     return Math.max(grantedNanos, slice);
   }
 

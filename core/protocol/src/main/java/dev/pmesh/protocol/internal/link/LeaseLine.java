@@ -161,9 +161,13 @@ public final class LeaseLine {
     return millis == 0 ? TERM_UNTIL_TOLD : Duration.ofMillis(millis);
   }
 
-  /** A little uneven, so that holders that started together drift apart. */
+  /**
+   * A little uneven, so that holders that started together drift apart. With reserves a late
+   * renewal refuses no allowed flow, so half as many do.
+   */
   private Duration renewalDelay() {
-    Duration tenth = term().dividedBy(10L * origin.level.renewalsPerTerm);
+    int thinning = origin.holder.directory().getReserveMillis() > term().toMillis() ? 2 : 1;
+    Duration tenth = term().dividedBy(10L * origin.level.renewalsPerTerm / thinning);
     return tenth.multipliedBy(8).plus(LeaseThread.jitter(tenth.multipliedBy(2)));
   }
 
