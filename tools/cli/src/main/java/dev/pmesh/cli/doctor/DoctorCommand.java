@@ -3,6 +3,7 @@ package dev.pmesh.cli.doctor;
 import dev.pmesh.cli.ControlOptions;
 import dev.pmesh.cli.Output;
 import dev.pmesh.cli.Subcommand;
+import dev.pmesh.cli.control.ExpiryWarnings;
 import dev.pmesh.cli.kafka.BrokerOptions;
 import dev.pmesh.cli.kafka.TopicNames;
 import dev.pmesh.cli.sql.Databases;
@@ -17,6 +18,7 @@ import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.ClusterStatus;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +60,17 @@ public final class DoctorCommand implements Subcommand {
     (named ? databases.given() : Databases.local(control))
         .forEach(servers -> findings.add(examineDatabase(servers, policy)));
     findings.forEach(this::print);
-    return findings.stream().allMatch(finding -> finding.problems().isEmpty()) ? OK : FAILED;
+    boolean sound = findings.stream().allMatch(finding -> finding.problems().isEmpty());
+    return examineCertificates() && sound ? OK : FAILED;
+  }
+
+  /** Whether none has expired. */
+  private boolean examineCertificates() {
+    try (AdminClient admin = control.client(Role.ADMIN)) {
+      ClusterStatus status = admin.status();
+      ExpiryWarnings.of(status).forEach(output::note);
+      return !ExpiryWarnings.anyExpired(status);
+    }
   }
 
   private Finding examineKafka(String bootstrap, Policy policy) {

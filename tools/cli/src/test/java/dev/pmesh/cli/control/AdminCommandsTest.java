@@ -109,6 +109,8 @@ class AdminCommandsTest {
       assertThat(pmesh(0, "status").out())
           .contains("certificate of control root", "certificate of service ads", "expires at")
           .doesNotContain("ranker");
+      assertThat(pmesh(1, "doctor", "--database=127.0.0.1:" + Ports.free()).err())
+          .contains("certificate of service ads");
     }
   }
 
