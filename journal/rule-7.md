@@ -63,3 +63,18 @@ could get the id of a lost one that is still in stored labels. So the version ju
 Putting all root folders back by hand has the same effect and looks like a normal cold start. This came up while
 going over the rules again, not from a test. Holders now pass up the newest version they have seen, and roots that lack it
 suspend. If no holder survived either, nothing can tell, and the manual says so.
+
+## Two of three, after an orderly stop
+
+The price above made any restart during a zone's outage a full outage. It is avoidable if the live root knows that the other's disk is the one that left. Only the last of these was built.
+
+| Evidence | Why not, or why |
+| --- | --- |
+| A mark of a clean stop on the disk | A copy of that disk has it too. |
+| The stopping root tells both others where its log ends | It rejoins with one, they commit, its disk goes back, and it rejoins with the other. The model finds that in 97,000 states (`WITHOUT_7_ONE_HEIR`). |
+| It resumes Raft under its old id | The group would need no cold start, but Ratis would run from an old store, a second path that few tests would take. |
+| **It tells one heir, and those two start from cold** | The founding is the one that four of five use. Reserves carry the traffic meanwhile. |
+
+The heir's own disk is trusted because its process has lived, and its log still reaches what it had flushed. The rule holds in 3.8 million states.
+
+It does not help if the heir is the one that goes away, or with five roots: three of those would found a group whose commits are on only two disks.
