@@ -1,6 +1,7 @@
 package dev.pmesh.weaver.authors;
 
 import dev.pmesh.enforcer.Sealed;
+import dev.pmesh.weaver.runtime.PerClass;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -18,16 +19,13 @@ public final class Profile {
   private static final String SPRINGS_DECORATED_TASK =
       "org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler$DelegatingRunnableScheduledFuture";
 
-  private static final ClassValue<Profile> ALL =
-      new ClassValue<>() {
+  private static final PerClass<Profile> ALL =
+      new PerClass<>() {
         @Override
-        protected Profile computeValue(Class<?> type) {
+        protected Profile workOut(Class<?> type) {
           return new Profile(type);
         }
       };
-
-  /** A class value is six loads away, which mostly miss the processor's cache in a service. */
-  private static final @Nullable Profile[] RECENT = new Profile[4096];
 
   private final Class<?> type;
 
@@ -72,17 +70,7 @@ public final class Profile {
   }
 
   public static Profile of(Class<?> type) {
-    int slot = System.identityHashCode(type) & (RECENT.length - 1);
-    Profile recent = RECENT[slot];
-    if (recent != null && recent.type == type) {
-      return recent;
-    }
-    Profile profile = ALL.get(type);
-    // Any other loader may be meant to go away.
-    if (type.getClassLoader() == null || type.getClassLoader() == Profile.class.getClassLoader()) {
-      RECENT[slot] = profile;
-    }
-    return profile;
+    return ALL.get(type);
   }
 
   Author author() {

@@ -32,7 +32,7 @@ final class ArrayCasts {
 
   /** Null if the class is to stay as it is. */
   static byte @Nullable [] weave(byte[] file, boolean loaded) {
-    if (!hasASign(Code.reader(file))) {
+    if (!mayHaveAStep(file)) {
       return null;
     }
     ClassNode type = Code.parse(file, 0);
@@ -63,11 +63,28 @@ final class ArrayCasts {
     return method.instructions.size() > size;
   }
 
-  private static boolean hasASign(ClassReader file) {
+  /**
+   * It looks for the bytes of a cast, since most classes that name an array's type only make one.
+   */
+  private static boolean mayHaveAStep(byte[] bytes) {
+    ClassReader file = Code.reader(bytes);
     char[] text = new char[file.getMaxStringLength()];
     for (int entry = file.getItemCount() - 1; entry > 0; entry--) {
       int at = file.getItem(entry);
-      if (at != 0 && file.readByte(at - 1) == CLASS_TAG && isASign(file.readUTF8(at, text))) {
+      String type = at != 0 && file.readByte(at - 1) == CLASS_TAG ? file.readUTF8(at, text) : "";
+      if (type.equals(REFLECTION)
+          || (type.startsWith("[") && hasACast(bytes, file.header, entry))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasACast(byte[] file, int from, int castTo) {
+    for (int i = from; i < file.length - 2; i++) {
+      if (file[i] == (byte) CHECKCAST
+          && file[i + 1] == (byte) (castTo >> Byte.SIZE)
+          && file[i + 2] == (byte) castTo) {
         return true;
       }
     }

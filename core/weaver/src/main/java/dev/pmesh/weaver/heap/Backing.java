@@ -2,6 +2,7 @@ package dev.pmesh.weaver.heap;
 
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.weaver.authors.Treatment;
+import dev.pmesh.weaver.runtime.PerClass;
 import java.io.OutputStream;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -52,10 +53,10 @@ final class Backing {
   private static final Set<String> UNTYPED_LINKS =
       Set.of("java.util.Arrays$ArrayList.a", "java.nio.DirectByteBuffer.att");
 
-  private static final ClassValue<Backing> BY_CLASS =
-      new ClassValue<>() {
+  private static final PerClass<Backing> BY_CLASS =
+      new PerClass<>() {
         @Override
-        protected Backing computeValue(Class<?> type) {
+        protected Backing workOut(Class<?> type) {
           return new Backing(type);
         }
       };

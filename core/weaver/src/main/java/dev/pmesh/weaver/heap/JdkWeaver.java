@@ -10,6 +10,7 @@ import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.SWAP;
 
 import com.google.common.base.Splitter;
+import dev.pmesh.weaver.runtime.PerClass;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -83,10 +84,10 @@ final class JdkWeaver {
   private static final Set<String> ALSO_WRITE =
       Set.of("sort", "removeNode", "replaceNode", "deleteEntry", "unlink");
 
-  private static final ClassValue<Integer> KINDS =
-      new ClassValue<>() {
+  private static final PerClass<Integer> KINDS =
+      new PerClass<>() {
         @Override
-        protected Integer computeValue(Class<?> type) {
+        protected Integer workOut(Class<?> type) {
           int own =
               kindOf(type.isArray() ? "java/util/Arrays$ArrayList" : Type.getInternalName(type));
           return type.getSuperclass() == null ? own : own | get(type.getSuperclass());

@@ -7,6 +7,7 @@ import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 
 import dev.pmesh.policy.Label;
+import dev.pmesh.weaver.runtime.PerClass;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
@@ -21,10 +22,10 @@ final class Shadows {
   static final String TYPE = "L" + Code.OBJECT + ";";
   static final long NONE = -1;
 
-  private static final ClassValue<long[]> OFFSETS =
-      new ClassValue<>() {
+  private static final PerClass<long[]> OFFSETS =
+      new PerClass<>() {
         @Override
-        protected long[] computeValue(Class<?> type) {
+        protected long[] workOut(Class<?> type) {
           long[] above = type.getSuperclass() == null ? new long[0] : get(type.getSuperclass());
           long own = offsetIn(type);
           if (own == NONE) {

@@ -50,10 +50,10 @@ public final class Internals {
           "sun.security.ssl.TransportContext", "outputRecord",
           "sun.security.ssl.SSLSocketOutputRecord", "deliverStream");
 
-  private static final ClassValue<List<Field>> NEXT_FIELDS =
-      new ClassValue<>() {
+  private static final PerClass<List<Field>> NEXT_FIELDS =
+      new PerClass<>() {
         @Override
-        protected List<Field> computeValue(Class<?> type) {
+        protected List<Field> workOut(Class<?> type) {
           return nextFields(type);
         }
       };
