@@ -1,14 +1,6 @@
 package dev.pmesh.weaver.authors;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
-import com.google.common.io.Resources;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.URL;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -58,13 +50,9 @@ public enum Treatment {
 
   private static NavigableMap<String, Treatment> listed() {
     NavigableMap<String, Treatment> byPrefix = new TreeMap<>();
-    Treatment section = WOVEN;
-    for (String word : words(Resources.getResource(Treatment.class, "classes.txt"))) {
-      if (word.startsWith("[")) {
-        section = valueOf(word.substring(1, word.length() - 1));
-      } else {
-        byPrefix.put(word, section);
-      }
+    ClassList.section(Family.CLIENTS).forEach(prefix -> byPrefix.put(prefix, PLUMBING));
+    for (Treatment each : values()) {
+      ClassList.section(each).forEach(prefix -> byPrefix.put(prefix, each));
     }
     return byPrefix;
   }
@@ -74,18 +62,7 @@ public enum Treatment {
         Treatment.class
             .getClassLoader()
             .resources(ALSO_WOVEN)
-            .flatMap(list -> words(list).stream())
+            .flatMap(list -> ClassList.words(list).stream())
             .collect(Collectors.joining("|")));
-  }
-
-  private static List<String> words(URL list) {
-    try {
-      return Resources.readLines(list, UTF_8).stream()
-          .filter(line -> !line.startsWith("#"))
-          .flatMap(Splitter.on(' ').omitEmptyStrings()::splitToStream)
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -120,8 +120,8 @@ final class Handovers {
         }
 
         @Override
-        public boolean add(Object item) {
-          if (COUNTED.get() != shelf) {
+        public boolean add(@Nullable Object item) {
+          if (item != null && COUNTED.get() != shelf) {
             Parcels.taken(shelf, item);
           }
           COUNTED.set(shelf);
