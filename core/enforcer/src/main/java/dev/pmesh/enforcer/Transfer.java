@@ -74,6 +74,10 @@ public final class Transfer implements AutoCloseable {
     return denial;
   }
 
+  LeasedPolicy held() {
+    return held;
+  }
+
   /** The label that was checked. */
   public Label label() {
     return label;

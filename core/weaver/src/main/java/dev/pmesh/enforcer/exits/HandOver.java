@@ -5,6 +5,7 @@ import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Target;
+import dev.pmesh.enforcer.Term;
 import dev.pmesh.enforcer.Transfer;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.policy.Label;
@@ -38,7 +39,7 @@ public final class HandOver implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(HandOver.class);
 
   /** With less lease left, an ordinary hiccup would kill the process. So it gives up. */
-  private static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private static final Set<HandOver> OPEN = ConcurrentHashMap.newKeySet();
   private static final Rounds WATCH = new Rounds(Duration.ofMillis(50), HandOver::watchAll);
@@ -214,6 +215,14 @@ public final class HandOver implements AutoCloseable {
 
   public boolean isArmedThroughout() {
     return armedThroughout;
+  }
+
+  Gate gate() {
+    return gate;
+  }
+
+  synchronized boolean isUnder(Term term) {
+    return term.covers(transfer);
   }
 
   synchronized boolean isClosed() {

@@ -1,11 +1,14 @@
 package dev.pmesh.enforcer.exits;
 
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Term;
+import dev.pmesh.weaver.deadlines.KernelTimer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +17,23 @@ import org.jspecify.annotations.Nullable;
  * each write, and fails the write if one has no lease.
  */
 public final class Outlet {
+  private static final int FEW = 4;
+
   private final Set<HandOver> handOvers = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<@Nullable Survey> survey = new AtomicReference<>();
+
+  /**
+   * Whether one term has checked all the hand-overs. While it lasts, its timer serves them all. To
+   * wake each for each write would make a backlog slow its own draining.
+   */
+  private static final class Survey {
+    final Term term;
+    volatile boolean coversAll;
+
+    Survey(Term term) {
+      this.term = term;
+    }
+  }
 
   /** Adds one of the JDK's socket channels or one of Netty's channels, before it has any data. */
   public void addSocket(Object channel) {
@@ -23,6 +42,10 @@ public final class Outlet {
 
   void add(HandOver handOver) {
     handOvers.add(handOver);
+    Survey last = survey.get();
+    if (last != null && !handOver.isUnder(last.term)) {
+      survey.compareAndSet(last, null);
+    }
   }
 
   void remove(HandOver handOver) {
@@ -30,9 +53,32 @@ public final class Outlet {
   }
 
   private @Nullable Runnable wakeAll() throws IOException {
-    if (handOvers.isEmpty()) {
-      return null;
+    if (handOvers.size() <= FEW || !KernelTimer.AVAILABLE) {
+      return handOvers.isEmpty() ? null : wakeEach();
     }
+    Survey last = survey.get();
+    KernelTimer timer =
+        last != null && last.coversAll && last.term.leftNanos() >= HandOver.MARGIN_NANOS
+            ? KernelTimer.at(last.term.deadlineNanos())
+            : null;
+    return timer == null ? wakeAndSurvey() : timer::release;
+  }
+
+  /** The survey is shown first, so that it or {@link #add} sees each newcomer. */
+  private Runnable wakeAndSurvey() throws IOException {
+    Runnable rest = wakeEach();
+    handOvers.stream()
+        .findAny()
+        .ifPresent(
+            any -> {
+              Survey next = new Survey(Term.of(any.gate()));
+              survey.set(next);
+              next.coversAll = handOvers.stream().allMatch(each -> each.isUnder(next.term));
+            });
+    return rest;
+  }
+
+  private Runnable wakeEach() throws IOException {
     List<HandOver> woken = new ArrayList<>();
     Runnable rest = () -> woken.forEach(HandOver::rest);
     for (HandOver handOver : handOvers) {

@@ -13,19 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What woven code calls. {@link Linkage} defines a copy in {@code java.lang}, which every loader
- * sees, so this class names no other of ours. The JDK's own containers call it, so it uses none.
+ * sees, so this class names no other of ours but its superclasses. The JDK's own containers call
+ * it, so it uses none.
  *
  * <p>A compiler inlines only the test that most barriers end at.
  */
-public abstract class Hooks {
-  private static final RawMemory MEMORY = RawMemory.getUnsafe();
-  private static final int LOCK_BITS = 3;
-  private static final int UNLOCKED = 1;
-  private static final long HASH_AND_LOCK_BITS = findHashAndLockBits();
-
-  /** Up to JDK 22, a lock that has no waiter moves the header to its owner's stack. */
-  private static final boolean LOCKS_MOVE_HEADERS = locksMoveHeaders();
-
+public abstract class Hooks extends SlowPaths {
   private static final String SHADOW = Hooks.class.getSimpleName();
 
   /** By the low half of a name's hash code: whether any field of that name has a stamp. */
@@ -47,52 +40,6 @@ public abstract class Hooks {
     slow = this;
   }
 
-  /** Zero if this JVM keeps hash codes elsewhere. Every object is then looked up. */
-  private static long findHashAndLockBits() {
-    for (int shift = 0; shift <= Integer.SIZE; shift++) {
-      if (hashIsAt(shift)) {
-        return (long) Integer.MAX_VALUE << shift | LOCK_BITS;
-      }
-    }
-    return 0;
-  }
-
-  private static boolean hashIsAt(int shift) {
-    Object sample = new Object();
-    int hash = System.identityHashCode(sample);
-    return (MEMORY.getLong(sample, 0) >>> shift & Integer.MAX_VALUE) == hash;
-  }
-
-  /** An object gets a hash code with its first stamp, and most objects never get one. */
-  protected static boolean mayBeStamped(Object holder) {
-    return (MEMORY.getLong(holder, 0) & HASH_AND_LOCK_BITS) != UNLOCKED;
-  }
-
-  private static boolean locksMoveHeaders() {
-    Object sample = new Object();
-    long plain = MEMORY.getLong(sample, 0) & HASH_AND_LOCK_BITS & ~LOCK_BITS;
-    synchronized (sample) {
-      return (MEMORY.getLong(sample, 0) & HASH_AND_LOCK_BITS) != plain;
-    }
-  }
-
-  /** It looks past a plain lock too. To ask for the hash code would make that a full monitor. */
-  protected static boolean mayHaveAHash(Object holder) {
-    long header = MEMORY.getLong(holder, 0);
-    if ((header & LOCK_BITS) != 0 || HASH_AND_LOCK_BITS == 0) {
-      return (header & HASH_AND_LOCK_BITS) != UNLOCKED;
-    }
-    if (!LOCKS_MOVE_HEADERS) {
-      return (header & HASH_AND_LOCK_BITS) != 0;
-    }
-    if (header == 0 || !Thread.holdsLock(holder)) {
-      return true;
-    }
-    long moved = MEMORY.getLong(null, header);
-    VarHandle.loadLoadFence();
-    return (moved & HASH_AND_LOCK_BITS) != UNLOCKED || MEMORY.getLong(holder, 0) != header;
-  }
-
   protected static void switchOn() {
     on = true;
     VarHandle.fullFence();
@@ -109,42 +56,6 @@ public abstract class Hooks {
   protected static synchronized void noteStamped(int name) {
     STAMPED_NAMES[(char) name] = true;
     stampedNames |= 1L << name;
-  }
-
-  protected static long rawOffset(Field field) {
-    return MEMORY.objectFieldOffset(field);
-  }
-
-  protected static long rawOffset(Class<?> type, String field) {
-    return MEMORY.objectFieldOffset(type, field);
-  }
-
-  protected static boolean rawReplace(
-      Object holder, long offset, @Nullable Object old, Object value) {
-    return MEMORY.compareAndSetReference(holder, offset, old, value);
-  }
-
-  protected static @Nullable Object rawReference(Object holder, long offset) {
-    return MEMORY.getReference(holder, offset);
-  }
-
-  protected static int rawInt(Object holder, long offset) {
-    return MEMORY.getInt(holder, offset);
-  }
-
-  protected static Class<?> rawClass(Class<?> neighbour, byte[] file) {
-    return MEMORY.defineClass(
-        null, file, 0, file.length, neighbour.getClassLoader(), neighbour.getProtectionDomain());
-  }
-
-  protected static Object rawPair(
-      Class<?> type, long firstAt, Object first, long secondAt, Object second)
-      throws InstantiationException {
-    Object pair = MEMORY.allocateInstance(type);
-    MEMORY.putReference(pair, firstAt, first);
-    MEMORY.putReference(pair, secondAt, second);
-    VarHandle.storeStoreFence();
-    return pair;
   }
 
   /** After a load. The stamp is read second, since a writer sets it first. */
@@ -459,75 +370,4 @@ public abstract class Hooks {
     return LambdaMetafactory.metafactory(
         caller, name, factory, erased, slow.onReference(caller, site), exact);
   }
-
-  protected abstract void onReadField(Object holder, int name);
-
-  protected abstract void onWriteField(Object holder, @Nullable Object value, int site);
-
-  protected abstract void onReadShadow(Object stamps, int name);
-
-  protected abstract void onSerialise(Object value);
-
-  protected abstract void onRead(Object holder);
-
-  protected abstract void onReadArgument(Object argument);
-
-  protected abstract void onWriteArray(Object array, @Nullable Object value, int site);
-
-  protected abstract void onWriteArgument(Object argument, int site);
-
-  protected abstract void onReadInJdk(Object container);
-
-  protected abstract void onReadKeyInJdk(Object map, @Nullable Object key);
-
-  protected abstract void onReadReflected(Field field, @Nullable Object holder);
-
-  protected abstract void onShow(Object argument, int site);
-
-  protected abstract void onReflected(Object value, Member source);
-
-  protected abstract void onTakeInJdk(Object item, Object container);
-
-  protected abstract void onWriteInJdk(Object container);
-
-  protected abstract void onWriteKeyInJdk(Object map, @Nullable Object key);
-
-  protected abstract MethodHandle onAccessor(MethodHandle plain);
-
-  protected abstract void onWriteReflected(Field field, @Nullable Object holder);
-
-  protected abstract @Nullable Object onBefore(
-      Object receiver, @Nullable Object first, @Nullable Object last, int site);
-
-  protected abstract Object onCallback(
-      Object function, Object call, Object receiver, @Nullable Object first);
-
-  protected abstract void onAfter(
-      @Nullable Object result, Object call, Object receiver, @Nullable Object first);
-
-  protected abstract Object onCollectInto(Object supplier, int site);
-
-  protected abstract Object onCapture(Object lambda, int site);
-
-  protected abstract Object onSerialForm(Object lambda, Object stamp)
-      throws ReflectiveOperationException;
-
-  protected abstract @Nullable Runnable onEnterClosure(Object stamp);
-
-  protected abstract Runnable onEnterInitialiser(@Nullable Object self);
-
-  protected abstract Runnable onEnterVariables(int count, int site);
-
-  protected abstract void onLoadVariable(Object variables, int slot);
-
-  protected abstract void onStoreVariable(@Nullable Object value, Object variables, int slot);
-
-  protected abstract void onStepVariable(Object variables, int slot);
-
-  protected abstract void onEndCall(Object variables);
-
-  protected abstract void onEndStatement(Object variables);
-
-  protected abstract MethodHandle onReference(MethodHandles.Lookup caller, int site)
-      throws ReflectiveOperationException;
 }

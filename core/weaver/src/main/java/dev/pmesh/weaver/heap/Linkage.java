@@ -3,6 +3,7 @@ package dev.pmesh.weaver.heap;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
+import java.util.List;
 import java.util.Map;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
@@ -25,7 +26,9 @@ final class Linkage {
   static Memory link() {
     try {
       MethodHandles.Lookup own = MethodHandles.lookup();
-      MethodHandles.privateLookupIn(Object.class, own).defineClass(renamed("Hooks"));
+      for (String part : List.of("RawObjects", "SlowPaths", "Hooks")) {
+        MethodHandles.privateLookupIn(Object.class, own).defineClass(renamed(part));
+      }
       return (Memory) own.defineClass(renamed("Dispatch")).getDeclaredConstructor().newInstance();
     } catch (ReflectiveOperationException | IOException e) {
       throw new LinkageError("cannot link the heap's barriers", e);
@@ -39,6 +42,10 @@ final class Linkage {
         Map.of(
             HERE + "Hooks",
             HOOKS,
+            HERE + "RawObjects",
+            HOOKS + "Objects",
+            HERE + "SlowPaths",
+            HOOKS + "Paths",
             HERE + "RawMemory",
             "jdk/internal/misc/Unsafe",
             HERE + "OutOfLine",

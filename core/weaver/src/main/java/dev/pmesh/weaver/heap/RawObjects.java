@@ -1,0 +1,98 @@
+package dev.pmesh.weaver.heap;
+
+import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
+import org.jspecify.annotations.Nullable;
+
+/** Reaches objects' headers and fields for {@link Hooks}, and is copied with it. */
+abstract class RawObjects {
+  private static final RawMemory MEMORY = RawMemory.getUnsafe();
+  private static final int LOCK_BITS = 3;
+  private static final int UNLOCKED = 1;
+  private static final long HASH_AND_LOCK_BITS = findHashAndLockBits();
+
+  /** Up to JDK 22, a lock that has no waiter moves the header to its owner's stack. */
+  private static final boolean LOCKS_MOVE_HEADERS = locksMoveHeaders();
+
+  /** Zero if this JVM keeps hash codes elsewhere. Every object is then looked up. */
+  private static long findHashAndLockBits() {
+    for (int shift = 0; shift <= Integer.SIZE; shift++) {
+      if (hashIsAt(shift)) {
+        return (long) Integer.MAX_VALUE << shift | LOCK_BITS;
+      }
+    }
+    return 0;
+  }
+
+  private static boolean hashIsAt(int shift) {
+    Object sample = new Object();
+    int hash = System.identityHashCode(sample);
+    return (MEMORY.getLong(sample, 0) >>> shift & Integer.MAX_VALUE) == hash;
+  }
+
+  /** An object gets a hash code with its first stamp, and most objects never get one. */
+  protected static boolean mayBeStamped(Object holder) {
+    return (MEMORY.getLong(holder, 0) & HASH_AND_LOCK_BITS) != UNLOCKED;
+  }
+
+  private static boolean locksMoveHeaders() {
+    Object sample = new Object();
+    long plain = MEMORY.getLong(sample, 0) & HASH_AND_LOCK_BITS & ~LOCK_BITS;
+    synchronized (sample) {
+      return (MEMORY.getLong(sample, 0) & HASH_AND_LOCK_BITS) != plain;
+    }
+  }
+
+  /** It looks past a plain lock too. To ask for the hash code would make that a full monitor. */
+  protected static boolean mayHaveAHash(Object holder) {
+    long header = MEMORY.getLong(holder, 0);
+    if ((header & LOCK_BITS) != 0 || HASH_AND_LOCK_BITS == 0) {
+      return (header & HASH_AND_LOCK_BITS) != UNLOCKED;
+    }
+    if (!LOCKS_MOVE_HEADERS) {
+      return (header & HASH_AND_LOCK_BITS) != 0;
+    }
+    if (header == 0 || !Thread.holdsLock(holder)) {
+      return true;
+    }
+    long moved = MEMORY.getLong(null, header);
+    VarHandle.loadLoadFence();
+    return (moved & HASH_AND_LOCK_BITS) != UNLOCKED || MEMORY.getLong(holder, 0) != header;
+  }
+
+  protected static long rawOffset(Field field) {
+    return MEMORY.objectFieldOffset(field);
+  }
+
+  protected static long rawOffset(Class<?> type, String field) {
+    return MEMORY.objectFieldOffset(type, field);
+  }
+
+  protected static boolean rawReplace(
+      Object holder, long offset, @Nullable Object old, Object value) {
+    return MEMORY.compareAndSetReference(holder, offset, old, value);
+  }
+
+  protected static @Nullable Object rawReference(Object holder, long offset) {
+    return MEMORY.getReference(holder, offset);
+  }
+
+  protected static int rawInt(Object holder, long offset) {
+    return MEMORY.getInt(holder, offset);
+  }
+
+  protected static Class<?> rawClass(Class<?> neighbour, byte[] file) {
+    return MEMORY.defineClass(
+        null, file, 0, file.length, neighbour.getClassLoader(), neighbour.getProtectionDomain());
+  }
+
+  protected static Object rawPair(
+      Class<?> type, long firstAt, Object first, long secondAt, Object second)
+      throws InstantiationException {
+    Object pair = MEMORY.allocateInstance(type);
+    MEMORY.putReference(pair, firstAt, first);
+    MEMORY.putReference(pair, secondAt, second);
+    VarHandle.storeStoreFence();
+    return pair;
+  }
+}

@@ -1,0 +1,81 @@
+package dev.pmesh.weaver.heap;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Field;
+import java.lang.reflect.Member;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link Hooks} leaves to {@link Dispatch}. It is copied with the first. */
+abstract class SlowPaths extends RawObjects {
+  protected abstract void onReadField(Object holder, int name);
+
+  protected abstract void onWriteField(Object holder, @Nullable Object value, int site);
+
+  protected abstract void onReadShadow(Object stamps, int name);
+
+  protected abstract void onSerialise(Object value);
+
+  protected abstract void onRead(Object holder);
+
+  protected abstract void onReadArgument(Object argument);
+
+  protected abstract void onWriteArray(Object array, @Nullable Object value, int site);
+
+  protected abstract void onWriteArgument(Object argument, int site);
+
+  protected abstract void onReadInJdk(Object container);
+
+  protected abstract void onReadKeyInJdk(Object map, @Nullable Object key);
+
+  protected abstract void onReadReflected(Field field, @Nullable Object holder);
+
+  protected abstract void onShow(Object argument, int site);
+
+  protected abstract void onReflected(Object value, Member source);
+
+  protected abstract void onTakeInJdk(Object item, Object container);
+
+  protected abstract void onWriteInJdk(Object container);
+
+  protected abstract void onWriteKeyInJdk(Object map, @Nullable Object key);
+
+  protected abstract MethodHandle onAccessor(MethodHandle plain);
+
+  protected abstract void onWriteReflected(Field field, @Nullable Object holder);
+
+  protected abstract @Nullable Object onBefore(
+      Object receiver, @Nullable Object first, @Nullable Object last, int site);
+
+  protected abstract Object onCallback(
+      Object function, Object call, Object receiver, @Nullable Object first);
+
+  protected abstract void onAfter(
+      @Nullable Object result, Object call, Object receiver, @Nullable Object first);
+
+  protected abstract Object onCollectInto(Object supplier, int site);
+
+  protected abstract Object onCapture(Object lambda, int site);
+
+  protected abstract Object onSerialForm(Object lambda, Object stamp)
+      throws ReflectiveOperationException;
+
+  protected abstract @Nullable Runnable onEnterClosure(Object stamp);
+
+  protected abstract Runnable onEnterInitialiser(@Nullable Object self);
+
+  protected abstract Runnable onEnterVariables(int count, int site);
+
+  protected abstract void onLoadVariable(Object variables, int slot);
+
+  protected abstract void onStoreVariable(@Nullable Object value, Object variables, int slot);
+
+  protected abstract void onStepVariable(Object variables, int slot);
+
+  protected abstract void onEndCall(Object variables);
+
+  protected abstract void onEndStatement(Object variables);
+
+  protected abstract MethodHandle onReference(MethodHandles.Lookup caller, int site)
+      throws ReflectiveOperationException;
+}
