@@ -8,7 +8,7 @@ Two new workloads have more rows and deeper trees. `long-scroll.json` is for tun
 ## What this showed at once
 
 **The baseline ran the barriers.** Every side's JVM got `-javaagent`, under a comment that it does nothing with no enforcer. That ceased to be true when the barriers came.
-A profile of the baseline had 26 µs a request in them, so the ratios of f435d218 are a little too kind. Only guarded services get the agent now.
+A profile of the baseline had about 50 µs a request in them, so the ratios of f435d218 are a little too kind. Only guarded services get the agent now.
 
 **A file sink was at 0.14 of plain, and not 0.80.** Its benchmark left the exits unguarded, which no service does. Under the guard, each write counts the file's hard links, by a path through `/proc` and a map of attributes.
 
