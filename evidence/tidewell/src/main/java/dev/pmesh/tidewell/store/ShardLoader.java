@@ -82,14 +82,15 @@ public final class ShardLoader {
       if (plan.options().peer()) {
         sql.execute(LabelColumn.CREATE_UNION);
       }
-      inParallel(operator, tables, this::create);
+      int size = Ints.constrainToRange(tables.size() / CORES, 1, TABLES_A_TRANSACTION);
+      inParallel(operator, Lists.partition(tables, size), this::create);
       Loader loader = enforcer == null ? null : announce(connection, enforcer);
       if (loader == null) {
         Roles.grantAll(connection);
       }
       inParallel(
           operator,
-          tables.stream().filter(table -> needed.containsKey(table.name())).toList(),
+          dealOut(tables.stream().filter(table -> needed.containsKey(table.name())).toList()),
           (own, some) -> {
             if (loader != null) {
               loader.admit(own);
@@ -112,14 +113,26 @@ public final class ShardLoader {
     return loader;
   }
 
+  /** The members' tables have most of the rows, so each is a group of its own. */
+  private List<List<Table>> dealOut(List<Table> wanted) {
+    Map<Boolean, List<Table>> large =
+        wanted.stream()
+            .collect(
+                Collectors.partitioningBy(table -> workload.tables().containsKey(table.name())));
+    List<Table> small = large.getOrDefault(false, List.of());
+    List<List<Table>> groups =
+        new ArrayList<>(Lists.partition(large.getOrDefault(true, List.of()), 1));
+    groups.addAll(Lists.partition(small, small.size() / CORES + 1));
+    return groups;
+  }
+
   private interface Job {
     void run(Connection connection, List<Table> some) throws SQLException, IOException;
   }
 
   /** Gives each core a connection, since one server process needs minutes for 25,000 tables. */
-  private static void inParallel(DataSource operator, List<Table> tables, Job job) {
-    int size = Ints.constrainToRange(tables.size() / CORES, 1, TABLES_A_TRANSACTION);
-    Lists.partition(tables, size).parallelStream()
+  private static void inParallel(DataSource operator, List<List<Table>> groups, Job job) {
+    groups.parallelStream()
         .forEach(
             some -> {
               try (Connection connection = operator.getConnection()) {
