@@ -93,9 +93,13 @@ final class BatchWrite {
     Setting setting =
         writes.session().database().lastCommit().isWanted() ? Setting.WITNESSED : Setting.ALONE;
     Sql sql = plan.combination().sql(runner, arrays, setting);
-    return writes.atOnce(
-            sql, arrays.first(), label, own -> arrays.after(ObjectArrays.concat(own, count)))
-        != null;
+    Outcome outcome =
+        writes.atOnce(
+            sql, arrays.first(), label, own -> arrays.after(ObjectArrays.concat(own, count)));
+    if (outcome != null) {
+      plan.combination().noteHit();
+    }
+    return outcome != null;
   }
 
   /** As {@link #committedAsOne}, in the caller's transaction, which goes on either way. */
