@@ -29,3 +29,5 @@ Not measured.
 
 **Test.** `TrueOutcomesTest`, and the engine's `OutcomesTest`. `BatchTest` had told a combined batch by the session's last
 statement, which is now the commit, so it records the statements instead.
+
+**Since then.** A write of one key is [one statement](../one-statement.md) again, with the checks that this one lacked. The tests above cover it.

@@ -22,3 +22,5 @@ The number of round trips is the same. Not measured.
 
 **Test.** `LateLabelsTest.openTransactionMeetsTheFloorOfASecretDelete`. It forces generic plans, as a statement that is
 planned anew notices the stamp.
+
+**Since then.** A rise of a floor first sets a bit that every statement sees, so [lookups and full ranges](../one-statement.md) carry their own labels again.

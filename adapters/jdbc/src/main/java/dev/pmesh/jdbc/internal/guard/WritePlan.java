@@ -263,7 +263,7 @@ final class WritePlan implements Plan {
 
   /** What the table must be allowed to hold, for a written row to have a label. */
   Label held(Policy policy, Label row) throws SQLException {
-    return whole.held(policy, row.join(writtenSources(policy)));
+    return row.join(sources.under(policy).held());
   }
 
   /** Counts the flow from a row's other columns into those that are written. */

@@ -13,8 +13,11 @@ final class WrittenSources extends PerVersion<WrittenSources.Found, SQLException
   private final Input whole;
   private final Write write;
 
-  /** The table's source, the join of its written columns', and each column that has one. */
-  record Found(Label table, Label columns, List<Sourced> each) {}
+  /**
+   * The table's source, the join of its written columns', each column that has one, and what any
+   * written row is held under.
+   */
+  record Found(Label table, Label columns, List<Sourced> each, Label held) {}
 
   /** A column's source, and its {@linkplain Write#values values}. */
   record Sourced(Label source, List<Integer> values) {}
@@ -54,9 +57,11 @@ final class WrittenSources extends PerVersion<WrittenSources.Found, SQLException
         each.add(new Sourced(source, write.values().get(column)));
       }
     }
+    Label columns = Label.joinAll(each.stream().map(Sourced::source).toList());
     return new Found(
         whole.table().source(policy).orElse(Label.PUBLIC),
-        Label.joinAll(each.stream().map(Sourced::source).toList()),
-        each);
+        columns,
+        each,
+        whole.held(policy, columns));
   }
 }
