@@ -61,7 +61,7 @@ public final class StoreAccess {
     int changed = 0;
     SQLException failure = null;
     try (AdminClient admin = control.isEmpty() ? null : new AdminClient(operator, control)) {
-      Registry registry = admin == null ? null : new RemoteRegistry(admin.registry());
+      Registry registry = admin == null ? null : new RemoteRegistry(admin.patientRegistry());
       for (int shard = 0; shard < topology.shape().shards(); shard++) {
         var servers = Postgres.dataSource(folder.shard(shard), operator);
         try (Connection database = new ShardCheck(servers, registry).primary().getConnection()) {

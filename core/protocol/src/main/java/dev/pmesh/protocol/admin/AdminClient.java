@@ -304,6 +304,11 @@ public final class AdminClient implements AutoCloseable {
     return new RegistryClient(nodes);
   }
 
+  /** For work of many steps: each call has this client's patience, and not six seconds. */
+  public RegistryClient patientRegistry() {
+    return new RegistryClient(nodes, patience);
+  }
+
   public static Change change(String yaml) {
     return Change.newBuilder().setYaml(yaml).build();
   }

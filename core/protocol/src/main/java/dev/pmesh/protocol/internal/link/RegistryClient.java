@@ -24,8 +24,14 @@ public final class RegistryClient {
   private static final Duration PATIENCE = Duration.ofSeconds(6);
 
   private final Failover nodes;
+  private final Duration patience;
 
   public RegistryClient(Failover nodes) {
+    this(nodes, PATIENCE);
+  }
+
+  public RegistryClient(Failover nodes, Duration patience) {
+    this.patience = patience;
     this.nodes = nodes;
   }
 
@@ -104,7 +110,7 @@ public final class RegistryClient {
   private RegistryReply call(RegistryRequest.Builder request) {
     return nodes.callHedged(
         EACH,
-        PATIENCE,
+        patience,
         (channel, deadline) ->
             RegistryGrpc.newFutureStub(channel).withDeadline(deadline).call(request.build()));
   }
