@@ -132,7 +132,12 @@ final class Scripts {
         Lists.partition(Queries.run(operator, CHANGED), Enrolment.TABLES_PER_TRANSACTION)) {
       Queries.run(operator, "SELECT pmesh.catch_up('{" + String.join(",", some) + "}')");
     }
-    run(operator, List.of("catch-up.sql"));
+    // The doctor comes while a standby is down, and a later call would do the same again.
+    Queries.run(
+        operator,
+        "SELECT set_config('synchronous_commit', 'local', true) WHERE ?;"
+            + Queries.resource(Scripts.class, "catch-up.sql"),
+        operator.getAutoCommit());
   }
 
   private static void run(Connection operator, List<String> scripts) throws SQLException {

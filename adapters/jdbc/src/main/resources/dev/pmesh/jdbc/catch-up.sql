@@ -1,6 +1,3 @@
--- The doctor runs this while a standby is down, and a later run would do the same again.
-SELECT set_config('synchronous_commit', 'local', true);
-
 -- Notes dropped tables and new views.
 SELECT pmesh.catch_up('{}');
 
