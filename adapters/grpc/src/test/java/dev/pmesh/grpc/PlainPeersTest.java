@@ -90,6 +90,17 @@ class PlainPeersTest extends MeshFixture {
         .isEqualTo("[segment]");
   }
 
+  private Channel adsChannelToAProxyThatServesOthers(ServerServiceDefinition proxy)
+      throws IOException {
+    List<String> address =
+        rig.start(
+            GrpcTls.server(Rig.LOOPBACK, mesh.credentials(Role.PLAIN, "banner")).addService(proxy));
+    Channel unguarded =
+        rig.open(Fleet.channelBuilder(mesh.credentials(Role.PLAIN, "legacy"), "banner", address));
+    assertThat(Rig.call(unguarded, "")).isEqualTo("pastafarian");
+    return rig.open(MeshGrpc.channelBuilder(ads, "banner", address));
+  }
+
   @Test
   void aCallerRefusesTheServiceBehindAProxyThatDropsItsMark() throws IOException {
     AtomicReference<Metadata> answered = new AtomicReference<>();
@@ -107,13 +118,7 @@ class PlainPeersTest extends MeshFixture {
               call.close(Status.OK, new Metadata());
               return new ServerCall.Listener<>() {};
             });
-    List<String> address =
-        rig.start(
-            GrpcTls.server(Rig.LOOPBACK, mesh.credentials(Role.PLAIN, "banner")).addService(proxy));
-    Channel unguarded =
-        rig.open(Fleet.channelBuilder(mesh.credentials(Role.PLAIN, "legacy"), "banner", address));
-    assertThat(Rig.call(unguarded, "")).isEqualTo("pastafarian");
-    Channel guarded = rig.open(MeshGrpc.channelBuilder(ads, "banner", address));
+    Channel guarded = adsChannelToAProxyThatServesOthers(proxy);
     try (Scope scope = ads.enter("entry")) {
       assertThatThrownBy(() -> Rig.call(guarded, "")).isInstanceOf(RefusedException.class);
       answered.set(null);
@@ -143,13 +148,7 @@ class PlainPeersTest extends MeshFixture {
                       })
                   .startCall(call, headers);
             });
-    List<String> address =
-        rig.start(
-            GrpcTls.server(Rig.LOOPBACK, mesh.credentials(Role.PLAIN, "banner")).addService(proxy));
-    Channel unguarded =
-        rig.open(Fleet.channelBuilder(mesh.credentials(Role.PLAIN, "legacy"), "banner", address));
-    assertThat(Rig.call(unguarded, "")).isEqualTo("pastafarian");
-    Channel guarded = rig.open(MeshGrpc.channelBuilder(ads, "banner", address));
+    Channel guarded = adsChannelToAProxyThatServesOthers(proxy);
     try (Scope scope = ads.enter("entry")) {
       assertThat(Rig.call(guarded, "")).isEqualTo("UNTRACEABLE");
     }

@@ -13,13 +13,18 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.awaitility.core.ThrowingRunnable;
 import org.jspecify.annotations.Nullable;
 
 /** The clients of a site's services, and short ways to ask them. */
@@ -106,6 +111,29 @@ final class Clients implements AutoCloseable {
                     }));
     taken.acquireUninterruptibly();
     return free::release;
+  }
+
+  /**
+   * Runs statements that must get by without the pool. On a busy machine one may pass a time limit
+   * and rightly want it, so then the pool is let go, and all are tried again.
+   */
+  void piped(ThrowingRunnable statements) {
+    Site.patiently()
+        .until(
+            () -> {
+              Future<Optional<Throwable>> run;
+              boolean unaided = true;
+              try (AutoCloseable held = holdPool("app")) {
+                run = site.inBackground(() -> Optional.ofNullable(catchThrowable(statements::run)));
+                try {
+                  run.get(20, TimeUnit.SECONDS);
+                } catch (TimeoutException waitsForThePool) {
+                  unaided = false;
+                }
+              }
+              assertThat(run.get().orElse(null)).doesNotThrowAnyException();
+              return unaided;
+            });
   }
 
   static Throwable failureOf(CompletableFuture<?> answer) {

@@ -47,10 +47,11 @@ class PasswordPipesTest extends OnDatabase {
         Clients clients = new Clients(site)) {
       clients.use("app", SqlClient.newBuilder(source).poolSize(1).timeout(Duration.ofMinutes(1)));
       clients.ask("app", READ, 1L).get();
-      try (AutoCloseable held = clients.holdPool("app")) {
-        assertThat(clients.ask("app", READ, 1L).get())
-            .isEqualTo(new Answer(List.of("[quaker]"), List.of("religion")));
-      }
+      clients.piped(
+          () -> {
+            assertThat(clients.ask("app", READ, 1L).get())
+                .isEqualTo(new Answer(List.of("[quaker]"), List.of("religion")));
+          });
     }
   }
 

@@ -92,17 +92,19 @@ class PipesOnThreeCopiesTest extends OnThreeCopies {
           .exceptionally(failure -> null)
           .get();
       clients.put(2, "later", "religion").get();
-      try (AutoCloseable held = clients.holdPool("app")) {
-        assertThat(clients.put(3, "pipelined again", "religion").get().rows()).containsExactly("1");
-        for (int i = 0; i < writes.size(); i++) {
-          Answer found = clients.ask("app", Clients.READ, 100L + i).get();
-          if (!writes.get(i).isCompletedExceptionally()) {
-            assertThat(found).isEqualTo(new Answer(List.of("[sikh]"), List.of("religion")));
-          } else if (!Clients.stateOf(writes.get(i)).matches("40003|08...|57P..")) {
-            assertThat(found.rows()).isEmpty();
-          }
-        }
-      }
+      clients.piped(
+          () -> {
+            assertThat(clients.put(3, "pipelined again", "religion").get().rows())
+                .containsExactly("1");
+            for (int i = 0; i < writes.size(); i++) {
+              Answer found = clients.ask("app", Clients.READ, 100L + i).get();
+              if (!writes.get(i).isCompletedExceptionally()) {
+                assertThat(found).isEqualTo(new Answer(List.of("[sikh]"), List.of("religion")));
+              } else if (!Clients.stateOf(writes.get(i)).matches("40003|08...|57P..")) {
+                assertThat(found.rows()).isEmpty();
+              }
+            }
+          });
     }
   }
 }

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
+import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.jdbc.Site.Answer;
 import dev.pmesh.pipeline.Row;
 import dev.pmesh.pipeline.SqlClient;
@@ -20,6 +22,7 @@ import java.sql.SQLException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -61,25 +64,29 @@ class SqlClientTest extends OnDatabase {
     List<List<String>> labels =
         List.of(List.of(), List.of("religion"), List.of("location"), List.of("clicks"));
     warm();
-    try (AutoCloseable held = clients.holdPool("app");
-        Exits exits = Exits.guard(site.mesh.enforcer("app").gate())) {
-      List<CompletableFuture<Answer>> writes =
-          IntStream.range(1, 400)
-              .mapToObj(i -> clients.put(i, "note " + i, labels.get(i % 4).toArray(String[]::new)))
-              .toList();
-      for (int i = 1; i < 400; i++) {
-        assertThat(writes.get(i - 1).get()).isEqualTo(new Answer(List.of("1"), labels.get(i % 4)));
-      }
-      int[] keys = new Random(1).ints(3000, 1, 500).toArray();
-      List<CompletableFuture<Answer>> reads =
-          Arrays.stream(keys).mapToObj(key -> clients.ask("app", READ, (long) key)).toList();
-      for (int i = 0; i < keys.length; i++) {
-        assertThat(reads.get(i).get())
-            .isEqualTo(
-                keys[i] < 400
-                    ? new Answer(List.of("[note " + keys[i] + "]"), labels.get(keys[i] % 4))
-                    : new Answer(List.of(), List.of()));
-      }
+    try (Exits exits = Exits.guard(site.mesh.enforcer("app").gate())) {
+      clients.piped(
+          () -> {
+            List<CompletableFuture<Answer>> writes =
+                IntStream.range(1, 400)
+                    .mapToObj(
+                        i -> clients.put(i, "note " + i, labels.get(i % 4).toArray(String[]::new)))
+                    .toList();
+            for (int i = 1; i < 400; i++) {
+              assertThat(writes.get(i - 1).get())
+                  .isEqualTo(new Answer(List.of("1"), labels.get(i % 4)));
+            }
+            int[] keys = new Random(1).ints(3000, 1, 500).toArray();
+            List<CompletableFuture<Answer>> reads =
+                Arrays.stream(keys).mapToObj(key -> clients.ask("app", READ, (long) key)).toList();
+            for (int i = 0; i < keys.length; i++) {
+              assertThat(reads.get(i).get())
+                  .isEqualTo(
+                      keys[i] < 400
+                          ? new Answer(List.of("[note " + keys[i] + "]"), labels.get(keys[i] % 4))
+                          : new Answer(List.of(), List.of()));
+            }
+          });
     }
     assertThat(site.labelOf("notes", 1)).containsExactly("religion");
     assertThat(site.labelOf("notes", 4)).isEmpty();
@@ -162,9 +169,10 @@ class SqlClientTest extends OnDatabase {
     Function<String, CompletableFuture<Answer>> write =
         body -> clients.in("app", List.of("location"), client -> client.update(pick, 1L, body));
     write.apply("first").get();
-    try (AutoCloseable held = clients.holdPool("app")) {
-      write.apply("second").get();
-    }
+    clients.piped(
+        () -> {
+          write.apply("second").get();
+        });
     try (Connection lock = site.lock("SELECT 1 FROM ads_picks FOR UPDATE")) {
       CompletableFuture<Answer> waiting = write.apply("late");
       site.mesh.apply(Site.TIGHTER);
@@ -228,7 +236,8 @@ class SqlClientTest extends OnDatabase {
           u smallserial, v "char" DEFAULT 'x', w money DEFAULT 5)""");
     String add =
         "INSERT INTO t_all (id, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p, u)"
-            + " VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?::varbit, ?::jsonb, ?::int[], ?, 1)";
+            + " VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?::varbit, ?::jsonb, ?::int[], ?, 1)"
+            + " ON CONFLICT (id) DO UPDATE SET a = excluded.a";
     @Nullable Object[][] samples = {
       {
         0L,
@@ -280,11 +289,12 @@ class SqlClientTest extends OnDatabase {
           clients.ask("app", read + " ".repeat((int) id), sample[0]).get().rows().get(0);
       String padding = " ".repeat((int) id);
       sample[0] = id++;
-      try (AutoCloseable held = clients.holdPool("app")) {
-        clients.ask("app", add + padding, sample).get();
-        assertThat(clients.ask("app", read + padding, sample[0]).get().rows())
-            .containsExactly("[" + sample[0] + byPool.substring(3));
-      }
+      clients.piped(
+          () -> {
+            clients.ask("app", add + padding, sample).get();
+            assertThat(clients.ask("app", read + padding, sample[0]).get().rows())
+                .containsExactly("[" + sample[0] + byPool.substring(3));
+          });
     }
     assertThat(clients.ask("app", read, 10L).get().rows().get(0))
         .contains("0101, {\"a\": [1]}, {1,NULL}, a  , calm, 10.0.0.1,");
@@ -298,9 +308,10 @@ class SqlClientTest extends OnDatabase {
       assertThat(clients.ask("app", body, 1L, "a").get().rows()).containsExactly("[1, a]");
       assertThat(clients.ask("app", bits, 1L, "a").get().rows()).containsExactly("[00]");
     }
-    try (AutoCloseable held = clients.holdPool("app")) {
-      assertThat(clients.ask("app", body, 2L, "b").get().rows()).containsExactly("[2, b]");
-    }
+    clients.piped(
+        () -> {
+          assertThat(clients.ask("app", body, 2L, "b").get().rows()).containsExactly("[2, b]");
+        });
   }
 
   @Test
@@ -313,6 +324,20 @@ class SqlClientTest extends OnDatabase {
                   .label())
           .contains("religion");
     }
+  }
+
+  @Test
+  void whoeverAwaitsAZonesTasksAwaitsItsStatements() throws Exception {
+    List<Errand> errands = new ArrayList<>();
+    SqlClient client = clients.of("app");
+    try (Connection lock = site.lock("LOCK notes");
+        Scope scope = site.enter("app")) {
+      scope.zone().belongTo((Errand.Sender) errands::add);
+      var unused = client.update(PUT, 1L, "unawaited");
+      assertThat(errands).anyMatch(errand -> !errand.isOver());
+    }
+    Site.patiently().until(errands.get(0)::isOver);
+    assertThat(site.admin("SELECT body FROM notes")).containsExactly("unawaited");
   }
 
   @Test
@@ -367,12 +392,13 @@ class SqlClientTest extends OnDatabase {
     clients.ask("app", READ, 0L).get();
     site.create("ALTER TABLE notes ALTER body TYPE int USING length(body)");
     assertThat(clients.ask("app", READ, 0L).get().rows()).containsExactly("[4]");
-    try (AutoCloseable held = clients.holdPool("app")) {
-      assertThat(clients.ask("app", READ, 0L).get().rows()).containsExactly("[4]");
-      site.admin(
-          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'service:app'");
-      assertThat(clients.ask("app", READ, 0L).get().rows()).containsExactly("[4]");
-    }
+    clients.piped(
+        () -> {
+          assertThat(clients.ask("app", READ, 0L).get().rows()).containsExactly("[4]");
+          site.admin(
+              "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'service:app'");
+          assertThat(clients.ask("app", READ, 0L).get().rows()).containsExactly("[4]");
+        });
   }
 
   @Test
