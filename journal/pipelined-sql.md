@@ -34,6 +34,9 @@ The JDBC driver also finds the primary, and a pipe copies the settings of a sess
 
 A statement that waits for the pool runs in a copy of its zone as it was at the call. Otherwise a row's label would depend on how long its write had queued.
 
+At first the agent took the client's tasks for the application's, as its package was not on the list of the mesh's own. Every test passed, but each request's zone followed it into the driver, and stack walks for Vert.x's futures took
+2% of the stand-in's services' CPU. Only a profile showed it.
+
 ## Writes
 
 A backend runs its pipeline in series, so reads have connections of their own. Inserts, with a synchronous standby and 0.5 ms added each way on every link; median and p99 in ms, the middle of three turns:

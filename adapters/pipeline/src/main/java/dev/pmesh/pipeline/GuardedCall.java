@@ -165,7 +165,16 @@ final class GuardedCall<T> {
 
   /** After a start or a failover, the first in the queue prepares the trips of those behind it. */
   private void onPool() throws SQLException {
-    if (tried == sender.guard().database().schema() || !tryPipe()) {
+    Database database = sender.guard().database();
+    Schema schema = database.schema();
+    if (database.current() == null) {
+      try {
+        database.requireCurrent(schema);
+      } catch (SQLException dealtWithByTheConnection) {
+        // There will be no trip.
+      }
+    }
+    if (tried == schema || !tryPipe()) {
       sender.pool().lend(this::runOn, statement.deadline(), this::give, this::failedOnPool);
     }
   }

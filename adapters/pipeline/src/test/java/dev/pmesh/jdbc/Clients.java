@@ -22,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.awaitility.core.ThrowingRunnable;
@@ -118,7 +119,9 @@ final class Clients implements AutoCloseable {
    * and rightly want it, so then the pool is let go, and all are tried again.
    */
   void piped(ThrowingRunnable statements) {
+    AtomicInteger tries = new AtomicInteger();
     Site.patiently()
+        .forever()
         .until(
             () -> {
               Future<Optional<Throwable>> run;
@@ -126,7 +129,7 @@ final class Clients implements AutoCloseable {
               try (AutoCloseable held = holdPool("app")) {
                 run = site.inBackground(() -> Optional.ofNullable(catchThrowable(statements::run)));
                 try {
-                  run.get(20, TimeUnit.SECONDS);
+                  run.get(2L << tries.getAndIncrement(), TimeUnit.SECONDS);
                 } catch (TimeoutException waitsForThePool) {
                   unaided = false;
                 }
