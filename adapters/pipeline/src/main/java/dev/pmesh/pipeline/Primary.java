@@ -173,7 +173,7 @@ final class Primary {
       settings.put("lock_timeout", LOCK_TIMEOUT);
       List<InetSocketAddress> others = new ArrayList<>(dialer.servers());
       others.remove(found.server());
-      return () -> take(new Route(found.server(), settings, others), found.repeatable());
+      return () -> take(new Route(found.server(), settings, others), found.obstacle());
     } catch (SQLException | RuntimeException e) {
       return () -> {
         looking = false;
@@ -186,7 +186,7 @@ final class Primary {
     }
   }
 
-  private void take(Route next, boolean repeatable) {
+  private void take(Route next, @Nullable String obstacle) {
     looking = false;
     doubted = false;
     if (route != null && !route.server.equals(next.server)) {
@@ -195,8 +195,8 @@ final class Primary {
       writes.endUnless(unrouted::contains);
     }
     route = next;
-    if (!repeatable) {
-      log.warn("No statement is pipelined, since a pooler shares the database's sessions");
+    if (obstacle != null) {
+      log.warn("No statement is pipelined, since {}", obstacle);
       doubted = true;
       divert();
     }

@@ -341,6 +341,17 @@ class SqlClientTest extends OnDatabase {
   }
 
   @Test
+  void nothingIsPipelinedAtAHigherIsolationLevel() throws Exception {
+    site.admin(
+        "ALTER DATABASE " + site.database + " SET default_transaction_isolation = serializable");
+    for (int i = 0; i < 4; i++) {
+      assertThat(clients.put(i, "quaker", "religion").get().rows()).containsExactly("1");
+    }
+    assertThat(site.admin("SELECT query FROM pg_stat_activity WHERE datname = current_database()"))
+        .noneMatch(query -> query.contains("($1::int8)"));
+  }
+
+  @Test
   void otherSqlAndTransactionsRunInTheAskersZone() throws Exception {
     assertThat(
             clients

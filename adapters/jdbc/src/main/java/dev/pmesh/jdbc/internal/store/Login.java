@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.util.HostSpec;
 
@@ -13,9 +14,10 @@ import org.postgresql.util.HostSpec;
  * Where a source leads now and how its sessions are set up, so that another driver can open their
  * like.
  *
- * @param repeatable false behind a pooler, where no setting outlasts a transaction
+ * @param obstacle why no statement can be pipelined, if none can
  */
-public record Login(InetSocketAddress server, Map<String, String> settings, boolean repeatable) {
+public record Login(
+    InetSocketAddress server, Map<String, String> settings, @Nullable String obstacle) {
   /** The server does not list the last two. */
   private static final String SETTINGS =
       """
@@ -28,27 +30,35 @@ public record Login(InetSocketAddress server, Map<String, String> settings, bool
   /** As a guard's connections to the primary are. */
   public static Login guarded(Database database) throws SQLException {
     Connection physical = database.servers().primary().getConnection();
-    try (Connection taken = GuardRole.takeOver(physical).connection()) {
+    GuardRole.Taken session = GuardRole.takeOver(physical);
+    try (Connection taken = session.connection()) {
       database.check(taken);
       // If that left the server in doubt, this verifies it, and a restore ends the old stamp.
       var unused = database.schema();
-      return of(taken);
+      // At a higher level, a commit has checks that no single statement carries.
+      return of(
+          taken,
+          session.isolation() == Isolation.READ_COMMITTED
+              ? null
+              : "the default isolation level is not READ COMMITTED");
     }
   }
 
   public static Login plain(DataSource source) throws SQLException {
     try (Connection connection = source.getConnection()) {
-      return of(connection);
+      return of(connection, null);
     }
   }
 
-  private static Login of(Connection connection) throws SQLException {
+  private static Login of(Connection connection, @Nullable String obstacle) throws SQLException {
     HostSpec host = connection.unwrap(BaseConnection.class).getQueryExecutor().getHostSpec();
     return new Login(
         new InetSocketAddress(host.getHost(), host.getPort()),
         ImmutableMap.copyOf(
             Queries.list(
                 connection, SETTINGS, row -> Map.entry(row.getString(1), row.getString(2)))),
-        SharedSession.behind(connection) == null);
+        SharedSession.behind(connection) == null
+            ? obstacle
+            : "a pooler shares the database's sessions");
   }
 }
