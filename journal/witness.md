@@ -65,10 +65,9 @@ I had hoped to delete the four older rules. They answer other questions.
 - `DiskAge` chooses which of three sound brokers goes first.
 - `RestoreToken` covers servers with no keeper, dumps that are loaded into a running server, and which server is the primary.
 
-## For later work
+## While the roots are away
 
-A node with a current disk could rejoin a majority of two, if its last count were recorded after its last write, as in an orderly stop. Today the verdict is used only in an election of all three copies.
-If writes are to go on through a long loss of the control plane, a crash in that time leaves a database in doubt, by the ten beats.
+Writes now go on through a minute with no control plane. If all three copies crash in that time, the database is in doubt, by the ten beats. Allowing more would let that much go back unseen.
 
 ## Cost
 

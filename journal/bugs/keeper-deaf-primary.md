@@ -1,4 +1,4 @@
-# A primary that takes no connections is not replaced (open)
+# A primary that takes no connections was not replaced
 
 **Found by** an independent tester (a model).
 
@@ -11,6 +11,7 @@ That alone would have let both standbys count as stuck during the cut, and copy 
 
 **Cost.** A standby connects anew after 5 s of lost packets.
 
-**No failover was tried.** A primary from which no log flows would have to resign, and stay out of the next election, which its longer log would win. That changes the rules that keep commits safe, and there was no time to test it.
+**Fix of the missing failover.** A primary [stands aside](../slow-nodes.md) when its peers answer it but have not asked it anything for a second, or when no standby has been connected for a second while both keepers say that they are fit.
+At first I took this for a change of the election's rules. It is none: to the others it is a crash.
 
-**Test.** `FrozenStandbysTest.primaryFromWhichNoStandbyCanFetchIsReplaced` is expected to fail. The slow recovery needs a firewall, so `standbyGivesUpOnAConnectionThatDeliversNothing` checks only the setting, and fails without it. With the tester's firewall, writes succeeded again after 1.9 s, and in a second run no copy was rebuilt.
+**Test.** `FrozenStandbysTest.primaryFromWhichNoStandbyCanFetchIsReplaced` shuts the standbys out, and `HealthTest` has the case of a firewall. The slow recovery needs a firewall, so `standbyGivesUpOnAConnectionThatDeliversNothing` checks only the setting, and fails without it. With the tester's firewall, writes succeeded again after 1.9 s, and in a second run no copy was rebuilt.

@@ -1,0 +1,40 @@
+# A restart while a third node is away
+
+## The problem
+
+A broker or a database's copy distrusts its disk at each start, so it needed both peers before it could vote. During a zone's outage, one restart took the tier down until the zone was back.
+An independent tester (a model) showed it with a drill.
+
+## Options
+
+These were weighed on paper. Only the last was built.
+
+| Who knows that the disk is the one that left | Why not, or why |
+| --- | --- |
+| The disk, by a mark of a clean stop | A snapshot of a stopped node has the mark, and that is just when people take snapshots. |
+| The roots, by a last [count](witness.md) after the last write | Exact, but the roots may be away with the same zone, and the baseline has none. |
+| Any peer that was told at the stop | B leaves, comes back beside C, commits, is rolled back to the same disk, and comes back beside A, which still believes it. |
+| **One peer, the heir, by the last life that it met** | It needs no message that could come late, and its memory cannot go back. |
+
+## The rule
+
+Each start draws a random number, its *life*, and tells it to each peer before that peer's answers count. A node that stops in good order with a whole disk writes a `Farewell` last of all: its life, and an heir that has just answered.
+The next life asks that heir whether another came between. If none did, the node goes on as after a pause.
+
+That is sound if no life can take part unknown to the heir:
+
+- A broker votes only once a majority without it has answered. Heirs are half of its peers, so with five nodes there are two.
+- A keeper follows a primary once both peers have answered, or on the word of a primary to which it is bound. That primary is then its heir, and must now have answered too.
+- In an election of all three, a keeper can vote without having reached both. The heir votes there too, and forgets all lives when it does.
+
+A keeper's farewell also carries its term and its promise to a lone primary. Kafka keeps its own.
+
+Lives ride in questions that earlier releases answer and pass over, so nodes can be upgraded in turn.
+
+## What it does not cover
+
+A node that crashed, an heir that has restarted meanwhile, and two nodes that stop together all wait for the third, as before. So does a keeper whose heir has voted since it left.
+
+## Tests
+
+Both `RejoiningTest`s restart each of two nodes by role, and then bring one back with a farewell that was used. `--faults stores` of the promise check does the restarts under load.
