@@ -66,7 +66,8 @@ public final class Keeper {
     this.node = node;
     int self = shard.indexOf(node.name());
     Ledger ledger = Ledger.read(Files.createDirectories(node.dir()));
-    allegiance = new Allegiance(self, ledger.history().termAt(Long.MAX_VALUE), Keeper::millis);
+    long term = Math.max(ledger.history().termAt(Long.MAX_VALUE), TermFile.lastVote(node.dir()));
+    allegiance = new Allegiance(self, term, Keeper::millis);
     server =
         new Server(
             node, shard.others(self).stream().map(i -> shard.copies().get(i).name()).toList());
@@ -273,6 +274,8 @@ public final class Keeper {
       }
       Holding holding = replica.vote();
       Standing standing = allegiance.standing();
+      // The winner's disk may go back, and then only this one knows of the term.
+      TermFile.noteVote(node.dir(), standing.term());
       return new Reply(
           true,
           standing,

@@ -19,6 +19,7 @@ import java.util.Objects;
  */
 final class TermFile {
   private static final String NAME = "pmesh_term";
+  private static final String VOTED = "voted";
 
   /** An argument that only a keeper starts the server with. */
   static final String KEPT = "--pmesh.kept=on";
@@ -42,7 +43,20 @@ final class TermFile {
 
   /** Gives 0 if it is absent or torn. */
   static long read(Path data) throws IOException {
-    Path file = data.resolve(NAME);
+    return readNumber(data.resolve(NAME));
+  }
+
+  /** The last term in which the keeper of that folder voted, as far as its disk knows. */
+  static long lastVote(Path dir) throws IOException {
+    return readNumber(dir.resolve(VOTED));
+  }
+
+  static void noteVote(Path dir, long term) throws IOException {
+    // In place, as terms only grow and a disk tears no single sector.
+    Files.writeString(dir.resolve(VOTED), term + "\n", CREATE, WRITE, SYNC);
+  }
+
+  private static long readNumber(Path file) throws IOException {
     return Files.exists(file)
         ? Objects.requireNonNullElse(Longs.tryParse(Files.readString(file).strip()), 0L)
         : 0;
