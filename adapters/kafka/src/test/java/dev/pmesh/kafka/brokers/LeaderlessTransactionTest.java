@@ -98,11 +98,4 @@ class LeaderlessTransactionTest extends RecoveryScenario {
     producer.beginTransaction();
     await(producer.send(new ProducerRecord<>(to.topic(), to.partition(), "key", value)));
   }
-
-  private static void awaitBrokersExactly(Brokers brokers, int count) {
-    Awaitility.await()
-        .atMost(LONG)
-        .ignoreExceptions()
-        .until(() -> await(brokers.admin().describeCluster().nodes()).size() == count);
-  }
 }

@@ -139,6 +139,13 @@ abstract class RecoveryScenario {
     }
   }
 
+  static void awaitBrokersExactly(Brokers brokers, int count) {
+    Awaitility.await()
+        .atMost(LONG)
+        .ignoreExceptions()
+        .until(() -> await(brokers.admin().describeCluster().nodes()).size() == count);
+  }
+
   /** Gives the node that led the controllers, once the other two have chosen. */
   int killLeader() {
     int leader = quorum().leaderId();

@@ -127,9 +127,10 @@ public final class BrokerMain {
           peers ->
               disks.mayServe(controller.image(), peers.keySet(), status::hasNewDisk)
                   && (QuorumGate.anyServing(peers)
-                      ? repair.round()
+                      ? repair.round(peers)
                       : first.mayServe(controller.image(), peers)));
     }
+    status.reached(Stage.VOTING);
     DiskAge.release(logs);
     disks.beginCatchUp(controller.image());
     serving.set(true);

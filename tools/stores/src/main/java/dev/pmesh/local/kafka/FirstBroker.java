@@ -46,7 +46,7 @@ record FirstBroker(KafkaCluster cluster, int self, StatusPort status, QuorumGate
     }
     status.reached(Stage.BEHIND);
     return gate.mustServeFirst(peers)
-        && behind.entrySet().stream().allMatch(p -> catchUp(p.getKey(), p.getValue()));
+        && behind.entrySet().stream().allMatch(p -> catchUp(status, p.getKey(), p.getValue()));
   }
 
   /** The furthest comes first. */
@@ -59,7 +59,8 @@ record FirstBroker(KafkaCluster cluster, int self, StatusPort status, QuorumGate
         .toList();
   }
 
-  private boolean catchUp(TopicIdPartition partition, List<Integer> ahead) {
+  /** Copies a partition from the first of these that has it, and says whether that went well. */
+  static boolean catchUp(StatusPort status, TopicIdPartition partition, List<Integer> ahead) {
     try {
       for (int peer : ahead) {
         if (status.copy(peer, partition)) {

@@ -3,6 +3,8 @@ package dev.pmesh.local.kafka;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import dev.pmesh.local.kafka.StatusPort.Stage;
+import dev.pmesh.local.kafka.StatusPort.Status;
 import dev.pmesh.protocol.tls.Credentials;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +35,9 @@ import org.slf4j.LoggerFactory;
  * Keeps a returning node from leading a partition of which a peer has more. When every copy has
  * crashed, Kafka waits for the last leader and elects it whatever its disk holds, and the other
  * copies then cut their logs to match. So before this node registers, each partition that waits for
- * it is given to the copy that reaches furthest, unless that is this node's own.
+ * it is given to the copy that reaches furthest, unless that is this node's own. Nodes that are
+ * each behind on some partition could wait for each other, so of two such the lower one copies what
+ * it lacks.
  */
 final class LeaderRepair implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderRepair.class);
@@ -54,7 +58,7 @@ final class LeaderRepair implements AutoCloseable {
   }
 
   /** Whether a look at every partition found nothing to wait for or to change. */
-  boolean round() throws InterruptedException {
+  boolean round(Map<Integer, Status> peers) throws InterruptedException {
     try {
       Set<Integer> live =
           admin().describeCluster().nodes().get().stream()
@@ -76,7 +80,7 @@ final class LeaderRepair implements AutoCloseable {
           }
         }
       }
-      return areSafe(waiting, live);
+      return areSafe(waiting, live, peers);
     } catch (ExecutionException e) {
       LOG.warn("Could not check the partitions' leaders, trying again: {}", e.getMessage());
       close(); // The next round starts from the bootstrap list, whatever this client has learnt.
@@ -84,7 +88,10 @@ final class LeaderRepair implements AutoCloseable {
     }
   }
 
-  private boolean areSafe(ListMultimap<TopicIdPartition, Integer> waiting, Set<Integer> live)
+  private boolean areSafe(
+      ListMultimap<TopicIdPartition, Integer> waiting,
+      Set<Integer> live,
+      Map<Integer, Status> peers)
       throws InterruptedException, ExecutionException {
     var all = status.ends(waiting);
     boolean safe = all.keySet().equals(waiting.keySet());
@@ -105,6 +112,12 @@ final class LeaderRepair implements AutoCloseable {
         replicas.add(0, newest);
         moves.put(
             ends.getKey().topicPartition(), Optional.of(new NewPartitionReassignment(replicas)));
+      } else if (newest != self) {
+        status.reached(Stage.BEHIND);
+        Status peer = peers.get(newest);
+        if (peer != null && peer.stage() == Stage.BEHIND && newest > self) {
+          var unused = FirstBroker.catchUp(status, ends.getKey(), List.of(newest));
+        }
       }
     }
     if (!moves.isEmpty()) {

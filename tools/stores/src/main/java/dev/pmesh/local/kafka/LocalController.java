@@ -59,8 +59,10 @@ final class LocalController {
     return raft.highWatermark().orElse(-1);
   }
 
+  /** Empty once the controller has stopped. */
   MetadataImage image() {
-    return server.metadataCache().currentImage();
+    var cache = server.metadataCache();
+    return cache == null ? MetadataImage.EMPTY : cache.currentImage();
   }
 
   boolean isActive() {
