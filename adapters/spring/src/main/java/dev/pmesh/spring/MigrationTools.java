@@ -93,6 +93,7 @@ final class MigrationTools implements BeanPostProcessor, DisposableBean {
 
   private static @Nullable Object poolOfScripts(Object bean) {
     return is(bean, "org.springframework.boot.jdbc.init.DataSourceScriptDatabaseInitializer")
+            && String.valueOf(property(bean, "settings.mode")).equals("ALWAYS")
         ? property(bean, "dataSource")
         : null;
   }

@@ -147,7 +147,7 @@ class OwnDatabaseTest {
             "spring.liquibase.enabled=" + tool.equals("liquibase"),
             "spring.liquibase.analytics-enabled=false",
             "spring.liquibase.change-log=" + dir.resolve("changes.sql").toUri(),
-            "spring.sql.init.mode=" + (tool.equals("scripts") ? "always" : "never"),
+            "spring.sql.init.mode=" + (tool.equals("scripts") ? "always" : "embedded"),
             "spring.sql.init.schema-locations=" + dir.resolve("all.sql").toUri());
   }
 
