@@ -26,7 +26,7 @@ None of them gives a guard what it needs to skip its wait: a proof that nothing 
 
 They are those of viewstamped replication, with PostgreSQL's log as the log.
 
-- **No promise is stored.** A disk may go back, so a stored one would prove nothing. A restarted keeper asks both others for the term before it follows anybody,
+- **No stored promise is relied on,** since a disk may go back ([later](rejoining.md), votes and farewells were stored). A restarted keeper asks both others for the term before it follows anybody,
   and has no vote until it has caught up, unless all three vote.
 - That alone would stop writes whenever the only standby restarts, as it cannot ask the dead third. So a primary that misses one standby has the other agree that no election
   leaves the primary out. It can then tell that one, after a restart, that there was none.

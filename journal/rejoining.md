@@ -38,3 +38,10 @@ A node that crashed, an heir that has restarted meanwhile, and two nodes that st
 ## Tests
 
 Both `RejoiningTest`s restart each of two nodes by role, and then bring one back with a farewell that was used. `--faults stores` of the promise check does the restarts under load.
+
+`SimulatedElectionsTest` runs the keepers' real promises, counting of votes and memory of lives over lists for logs. The steps between them are its own, and a call and its answer are one step.
+60,000 seeds of 1,500 steps lose no commit. One is lost within 500 seeds if any peer may confirm, if a voter does not forget, or if every farewell is believed.
+20,000 seeds did not miss two other rules: the promise in the farewell, and that a lone primary must have answered. Those rest on argument.
+
+It also found an older loss. A winner's disk went back and its only voter crashed, so nobody knew of that term, and the earlier primary went on. When the winner's newer disk was put in again, its term won over those commits.
+I had held that a stored vote proves nothing, since its disk may go back. But of two voters, one has a sound disk. So a vote is now synced before it is given.

@@ -1,0 +1,23 @@
+# Brokers' recovery with many partitions
+
+## The problem
+
+After a crash of all brokers, sends stopped for 32 s with 60 partitions and for 195 s with 660. The goal is 15 s with 5,000.
+
+`kafka.BrokerRecovery` of the benchmarks kills three brokers, and times their start until every partition has taken its next record at the right offset. All three share one machine and one disk, so that is 15,000 logs.
+
+## What thread dumps showed
+
+| Time went to | Change |
+| --- | --- |
+| A TLS connection for each partition and peer, to compare logs; two calls for each partition that changed its leader | One call for each peer, side by side, and one election for all |
+| The kernel filling indexes: each was a sparse file of 2 MB, and the disk reads 8 MB ahead | Indexes of 200 KB, which a segment of 64 MB cannot outgrow; 32 logs at once |
+| Our own syncs, in series: one for each partition at the start, and two at its first append | Side by side, as the logs open |
+| Kafka's two syncs of each partition's epochs, at each change of leader | `EpochFiles` writes them with the log's next flush |
+| Handing partitions back while others still caught up. Each former leader's fetcher rewrites a file of all partitions. | `Handback` waits until no copy has come back for 5 s |
+
+Writing the epochs in the background would be simpler. But a flush could then overtake that write, and after a crash Kafka reads only unflushed segments again.
+
+## Measured
+
+On 12 cores of a busy machine, one run each: 47.9 s with only the first change, and 57.6 s under thread dumps. With the second too, 43.2 s under thread dumps.

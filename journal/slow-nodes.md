@@ -1,0 +1,31 @@
+# Replacing a node that is slow
+
+## The problem
+
+A dead or frozen primary or broker cost under a second, but nothing replaced one that still answered. An independent tester (a model) measured faults of 16 s: a primary's link of 50 ms cost 12.5 s of traffic,
+a broker's link that lost 5% cost 7.9 s, and a broker's sync of 1 s cost 5.8 s. A primary that took no connections [stayed for good](bugs/keeper-deaf-primary.md).
+
+## Options
+
+These were weighed on paper. Only the last was built.
+
+| Option | Why not, or why |
+| --- | --- |
+| Fail over when commits are slow | Overload and a shared disk make them slow too, and then each failover adds load. |
+| Shorter timeouts | The same, and a link of 50 ms is inside any timeout that a second region allows. |
+| The peers vote a node out | It changes the keepers' election, in which a standby that hears its primary never votes. |
+| **A node compares itself with its peers, and stands aside** | To the others that is a crash, so no rule of safety changes. |
+
+## The rule
+
+`Health` is the same for keepers and brokers. Each node times a sync of one byte, and keeps asking each peer whether it is well. It is sick if its syncs have been slow for 0.7 s, if five answers in a row from *every* peer
+took 40 ms more than twice the usual, or if all peers answer and none asks. It yields only while all peers say that they are well, which a single slow sync in the last second ends.
+
+A primary resigns, and restarts as a standby. A broker names itself among the suspects in its pulses, so its peers fence it and take the controllers' lead, and its heartbeats ask to stay fenced.
+
+## Left
+
+- A node that is slow only in its CPU is not noticed, unless its answers are late.
+- A link that was slow from the start counts as usual.
+- A standby whose replay hangs still [holds up a failover](bugs/stalled-standby-passes-status.md).
+- The standby that takes over must be able to carry the load. On a tenth of the fleet, one with fewer cores than its primary could not.
