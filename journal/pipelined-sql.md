@@ -55,6 +55,18 @@ Upserts and updates get up to eight and share nothing, since two such transactio
 
 At most two commits are under way on a connection. The rest wait in the client, where a failover leaves no doubt about them, and where they are checked again if the policy changes.
 
+## Overload
+
+The first version did not recover. On a tenth of the fleet at 40,000 requests a second, a shard failed over, and its writes then failed for the remaining 45 s. The new primary started about 2,200 processes in that time.
+The logs fit this loop. The queue sent its oldest write, which had no time left. Its timeout cut a healthy connection, and told the guard that no standby confirms commits. Each new connection cost the busy server a handshake and a cold backend.
+
+- A late statement now fails alone. A connection is cut only after it has answered nothing for 10 s, or for 30 s behind a commit.
+- A queue of more than 0.1 s sends its newest first, and the lease's renewals join no queue.
+- A third or later connection waits twice as long as the one before took to open.
+- A text leaves the pipes only after three waits for a lock in a row. One busy row used to send all its table's writes to the pool.
+
+What each of the four gains by itself was not measured.
+
 ## Reads on a standby
 
 A read must show every acknowledged write. Three ways to know that a standby has them:

@@ -60,7 +60,7 @@ final class Copies {
   /** Otherwise each writer would keep one of the pool's connections open just for this. */
   private void sampleClock(Schema schema) {
     sampling = true;
-    primary.send(
+    primary.sendAhead(
         Request.own(
             ServerClock.NOW + " WHERE pmesh.at(?) IS NULL",
             PATIENCE,
@@ -81,14 +81,14 @@ final class Copies {
         standbys.open(route);
       }
       if (standbys.areReady()) {
-        standbys.send(request, () -> timed(request));
+        standbys.send(request, () -> primary.send(timed(request)));
         return;
       }
     }
-    timed(request);
+    primary.send(timed(request));
   }
 
-  private void timed(Request read) {
+  private Request timed(Request read) {
     long asked = System.nanoTime();
     Consumer<RowSet<io.vertx.sqlclient.Row>> note =
         rows -> {
@@ -96,16 +96,15 @@ final class Copies {
           steering.primaryTook(now - asked, now);
           read.onAnswer().accept(rows);
         };
-    primary.send(
-        new Request(
-            read.text(), read.values(), false, null, read.deadline(), note, read.onFailure()));
+    return new Request(
+        read.text(), read.values(), false, null, read.deadline(), note, read.onFailure());
   }
 
   /** While reads go elsewhere, this is also what shows that the primary is fast again. */
   private void renew(ReadLease lease, Schema schema) {
     renewing = true;
     LongConsumer extend = lease.asking();
-    timed(
+    Request renewal =
         Request.own(
             ReadLease.REMAINING,
             PATIENCE,
@@ -118,7 +117,8 @@ final class Copies {
               SQLException unsent = new SQLException("the primary gave no lease", Request.UNSENT);
               release(one -> one.request.onFailure().accept(unsent));
             },
-            schema.stamp()));
+            schema.stamp());
+    primary.sendAhead(timed(renewal));
   }
 
   private void release(Consumer<Held> each) {

@@ -109,6 +109,7 @@ final class GuardedCall<T> {
   }
 
   private void answered(Trip trip, Text text, RowSet<io.vertx.sqlclient.Row> rows) {
+    text.noteAnswer();
     if (trip.writes() && policyVersion != sender.guard().gate().lastPolicy().version()) {
       // Its result may be blocked now, and that waits for the audit.
       Loop.ASIDE.execute(() -> in(reply.zone(), () -> deliver(trip, text, rows)));
@@ -141,9 +142,7 @@ final class GuardedCall<T> {
     sender.primary().heed(failure);
     boolean late = System.nanoTime() - statement.deadline() >= 0;
     if (!trip.failed(state)) {
-      if (late) {
-        sender.guard().database().noteAbandonedCommit();
-      }
+
       fail(Failures.unknown(state));
     } else if (failure instanceof Request.Hopeless) {
       fail(requireNonNull(failure.getCause()));

@@ -28,6 +28,11 @@ record GuardedSender(
     }
 
     @Override
+    public void noteAbandonedCommit() {
+      guard.database().noteAbandonedCommit();
+    }
+
+    @Override
     public long policyVersion() {
       return guard.gate().lastPolicy().version();
     }

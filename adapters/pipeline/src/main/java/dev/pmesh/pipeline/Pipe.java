@@ -24,7 +24,8 @@ final class Pipe implements ShardDataSource.Line {
 
   private static final String IDENTIFY =
       "SELECT pg_catalog.pg_is_in_recovery(), pg_catalog.current_setting('cluster_name')";
-  private static final long CONNECT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long COMMIT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Hears, on the loop, of each change that may let more be sent. */
   interface Owner {
@@ -34,8 +35,25 @@ final class Pipe implements ShardDataSource.Line {
     void ended(Pipe pipe, @Nullable Throwable cause);
   }
 
+  /** It keeps its place after its caller has been told, as the answer still comes. */
+  private static final class Sent {
+    final Request request;
+    boolean over;
+
+    Sent(Request request) {
+      this.request = request;
+    }
+
+    void fail(SQLException failure) {
+      if (!over) {
+        over = true;
+        request.onFailure().accept(failure);
+      }
+    }
+  }
+
   private final Owner owner;
-  private final ArrayDeque<Request> sent = new ArrayDeque<>();
+  private final ArrayDeque<Sent> sent = new ArrayDeque<>();
   private Runnable unwatch = () -> {};
   private @Nullable PgConnectionImpl connection;
   private @Nullable String serverName;
@@ -105,23 +123,25 @@ final class Pipe implements ShardDataSource.Line {
       request.onFailure().accept(new SQLException("the connection was lost", Request.UNSENT));
       return;
     }
-    sent.add(request);
+    if (sent.isEmpty()) {
+      lastUsed = System.nanoTime();
+    }
+    Sent one = new Sent(request);
+    sent.add(one);
     waiting = true;
     var query = requireNonNull(connection).preparedQuery(request.text());
     List<Tuple> runs = request.values();
     var unused =
         (runs.size() == 1 ? query.execute(runs.get(0)) : query.executeBatch(new ArrayList<>(runs)))
-            .onComplete((rows, failure) -> answer(request, rows, failure));
+            .onComplete((rows, failure) -> answer(one, rows, failure));
   }
 
-  @SuppressWarnings("ReferenceEquality") // Two requests may be alike.
-  private void answer(
-      Request request, RowSet<io.vertx.sqlclient.Row> rows, @Nullable Throwable failure) {
+  private void answer(Sent one, RowSet<io.vertx.sqlclient.Row> rows, @Nullable Throwable failure) {
     if (closed) {
       return;
     }
     // An error that ends a connection reaches all its statements, and says nothing of any one.
-    if (sent.peek() != request
+    if (sent.peek() != one
         || (failure != null && !Dialer.channelOf(requireNonNull(connection)).isActive())) {
       end(new SQLException("the connection was lost", LOST));
       return;
@@ -133,24 +153,30 @@ final class Pipe implements ShardDataSource.Line {
     waiting = !sent.isEmpty();
     if (unconfirmed) {
       unconfirmed = false;
-      request.onFailure().accept(Failures.unknown(Queries.OUTCOME_UNKNOWN));
+      one.fail(Failures.unknown(Queries.OUTCOME_UNKNOWN));
     } else if (failure instanceof PgException error) {
-      request.onFailure().accept(new SQLException(error.getMessage(), error.getSqlState()));
+      one.fail(new SQLException(error.getMessage(), error.getSqlState()));
     } else if (failure != null) {
-      request.onFailure().accept(Failures.unknown(Queries.OUTCOME_UNKNOWN));
-    } else {
-      request.onAnswer().accept(rows);
+      one.fail(Failures.unknown(Queries.OUTCOME_UNKNOWN));
+    } else if (!one.over) {
+      one.request.onAnswer().accept(rows);
     }
     owner.hasRoom(this);
   }
 
   /**
-   * Ends it if it is overdue or idle. Cancelling a commit's wait for its standby would show readers
-   * rows that a failover may undo, so a late statement costs the connection instead.
+   * Fails the statements that are late, and keeps the connection: a server that is merely busy can
+   * least afford a new one. Nothing is cancelled, which would show readers an unconfirmed commit.
    */
   void tick(long now, Duration idle) {
-    Request oldest = sent.peek();
-    if (oldest != null ? oldest.isLate(now) : !wasReady() && now - lastUsed > CONNECT_NANOS) {
+    for (Sent one : List.copyOf(sent)) {
+      if (one.request.isLate(now)) {
+        one.fail(Failures.unknown(Request.UNSENT));
+      }
+    }
+    Sent oldest = sent.peek();
+    long patience = oldest != null && oldest.request.writes() ? COMMIT_NANOS : ANSWER_NANOS;
+    if ((oldest != null ? oldest.over : !wasReady()) && now - lastUsed > patience) {
       end(Failures.late());
     } else if (oldest == null && wasReady() && now - lastUsed > idle.toNanos()) {
       end(null);
@@ -167,8 +193,8 @@ final class Pipe implements ShardDataSource.Line {
       hangUp(connection);
     }
     owner.ended(this, cause);
-    for (Request request; (request = sent.poll()) != null; ) {
-      request.onFailure().accept(new SQLException("the connection was lost", LOST));
+    for (Sent one; (one = sent.poll()) != null; ) {
+      one.fail(new SQLException("the connection was lost", LOST));
     }
   }
 

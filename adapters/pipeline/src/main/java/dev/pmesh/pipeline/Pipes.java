@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ final class Pipes implements Pipe.Owner {
     static final Size WRITES = new Size(8, 2, 2);
   }
 
+  /** With a longer queue the newest go first. Else overload would make every statement late. */
+  private static final long BACKED_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final int FOR_APPENDS = 2;
   private static final int MAX_SHARING = 64;
   private static final Duration LAST_IDLES = Duration.ofMinutes(1);
@@ -39,7 +43,10 @@ final class Pipes implements Pipe.Owner {
   private final ArrayDeque<Request> backlog = new ArrayDeque<>();
   private long arrived;
 
-  /** A server that has turned one more pipe away is not asked again at once. */
+  private @Nullable Pipe newest;
+  private long openedAt;
+
+  /** A server that was slow to give one more pipe, or gave none, is not asked again at once. */
   private long growsFrom = System.nanoTime();
 
   Pipes(Primary primary, Size size, int maxWaiting) {
@@ -56,6 +63,12 @@ final class Pipes implements Pipe.Owner {
     backlog.add(request);
     arrived++;
     drain();
+  }
+
+  boolean trySendAhead(Request request) {
+    Optional<Pipe> ready = pipes.stream().filter(Pipe::wasReady).findFirst();
+    ready.ifPresent(pipe -> pipe.send(request));
+    return ready.isPresent();
   }
 
   void drain() {
@@ -84,7 +97,9 @@ final class Pipes implements Pipe.Owner {
 
   /** Appends that have had to wait share a commit. Other writes would deadlock on busy rows. */
   private Request next() {
-    Request first = backlog.remove();
+    boolean backedUp =
+        backlog.getLast().deadline() - backlog.getFirst().deadline() > BACKED_UP_NANOS;
+    Request first = backedUp ? backlog.removeLast() : backlog.removeFirst();
     if (first.commitsBy() == null || backlog.isEmpty()) {
       return first;
     }
@@ -97,11 +112,18 @@ final class Pipes implements Pipe.Owner {
   private void openAnother() {
     Pipe pipe = new Pipe(this);
     pipes.add(pipe);
+    newest = pipe;
+    openedAt = System.nanoTime();
     primary.open(pipe);
   }
 
   @Override
   public void hasRoom(Pipe pipe) {
+    if (pipe == newest) {
+      newest = null;
+      long now = System.nanoTime();
+      growsFrom = now + Math.min(2 * (now - openedAt), TimeUnit.SECONDS.toNanos(pipes.size() - 1));
+    }
     primary.answered();
     drain();
   }
@@ -113,16 +135,16 @@ final class Pipes implements Pipe.Owner {
       growsFrom = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
     }
     if (cause != null) {
-      primary.lost(pipe, cause);
+      primary.lost(this, pipe, cause);
     }
     Loop.run(this::drain);
   }
 
   /** Says whether anything is left to look after. */
   boolean tick(long now) {
-    while (!backlog.isEmpty() && backlog.element().isLate(now)) {
-      backlog.remove().giveUp(Failures.late());
-    }
+    List<Request> late = new ArrayList<>();
+    backlog.removeIf(request -> request.isLate(now) && late.add(request));
+    late.forEach(request -> request.giveUp(Failures.late()));
     for (Pipe pipe : ImmutableList.copyOf(pipes).reverse()) {
       pipe.tick(now, pipes.size() == 1 ? LAST_IDLES : OTHERS_IDLE);
     }

@@ -45,6 +45,7 @@ record PlainSender(Primary primary, Pool pool) implements Sender {
             text.isAppend() ? Double.POSITIVE_INFINITY : null,
             statement.deadline(),
             rows -> {
+              text.noteAnswer();
               if (writes) {
                 result.complete(statement.result().of(List.of(), rows.rowCount()));
               } else if (!toDescribe) {

@@ -4,6 +4,7 @@ import dev.pmesh.jdbc.internal.store.Database;
 import dev.pmesh.jdbc.internal.store.Login;
 import java.net.InetSocketAddress;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,8 @@ final class Primary {
     default boolean routeLasts() {
       return true;
     }
+
+    default void noteAbandonedCommit() {}
 
     /** It is 0 with no guard. */
     default long policyVersion() {
@@ -109,6 +112,13 @@ final class Primary {
     }
   }
 
+  /** For a query that others wait for, which therefore joins no queue. */
+  void sendAhead(Request query) {
+    if (!reads.trySendAhead(query)) {
+      send(query);
+    }
+  }
+
   private void tick() {
     long version = source.policyVersion();
     // A tightening waits for each write that was checked before it, and a check lasts a second.
@@ -144,7 +154,10 @@ final class Primary {
     misses = 0;
   }
 
-  void lost(Pipe pipe, Throwable cause) {
+  void lost(Pipes from, Pipe pipe, Throwable cause) {
+    if (from == writes && pipe.depth() > 0 && cause instanceof SQLTimeoutException) {
+      source.noteAbandonedCommit();
+    }
     doubted = true;
     if (!unrouted.remove(pipe) && !pipe.wasReady() && ++misses >= MAX_MISSES && usable) {
       log.warn("No statement is pipelined for now, since no pipe opens: {}", cause.toString());

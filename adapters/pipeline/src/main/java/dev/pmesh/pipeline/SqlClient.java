@@ -49,14 +49,12 @@ public final class SqlClient implements AutoCloseable {
 
   /** Runs a statement with a value for each {@code ?}, and gives its rows. */
   public CompletionStage<List<Row>> query(String sql, @Nullable Object... values) {
-    return sender.send(
-        new Statement<>(sql, Values.copyOf(values), (rows, count) -> rows, deadline()));
+    return send(sql, values, (rows, count) -> rows);
   }
 
   /** Gives the number of rows, once they are committed. After SQL state 40003 they may be. */
   public CompletionStage<Long> update(String sql, @Nullable Object... values) {
-    return sender.send(
-        new Statement<>(sql, Values.copyOf(values), (rows, count) -> count, deadline()));
+    return send(sql, values, (rows, count) -> count);
   }
 
   /**
@@ -65,6 +63,12 @@ public final class SqlClient implements AutoCloseable {
    */
   public <T extends @Nullable Object> CompletionStage<T> withConnection(Task<T> task) {
     return sender.lend(task, deadline());
+  }
+
+  private <T> CompletionStage<T> send(
+      String sql, @Nullable Object[] values, Statement.Result<T> result) {
+    int seconds = (int) Math.ceil(timeoutNanos / 1e9);
+    return sender.send(new Statement<>(sql, Values.copyOf(values), result, deadline(), seconds));
   }
 
   private long deadline() {
@@ -88,7 +92,10 @@ public final class SqlClient implements AutoCloseable {
       this.source = source;
     }
 
-    /** How long a statement may take, or a task may wait for its connection. By default 10 s. */
+    /**
+     * How long a statement may take. On the pool, it may wait so long and then run so long. By
+     * default 10 s.
+     */
     @CanIgnoreReturnValue
     public Builder timeout(Duration limit) {
       Preconditions.checkArgument(

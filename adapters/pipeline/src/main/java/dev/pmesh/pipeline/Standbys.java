@@ -126,7 +126,7 @@ final class Standbys implements Pipe.Owner {
           awaitReplay(
               pipe, () -> ask(pipe, Replay.HAS_TOKEN, row -> verified(), found.getString(1)));
         };
-    primary.send(
+    primary.sendAhead(
         Request.own(
             Replay.POSITION,
             SETTING_UP,

@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param result makes the caller's result from the rows and the count
  * @param deadline by {@link System#nanoTime}
+ * @param seconds how long it may run on the pool, where a write that is given up costs a connection
  */
-record Statement<T>(String sql, List<@Nullable Object> values, Result<T> result, long deadline) {
+record Statement<T>(
+    String sql, List<@Nullable Object> values, Result<T> result, long deadline, int seconds) {
   interface Result<T> {
     T of(List<Row> rows, long count);
   }
@@ -24,7 +26,7 @@ record Statement<T>(String sql, List<@Nullable Object> values, Result<T> result,
       for (int i = 0; i < values.size(); i++) {
         statement.setObject(i + 1, values.get(i));
       }
-      statement.setQueryTimeout((int) Math.max(1, Math.ceil((deadline - System.nanoTime()) / 1e9)));
+      statement.setQueryTimeout(seconds);
       if (!statement.execute()) {
         return result.of(List.of(), statement.getLargeUpdateCount());
       }

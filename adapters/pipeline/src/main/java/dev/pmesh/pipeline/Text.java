@@ -44,6 +44,9 @@ final class Text {
 
   private volatile long avoidedUntil = System.nanoTime();
 
+  /** Only the loop uses it. */
+  private int lockWaitsInARow;
+
   private Text(String sql) {
     this.query = parse(sql);
     this.append =
@@ -85,6 +88,10 @@ final class Text {
         && System.nanoTime() - avoidedUntil >= 0;
   }
 
+  void noteAnswer() {
+    lockWaitsInARow = 0;
+  }
+
   boolean isAppend() {
     return append;
   }
@@ -99,9 +106,9 @@ final class Text {
         && (command.isReturningKeywordPresent() || !WRITES.contains(command.getType()));
   }
 
-  /** Behind a table's lock, each run would hold up its pipe in turn. */
+  /** Behind a table's lock, each run would hold up its pipe in turn. A busy row lets others by. */
   void heed(SQLException error) {
-    if ("55P03".equals(error.getSQLState())) {
+    if ("55P03".equals(error.getSQLState()) && ++lockWaitsInARow >= 3) {
       avoidedUntil = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
     }
   }

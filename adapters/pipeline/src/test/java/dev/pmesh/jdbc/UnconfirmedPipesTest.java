@@ -75,6 +75,20 @@ class UnconfirmedPipesTest {
     assertThat(Clients.failureOf(queued)).isInstanceOf(BlockedException.class);
   }
 
+  /** New connections would keep a server that is merely busy from ever catching up. */
+  @Test
+  void aLateWriteDoesNotCostItsConnection() throws Exception {
+    loseTheStandby(Duration.ofSeconds(5), 8);
+    assertThat(stateOf(clients.put(2, "late"))).isEqualTo("40003");
+    String backend = site.admin("SELECT pid" + WAITING).get(0);
+    site.admin("ALTER SYSTEM RESET synchronous_standby_names");
+    site.admin("SELECT pg_reload_conf()");
+    Site.patiently().until(() -> site.admin("SELECT 1" + WAITING).isEmpty());
+    assertThat(clients.put(3, "quaker", "religion").get())
+        .isEqualTo(new Answer(List.of("1"), List.of("religion")));
+    assertThat(site.admin("SELECT pid FROM pg_stat_activity")).contains(backend);
+  }
+
   @Test
   void writesEndInTimeAndOnlyThoseThatWereSentAreInDoubt() throws Exception {
     loseTheStandby(Duration.ofSeconds(5), 8);
