@@ -36,7 +36,7 @@ It misses a value in the MDC, in a process whose exits are not guarded. An indep
 
 ## Where a stamp is kept
 
-Shadow fields were not built. A class that is loaded before the enforcer cannot gain one, so a table is needed anyway, and a field shows to serialisation and mappers.
+Shadow fields were not built at first; [they came with a profile](agent-cost.md). A class that is loaded before the enforcer cannot gain one, so a table is needed anyway, and a field shows to serialisation and mappers.
 An object gets an identity hash with its first stamp, so a read looks at the object's header, or at a flag for the field's name, before the table.
 
 | ns of the thread, best of six loops on a busy machine | No agent | Public | Labelled |
@@ -58,7 +58,7 @@ A public write still looks up its zone. To skip objects that this request made w
 - Exemptions are applied at the read. At the write they would be cheaper, but to add one would need a restart, and to remove one would leave old data bare.
 - JHipster's sample raised all 221 public requests, through state that it really shares: its own map of credentials, whose size each miss reads, and Hibernate's second-level cache.
   With that class exempt and that cache off, 21 were raised: 20 by its map of sortable properties, and one by a Spring cache that has one label. H and K did the same. No framework's internals raised any.
-- The stand-in shared lazily opened pools, a counter of ids and its admission limit. The first two were changed. The last is exempt, as a meter of the load.
+- The stand-in shared lazily opened pools, a counter of ids and its admission limit. The first two were changed. The last was exempt at first. It now gives up a place when the stream closes, outside the zone.
 - A block's message does not name the writer. It is public text, and which site wrote may depend on the secret. `pmesh why` does.
 
 ## What failed
