@@ -66,7 +66,7 @@ times round, at 120,000 events a second. Figures are the two client machines' an
 | `linger.ms=25` | 40; 38 | 97; 88 | 3.90 |
 | No affinity: each record to the next partition | 135; 127 | 260; 260 | 4.25 |
 
-- **Pacing** trades 3 to 5 ms for an eighth of the CPU, which the fleet is shorter of. A quiet broker is not paced.
+- **Pacing** trades 3 to 5 ms for an eighth of the CPU, which the fleet is shorter of. A quiet broker is not paced. The pause has since [moved to the leader](emits.md).
 - **Pieces.** Kafka makes a TLS record and a packet of each buffer of a message: three for a produce request, and two for each
   partition of a fetch response. `WholeMessages` joins them inside our TLS engine, for clients and brokers.
 - **One request in flight** was the stand-in's own setting, and is now the adapter's default. What that costs one bulk

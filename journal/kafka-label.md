@@ -74,6 +74,27 @@ The nanoseconds are from a loop without a broker. With brokers, three runs each,
 0.38, 0.36 and 0.35 to 0.34, 0.42 and 0.38, which shows no gain. It is easy to flatter the ratio. On four cores the brokers get only the quick compiler and become the limit:
 the old code then showed 0.67 by record and 0.79 by batch.
 
+## With the agent on
+
+Waiting for a handler's work had brought single records down to 0.22 to 0.30. Five small changes were timed only together: a call that leaves nothing behind ends under one lock, its lists are made on demand, a record of bytes is not copied,
+the header is read without Kafka's locks, and the table of flows spills less. The floor above used those locks, so it has left the benchmark.
+
+`KafkaThroughput` on a busy machine, where plain against itself gave 0.82 to 1.18. One run before, and two after (one at 16 KB):
+
+| Of plain | Before | After | CPU a record before; after; plain, ns | At 16 KB, after |
+| --- | --- | --- | --- | --- |
+| Producer, 100 B | 0.77 | 0.85, 0.72 | | 0.85 |
+| By batch | 0.39 | 0.34, 0.59 | 686; 643, 577; 234 to 268 | 0.82 |
+| By record | 0.30 | 0.33, 0.49 | 1,023; 732, 788; the same | 0.84 |
+
+**The goal of 0.7 is missed at 100 B.** It leaves 105 ns, of which Kafka takes 50 to parse a header that nobody reads. By a profile, ours are: finding and decoding the label 70, counting the flow 80, the checksum 45, and for single records the clocks 60 and the zone 40.
+
+- Counting a label's records once in a while would save most of the 80. But a tightening's search for earlier copies rests on counts that are up to date.
+- A parser of our own for the fetch's buffer might reach 0.8 by batch and 0.55 by record, by arithmetic. It would repeat Kafka's handling of aborted transactions, to save the main job about 3 µs a request. It was not built.
+- The plain client runs in the same JVM, and so pays for the agent's barriers in the JDK's collections. That flatters the ratios a little.
+
+`RecordBytesTest` bounds what the adapter allocates. With no escape analysis that is 762 bytes for a send, 450 for a record of a batch and 1,090 for a single one.
+
 ## What the work turned up
 
 - **The topic is in the checksum.** The plan was label, key and value. But a Streams join that only filters (clicks of

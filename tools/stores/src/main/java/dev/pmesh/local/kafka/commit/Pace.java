@@ -13,7 +13,7 @@ final class Pace {
   /**
    * Milliseconds. It sets the beat and keeps it at any load, so that two clusters batch alike
    * though one's clients are slower. That costs a quiet broker time, so it is only for such
-   * measurements. See journal/group-commit.md.
+   * measurements. See journal/emits.md.
    */
   static final String FIXED = "pmesh.brokerPace";
 
