@@ -114,6 +114,9 @@ public final class Clerk {
     failed = receipt == null;
     answeredAt = clock.getAsLong();
     if (receipt == null) {
+      // One that is alive asks again. One that has died must get no reserve after a long outage.
+      clients.forEach(
+          client -> client.latest = client.latest.toBuilder().clearReserveNanos().build());
       waiting.addAll(clients);
       departed.addAll(gone);
       urgent = true;
