@@ -39,6 +39,11 @@ takes several in a row: a seed written by an interrupted founding outranked a la
 disks and room for four cold starts, the model shows it too (`WITHOUT_7_PLEDGE`). A bound that makes a model finish can
 also make it pass.
 
+## Reserves
+
+`reserve.pml` is apart from `fence.pml`, since a fence waits for both kinds of grant and neither depends on the other. It holds in 331,000 states, and each of its eight removals fails.
+Its first form had no process for time, and held with five of the removals. That is what they are for.
+
 ## What the models leave out
 
 Clock drift, a Raft group's inner elections, more than one bad disk at a time, and the messages by which

@@ -357,6 +357,9 @@ class AdminApiTest {
               () ->
                   root.submit(Ledger.command().setVersion(NewVersion.getDefaultInstance()).build()))
           .hasMessageContaining("PERMISSION_DENIED");
+      assertThat(root.submit(Ledger.command().setWitnessed(0).build()).getCode())
+          .as("but it may tell what its disk has seen")
+          .isZero();
     }
   }
 
