@@ -67,6 +67,13 @@ BEGIN
     -- Owners have approved the table's source, which every read carries, for what such clients write.
     own.kind := 'write';
     own.label := '-';
+    -- An insert that names no columns fills the label's too. Only a copy of a row may do that.
+    IF TG_OP = 'INSERT' AND NEW.pmesh_label IS NOT NULL THEN
+      IF NOT pmesh.covers((SELECT string_agg(high_water, ',') FROM pmesh.tables) || ',-,EAA,*', NEW.pmesh_label || ',-') THEN
+        RAISE invalid_parameter_value USING MESSAGE =
+          format('an insert into %s gives pmesh_label a value that is no label: name the columns', TG_RELID::regclass);
+      END IF;
+    END IF;
   ELSIF (own.kind = 'write' OR (own.kind, TG_OP) IN (('load', 'INSERT'), ('correction', 'UPDATE')))
     IS NOT TRUE OR TG_LEVEL = 'STATEMENT' AND NOT pmesh.is_connected(own.pid) THEN
     RAISE insufficient_privilege USING

@@ -118,20 +118,27 @@ BEGIN
   PERFORM pmesh.close_table(target);
 END $$;
 
+-- Undoes a table's closing, once. What its owner has set since then stays.
 CREATE OR REPLACE FUNCTION pmesh.reopen(target regclass) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
 DECLARE
+  policies name[] := ARRAY(SELECT polname FROM pg_policy WHERE polrelid = target);
+  gained_policy boolean := 'pmesh_guard_only' = ANY (policies) AND NOT policies <@ '{pmesh_guard_only, pmesh_guard_too}';
   command text;
 BEGIN
   PERFORM pmesh.quietly(format(
     'DROP POLICY IF EXISTS pmesh_guard_only ON %1$s; DROP POLICY IF EXISTS pmesh_guard_too ON %1$s', target));
-  UPDATE pmesh.tables SET open = true WHERE rel = target;
+  UPDATE pmesh.tables SET open = true WHERE rel = target AND NOT open;
+  IF NOT FOUND THEN
+    RETURN;
+  END IF;
   FOREACH command IN ARRAY ARRAY(
     SELECT format(unnest(undo), target) FROM pmesh.tables WHERE rel = target
     UNION ALL SELECT format(v.undo, v.rel) FROM pmesh.views v WHERE v.undo IS NOT NULL
       AND v.rel IN (SELECT pmesh.views_on(target))
       AND v.rel NOT IN (SELECT pmesh.views_on(rel) FROM pmesh.tables WHERE NOT open))
   LOOP
+    CONTINUE WHEN gained_policy AND command LIKE '% ROW LEVEL SECURITY';
     BEGIN
       PERFORM pmesh.quietly(command);
     EXCEPTION WHEN undefined_column THEN

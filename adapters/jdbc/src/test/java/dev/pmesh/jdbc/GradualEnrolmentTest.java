@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Going in and out while a client with no guard is at work. */
 @Tag("owner")
@@ -135,6 +137,53 @@ class GradualEnrolmentTest extends OnDatabase {
     assertBlocked(() -> site.ask("ads", "TABLE t_later"));
     assertThat(site.ask("ads", "SELECT name FROM members WHERE id = 1").rows())
         .containsExactly("Ann");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void unenrolmentKeepsTheProtectionThatATableHasBeenGivenSince(boolean whileOpen)
+      throws SQLException {
+    site.admin(TABLES);
+    apply(whileOpen ? "*" : "nothing", MATCHING);
+    enrol();
+    site.admin(
+        "ALTER TABLE t_likes ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON t_likes USING (id < 9)");
+    apply("*", MATCHING);
+    enrol();
+    site.admin(
+        "REVOKE SELECT ON t_later FROM PUBLIC; ALTER VIEW liked SET (security_invoker = true)");
+
+    unenrol(new ArrayList<>());
+
+    assertThat(
+            site.admin(
+                """
+                SELECT relname, relrowsecurity, has_table_privilege('public', oid, 'SELECT'), reloptions
+                FROM pg_class WHERE relname IN ('t_likes', 't_later', 'liked') ORDER BY 1"""))
+        .containsExactly(
+            "liked|f|f|{security_invoker=true}", "t_later|f|f|null", "t_likes|t|f|null");
+  }
+
+  @Test
+  void aValueThatIsMeantForALaterColumnIsNotTakenForALabel() throws SQLException {
+    site.admin(TABLES);
+    apply("*", MATCHING);
+    enrol();
+    site.write("INSERT INTO t_later VALUES (1)", "religion");
+    site.admin("ALTER TABLE t_later ADD note text");
+
+    try (Connection old = site.operator()) {
+      for (String note : List.of("hello", "")) {
+        assertThatThrownBy(() -> Site.run(old, "INSERT INTO t_later VALUES (2, ?)", note))
+            .hasMessageContaining("name the columns");
+      }
+      Site.run(old, "INSERT INTO t_later (id, note) VALUES (2, 'hello')");
+      Site.run(old, "INSERT INTO t_likes SELECT id, '', pmesh_label FROM t_later");
+    }
+
+    assertThat(site.ask("matcher", "SELECT count(*) FROM t_later").rows()).containsExactly("2");
+    assertBlocked(() -> site.ask("ads", "SELECT id FROM t_likes WHERE id = 1"));
+    assertThat(site.ask("ads", "SELECT id FROM t_likes WHERE id = 2").rows()).hasSize(1);
   }
 
   private void apply(String tables, String sink) {
