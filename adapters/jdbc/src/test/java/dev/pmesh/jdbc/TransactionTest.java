@@ -251,7 +251,8 @@ class TransactionTest extends OnDatabase {
 
   /** A write of location to an ads table whose commit has passed its check, and is held up. */
   private Future<?> heldUpWrite(Site at) throws SQLException {
-    String insert = "INSERT INTO ads_picks VALUES (1, 'x')";
+    // One row would commit by itself, as in OneStatementTest.
+    String insert = "INSERT INTO ads_picks VALUES (1, 'x'), (2, 'x')";
     at.admin(
         """
         ALTER FUNCTION pmesh.before RENAME TO punctual;
@@ -260,6 +261,10 @@ class TransactionTest extends OnDatabase {
     holder = at.lock("SELECT pg_advisory_xact_lock(1)");
     Future<?> write = pool.submit(() -> at.write(insert, "location"));
     awaitWaiter(at);
+    assertThat(at.admin("SELECT query FROM pg_stat_activity WHERE wait_event = 'advisory'"))
+        .singleElement()
+        .asString()
+        .contains("SELECT pmesh.before(");
     return write;
   }
 
