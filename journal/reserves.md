@@ -60,6 +60,20 @@ A block waited 5 s for an audit that was not there, which did no harm while all 
 I first had the promise check excuse no stall in a blackout. The ads consumer then stood still for 60 and 65 s, and rightly: it must audit a forbidden record before it skips it.
 The other 34 flows stalled for 7.6 s at most, in 340,327 transfers and 117 tightenings (`--faults blackouts --seed 1 --seconds 235 --rate 200`).
 
+## Under the main job's traffic
+
+`pmesh bench workloads/outage.json --rate 200 --scale 0.4 --warmup 40` kept every promise, with no needless block. It ran once, on a machine whose load reached 156, which spoilt its first half.
+
+| Window | Allowed requests that completed | Tightening |
+| --- | --- | --- |
+| Before any fault | 72.6% | 1.7 s |
+| All control nodes dead for 60 s, and their return | 92.4% | Asked for in the outage, and acknowledged only after the next one |
+| All frozen for 60 s | 99.3% | 2.6 s, after the thaw |
+| A service crashes | | 4.2 s, asked for 1 s later |
+| A root restarts while another is dead | 99.9% | 11.1 s |
+
+So the restarted roots fenced nothing in their first 30 s. The load is the likely cause, and that is not proved. Two earlier runs took 7 and 16 s.
+
 ## What is left
 
 - A machine that restarts takes its wills along. One on a disk would prove nothing, as a clone of that disk looks the same. So the first tightening after a power cut waits a reserve.

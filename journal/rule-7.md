@@ -76,5 +76,6 @@ The price above made any restart during a zone's outage a full outage. It is avo
 | **It tells one heir, and those two start from cold** | The founding is the one that four of five use. Reserves carry the traffic meanwhile. |
 
 The heir's own disk is trusted because its process has lived, and its log still reaches what it had flushed. The rule holds in 3.8 million states.
+The simulation rejoins roots in this way, but in 100 s of seeds it did not notice the removal of the check of the disk, or of the voters. So `mutants` has no case for them, and `FarewellsTest` has.
 
 It does not help if the heir is the one that goes away, or with five roots: three of those would found a group whose commits are on only two disks.
