@@ -62,6 +62,17 @@ No method of the mesh has over 16 µs. A service wakes for one message with cold
 | Compilers | 500 more than the baseline | 0 once warm. Five sixths of it is methods that reach C2 for the first time, most of them gRPC's and Kafka's |
 | Pauses | Three times the baseline's | An `AtomicBoolean` for each event still needs an entry, as the JDK's classes can gain no field |
 
+## A check, and a Spring application
+
+Each is one run on a busy machine.
+
+| | Measured | Goal |
+| --- | --- | --- |
+| A check (`JMH InFlight`) | 80 ns, of which the lease's two clocks take 53. To drop one would weaken the lease | 60 |
+| PetClinic REST, µs of the request's thread, last four rounds of 6,000, side by side | 980 against 868 with no mesh, or 1.13. After step 1, with other requests, 1.21 | 1.2 |
+| Its public requests raised | 0 of 26,600 | 0 |
+| Its start | 3.4 s more; under more load 4.9, 5.2 and 9.6. `TestMesh` takes 0.8 s, and transformers 1.7 | 3 |
+
 ## Hooks that match by name
 
 They stay for other libraries' futures, executors, queues and sinks. Those libraries are listed, and so have no barriers, and a barrier carries a label but no zone. That is argued, not tried.
