@@ -21,3 +21,8 @@ Writing the epochs in the background would be simpler. But a flush could then ov
 ## Measured
 
 On 12 cores of a busy machine, one run each: 47.9 s with only the first change, and 57.6 s under thread dumps. With the second too, 43.2 s under thread dumps.
+With all five, three crashes in a row took 40.9, 27.9 and 26.6 s, while the machine's load was 100 to 200. The brokers' CPU fell from 302 s to between 162 and 180.
+The first run had heaps of 384 MB, and the others of 1 GB. The last three changes were not timed one by one.
+
+**The goal is missed.** In the first run, 11 s passed before any log was opened: the JVMs, the election, and the end of the old sessions. Kafka's recovery then maps, trims and syncs files for each partition.
+A class archive, and no sync of producers' snapshots in a recovery, are the next things to try. Three machines with a disk each were not measured.

@@ -38,6 +38,8 @@ A node that crashed, an heir that has restarted meanwhile, and two nodes that st
 ## Tests
 
 Both `RejoiningTest`s restart each of two nodes by role, and then bring one back with a farewell that was used. `--faults stores` of the promise check does the restarts under load.
+Its first run (seed 4401) found [a deadlock](bugs/kafka-last-leaders-wait-for-each-other.md). The same seed after that fix, on a machine whose load was over 200, had 157,731 transfers, 25 faults and 66 tightenings with no leak, loss or vouch.
+But it failed the bound on stalls, with up to 32 s after the power cut, and two brokers took 59 and 80 s to come back.
 
 `SimulatedElectionsTest` runs the keepers' real promises, counting of votes and memory of lives over lists for logs. The steps between them are its own, and a call and its answer are one step.
 60,000 seeds of 1,500 steps lose no commit. One is lost within 500 seeds if any peer may confirm, if a voter does not forget, or if every farewell is believed.

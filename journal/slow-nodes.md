@@ -23,6 +23,19 @@ took 40 ms more than twice the usual, or if all peers answer and none asks. It y
 
 A primary resigns, and restarts as a standby. A broker names itself among the suspects in its pulses, so its peers fence it and take the controllers' lead, and its heartbeats ask to stay fenced.
 
+## Measured
+
+One run of `long-scroll.json` at 300 requests/s, with four faults of 16 s and a tightening in each. It had 12 cores of a machine whose load was over 200, so the losses are upper bounds. No promise was broken, and no node stood aside without cause.
+
+| Fault | Stood aside | Traffic lost in the 27 s from its start |
+| --- | --- | --- |
+| Both primaries' syncs take 1 s | Yes | 14.5 s, of which 3.4 after the fault, on services that had just started |
+| A broker's syncs take 1 s | Yes | 4.8 s |
+| Both primaries' links take 50 ms each way | Yes | 5.2 s |
+| A broker's link takes 50 ms, and loses 5% | Yes | Under 0.1 s |
+
+So only the last met the goal of 2 s. Why the others lost traffic after the node had left is not known. The pipelined SQL client of that build could keep an overload alive.
+
 ## Left
 
 - A node that is slow only in its CPU is not noticed, unless its answers are late.
