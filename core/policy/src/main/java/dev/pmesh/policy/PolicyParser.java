@@ -288,12 +288,16 @@ final class PolicyParser {
   }
 
   private String passageName(Yaml item) {
-    return destinations
-            .find(item.word())
-            .filter(place -> place.stateless() || place.observe())
-            .isPresent()
-        ? item.word()
-        : known("declassifier", item, declassifiers);
+    Rule.Place place = destinations.find(item.word()).orElse(null);
+    if (place == null || declassifiers.position(item.word()) >= 0) {
+      return known("declassifier", item, declassifiers);
+    }
+    if (!place.stateless() && !place.observe()) {
+      throw item.error(
+          Names.quote(item.word())
+              + " neither observes nor is stateless, so take it out of 'except'");
+    }
+    return item.word();
   }
 
   private String serviceName(Yaml item) {

@@ -62,6 +62,25 @@ class ObservingTest {
     assertThat(Approvals.required(policy, policy.next(service))).containsKey("privacy");
   }
 
+  @Test
+  void takingAnExitOutWhileAServiceObservesOpensItAndSoNeedsApproval() {
+    String feed = "  feed: {kind: sink, purposes: [ads]}\n";
+    Policy listed = ENFORCING.next(observing("ranker"));
+    Policy unlisted = listed.next(observing("ranker").replace(feed, ""));
+    Destination exit = unlisted.destination("feed").asExitOf(unlisted.destination("ranker"));
+    assertThat(exit.letsThrough(RELIGION)).isTrue();
+    Diff diff = Diff.between(listed, unlisted);
+    assertThat(diff.approvals()).containsOnlyKeys("privacy", "research");
+    assertThat(diff.gained()).flatExtracting(Diff.Flows::destinations).containsExactly("feed");
+
+    for (String text : List.of(TEXT, observing("cache"))) {
+      Policy before = ENFORCING.next(text);
+      Diff closing = Diff.between(before, before.next(text.replace(feed, "")));
+      assertThat(closing.approvals()).isEmpty();
+      assertThat(closing.gained()).isEmpty();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"feed", "ranker"})
   void neverCountsAnObserverOfItsPurposeAndAnyService(String name) {
@@ -69,6 +88,8 @@ class ObservingTest {
     assertThatThrownBy(() -> ENFORCING.next(observing(name) + NEVER.formatted("")))
         .hasMessageContaining("through " + name + ", which only observes");
     ENFORCING.next(observing(name) + NEVER.formatted(name));
+    assertThatThrownBy(() -> ENFORCING.next(TEXT + NEVER.formatted(name)))
+        .hasMessageContainingAll(name, "take it out of 'except'");
   }
 
   @Test

@@ -207,6 +207,12 @@ public final class Approvals {
         was.sources().rules().stream().filter(rule -> rule.purposes() != null).distinct().toList();
     for (Regions.Region region : Regions.of(before, after)) {
       Rule.Place now = region.after().orElse(null);
+      if (region.opensToObservers(after)) {
+        askAboutObserving(
+            declared,
+            region.describe()
+                + " is no longer listed, so a service that only observes may send it anything");
+      }
       if (now == null || region.before().equals(region.after())) {
         continue;
       }
@@ -255,15 +261,19 @@ public final class Approvals {
     }
   }
 
-  /** Declared purposes do not hold there either. */
   private void observing(Regions.Region region, Rule.Place now, List<Rule.Source> declared) {
     Destination old = region.under(before);
     if (now.observe()
         && !(old.observes() && old.kind() == now.kind() && old.purposes().equals(now.purposes()))) {
-      String reason = region.describe() + " only observes, and lets through what it would block";
-      askOwnersOf(restricted(), reason);
-      declared.forEach(source -> askOwnersOf(source.categories(), reason));
+      askAboutObserving(
+          declared, region.describe() + " only observes, and lets through what it would block");
     }
+  }
+
+  /** Declared purposes do not hold there either. */
+  private void askAboutObserving(List<Rule.Source> declared, String reason) {
+    askOwnersOf(restricted(), reason);
+    declared.forEach(source -> askOwnersOf(source.categories(), reason));
   }
 
   /** Data that was collected for other purposes was kept out, whatever its categories permit. */

@@ -69,6 +69,9 @@ public record Diff(
         room -=
             add(now.observes() ? gained : lost, List.of("all that is only observed"), "%s", where);
       }
+      if (region.opensToObservers(after)) {
+        room -= add(gained, List.of("all that an observing service sends"), "%s", where);
+      }
       room -= add(gained, opened, "%s", where);
       room -= add(lost, closed, shut, where);
       room -= add(lost, less(closedToPlain, closed), "%s (to a peer with no enforcer)", where);

@@ -34,6 +34,14 @@ final class Regions {
       return after.map(Rule.Place::emptied).orElse(0) > before.map(Rule.Place::emptied).orElse(0);
     }
 
+    /** Whether its entries go, so that a service that only observes may send anything there. */
+    boolean opensToObservers(Policy next) {
+      return after.isEmpty()
+          && before.filter(place -> !place.kind().isStore() && !place.observe()).isPresent()
+          && next.rules().observing().stream()
+              .anyMatch(name -> next.destination(name).observesUntraced());
+    }
+
     /** One of its entries, which stands for all. */
     Destination under(Policy policy) {
       return policy.destination(names.get(0));
