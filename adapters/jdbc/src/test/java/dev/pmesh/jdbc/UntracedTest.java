@@ -113,6 +113,13 @@ class UntracedTest extends OnDatabase {
     assertThat(site.admin("SELECT id FROM ads_picks UNION SELECT id FROM t_posts")).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_prepared_statements", "pg_cursors", "pg_stat_activity"})
+  void theServersListOfStatementsMayQuoteAnything(String view) throws SQLException {
+    assertThat(site.ask("app", "SELECT * FROM " + view).label()).contains("religion");
+    assertThat(site.ask("app", "SELECT count(*) FROM pg_tables").label()).isEmpty();
+  }
+
   @Test
   void anErrorMayQuoteAnything() {
     try (Scope zone = site.enter("app")) {

@@ -29,7 +29,8 @@ record Usage(
       FROM locks FULL JOIN counts USING (oid) JOIN pg_class c USING (oid)
       JOIN pg_namespace n ON n.oid = relnamespace
       WHERE relkind IN ('r', 'v', 'm', 'f', 'p') AND nspname <> 'pmesh'
-        AND (c.oid >= 16384 OR relname IN ('pg_largeobject', 'pg_statistic'))
+        AND (c.oid >= 16384 OR relname IN ('pg_largeobject', 'pg_statistic',
+          'pg_prepared_statements', 'pg_cursors', 'pg_stat_activity'))
         AND (writes IS NOT NULL OR counts.work > 0 OR NOT current_setting('track_counts')::bool)""";
 
   static List<Usage> soFar(Access transaction) throws SQLException {
