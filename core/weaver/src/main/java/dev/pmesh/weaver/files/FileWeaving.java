@@ -1,6 +1,7 @@
 package dev.pmesh.weaver.files;
 
 import static java.util.Objects.requireNonNull;
+import static net.bytebuddy.implementation.bytecode.assign.Assigner.Typing.DYNAMIC;
 import static net.bytebuddy.matcher.ElementMatchers.isConstructor;
 import static net.bytebuddy.matcher.ElementMatchers.isPublic;
 import static net.bytebuddy.matcher.ElementMatchers.named;
@@ -83,7 +84,13 @@ public final class FileWeaving implements Weaving {
     @Advice.OnMethodExit(inline = false)
     static void exit(
         @Advice.FieldValue("fd") FileDescriptor descriptor,
-        @Advice.FieldValue("path") @Nullable String path)
+        @Advice.FieldValue("path") @Nullable String path,
+        @Advice.Return(typing = DYNAMIC) @Nullable Object result)
+        throws IOException {
+      from(descriptor, path, result instanceof Number count && count.longValue() < 0);
+    }
+
+    static void from(FileDescriptor descriptor, @Nullable String path, boolean gaveNothing)
         throws IOException {
       if (!Contents.anyLabel() || (path != null && holdsClasses(path))) {
         return;
@@ -97,7 +104,10 @@ public final class FileWeaving implements Weaving {
       Label stamp = StoredLabel.findAgain(descriptor);
       if (Places.now() != null && Pass.current() == null) {
         OpenFile file = OpenFile.behind(descriptor, path);
-        stamp = stamp == null ? file.foreign(descriptor) : file.withChanges(descriptor, stamp);
+        stamp =
+            stamp == null
+                ? file.foreign(descriptor)
+                : file.withChanges(descriptor, stamp, gaveNothing);
       }
       Contents.gain(stamp);
       if (!descriptor.valid() && path != null) {
@@ -117,7 +127,7 @@ public final class FileWeaving implements Weaving {
     static void exit(@Advice.Argument(2) File file, @Advice.FieldValue("zsrc") Object shared)
         throws IOException {
       if (Contents.anyLabel() && !Read.holdsClasses(file.getPath())) {
-        Read.exit(Internals.descriptorOfZip(shared), file.getPath());
+        Read.from(Internals.descriptorOfZip(shared), file.getPath(), false);
       }
     }
   }
@@ -129,7 +139,7 @@ public final class FileWeaving implements Weaving {
       if (zip != null && Contents.anyLabel() && !Read.holdsClasses(zip.getName())) {
         Object shared = Internals.sourceOf(zip);
         if (shared != null) {
-          Read.exit(Internals.descriptorOfZip(shared), zip.getName());
+          Read.from(Internals.descriptorOfZip(shared), zip.getName(), false);
         }
       }
     }
@@ -160,7 +170,7 @@ public final class FileWeaving implements Weaving {
   static final class AsyncReadOn {
     @Advice.OnMethodEnter(inline = false)
     static void enter(@Advice.FieldValue("fdObj") FileDescriptor descriptor) throws IOException {
-      Read.exit(descriptor, null);
+      Read.from(descriptor, null, false);
     }
   }
 
@@ -342,7 +352,7 @@ public final class FileWeaving implements Weaving {
         @Advice.Argument(0) Object mode,
         @Advice.Argument(2) Object target)
         throws IOException {
-      Read.exit(descriptor, path);
+      Read.from(descriptor, path, false);
       boolean writable =
           mode instanceof FileChannel.MapMode && mode.toString().startsWith("READ_WRITE");
       Gate gate = writable && Pass.current() == null ? Exits.lastGate() : null;

@@ -93,11 +93,13 @@ final class OpenFile {
   }
 
   /** The stamp, with the label of what a program with no enforcer has written since. */
-  Label withChanges(FileDescriptor descriptor, Label stamp) throws IOException {
+  Label withChanges(FileDescriptor descriptor, Label stamp, boolean gaveNothing)
+      throws IOException {
     Label place = place(descriptor);
     if (place == null
         || stamp.covers(place)
-        || Seal.anyFits(StoredLabel.sealsSeen(descriptor, stamp), Contents.pathTo(descriptor))) {
+        || Seal.anyFits(StoredLabel.sealsSeen(descriptor, stamp), Contents.pathTo(descriptor))
+        || (gaveNothing && Seal.isEmpty(Contents.pathTo(descriptor)))) {
       return stamp;
     }
     // A writer that finds the seal broken raises the stamp before it makes a new one.

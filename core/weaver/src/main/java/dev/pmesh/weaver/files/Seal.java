@@ -52,6 +52,11 @@ record Seal(long from, long until, long mark) {
     return file == null || seals.stream().anyMatch(seal -> seal.fits(file));
   }
 
+  static boolean isEmpty(String path) throws IOException {
+    BasicFileAttributes file = regularFile(path);
+    return file != null && file.size() == 0;
+  }
+
   /** Seals a file as it is. Its label must already answer for all that it holds. */
   static void close(String path) throws IOException {
     List<Seal> before = on(path);

@@ -95,7 +95,8 @@ final class Sealer {
       return;
     }
     String path = Contents.pathTo(descriptor);
-    if (place != null && Seal.isBroken(path)) {
+    // Opening a file to replace it has changed it already, and left nobody's bytes.
+    if (place != null && !Seal.isEmpty(path) && Seal.isBroken(path)) {
       Contents.stamp(path, place);
     }
     Seal next = Seal.around(Seal.now(), REACH);

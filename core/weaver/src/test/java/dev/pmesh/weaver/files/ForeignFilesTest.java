@@ -2,6 +2,7 @@ package dev.pmesh.weaver.files;
 
 import static dev.pmesh.testkit.contract.GuardedProcess.FAITH;
 import static dev.pmesh.testkit.contract.GuardedProcess.contentOf;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -153,6 +154,36 @@ class ForeignFilesTest {
     shell("cp -a $1 $2", file, matches.resolve("backup"));
     assertThat(labelOf(file)).isEqualTo(Label.PUBLIC);
     assertThat(labelOf(matches.resolve("backup"))).isEqualTo(Label.PUBLIC);
+  }
+
+  private void rewrite(String way, Path file) throws Exception {
+    switch (way) {
+      case "write" -> Files.writeString(file, "away");
+      case "stream" -> {
+        try (var out = new FileOutputStream(file.toFile())) {
+          out.write('a');
+        }
+      }
+      case "copy" ->
+          Files.copy(Files.writeString(dir.resolve("source"), "away"), file, REPLACE_EXISTING);
+      case "emptied by a program" -> {
+        shell(": > $2", file, file);
+        Files.writeString(file, "away", APPEND);
+      }
+      default -> new FileOutputStream(file.toFile()).close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"write", "stream", "copy", "emptied by a program", "left empty"})
+  void aPublicFileThatAServiceWritesAnewStaysPublic(String way) throws Exception {
+    Path outside = Files.writeString(dir.resolve("outside"), "home");
+    Files.setLastModifiedTime(outside, FileTime.fromMillis(1000));
+    Path file = Files.move(outside, matches.resolve("report"));
+    app.inPublic(() -> rewrite(way, file));
+    assertThat(labelOf(file)).isEqualTo(Label.PUBLIC);
+    shell("cp $1 $2", copyOfAFaith(), file);
+    assertThat(labelOf(file)).isEqualTo(forMatchmaking);
   }
 
   @Test
