@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.enforcer.Zones;
 import dev.pmesh.enforcer.internal.carry.Turn;
+import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.kafka.internal.call.Attempt;
 import java.util.ArrayList;
 import java.util.List;
@@ -190,6 +191,53 @@ class BareItemsTest extends TasksScenario {
       buffers.add(buffers.remove());
     }
     assertThat(call.isConfirmed()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesABufferThatTheWorkerGivesBackForTheCall(boolean wrapped) {
+    var buffers = new LinkedBlockingQueue<Object>(List.of(new byte[1]));
+    var work = new LinkedBlockingQueue<Object>();
+    for (int round = 0; round < 3; round++) {
+      Attempt call =
+          callThat(() -> work.add(wrapped ? List.of(buffers.remove()) : buffers.remove()));
+      assertThat(call.isConfirmed()).isFalse();
+      Object item = work.remove();
+      send("a");
+      buffers.add(item instanceof List<?> list ? list.get(0) : item);
+      assertThat(work.poll()).isNull();
+      assertThat(call.isConfirmed()).isFalse();
+      slow.flush();
+      assertThat(call.isConfirmed()).isTrue();
+    }
+  }
+
+  @Test
+  void aWorkerDetachesToAddANewBufferToThePool() {
+    var buffers = new LinkedBlockingQueue<String>();
+    Attempt detached = callThat(() -> queue.add("a"));
+    try (Scope job = zone("worker")) {
+      String buffer = queue.remove();
+      Zones.detach(() -> buffers.add(buffer));
+    }
+    Attempt held = callThat(() -> queue.add("b"));
+    try (Scope job = zone("worker")) {
+      buffers.add(queue.remove());
+    }
+    assertThat(detached.isConfirmed()).isTrue();
+    assertThat(held.isConfirmed()).as("it may be for the next worker").isFalse();
+  }
+
+  @Test
+  void aHandlerThatFlushesItsQueueBeforeItAddsToIt() {
+    Attempt call =
+        callThat(
+            () -> {
+              queue.drainTo(seen);
+              queue.add("a");
+            });
+    assertThat(queue).containsExactly("a");
+    ExpectedFailure.of("kafka-work-unseen", () -> assertThat(call.isConfirmed()).isFalse());
   }
 
   @Test

@@ -98,6 +98,9 @@ final class Handovers {
         QueueUsers.takesWork(queue);
         Parcels.taken(shelf, item);
       }
+      if (item != null) {
+        Parcels.mayHaveBorrowed(shelf, item);
+      }
       Parcels.asked(shelf);
       COUNTED.set(shelf);
     }

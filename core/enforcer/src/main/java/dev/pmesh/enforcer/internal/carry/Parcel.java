@@ -13,6 +13,9 @@ public final class Parcel {
   private final boolean sealed;
   private final boolean passedOn;
 
+  /** Whether a worker puts it back in the pool that it was borrowed from. */
+  private final boolean returned;
+
   /** The thread that has taken it, while it is not opened. */
   volatile @Nullable Thread holder;
 
@@ -24,6 +27,7 @@ public final class Parcel {
     this.ofSender = ofSender;
     this.sealed = item instanceof Sealed;
     this.passedOn = ofSender.hasReceived(item);
+    this.returned = shelf.endLoan(item) && ofSender.isAWorker() && !ofSender.hasWorkFrom(shelf);
   }
 
   static Parcel send(Errand.Sender sender, Shelf shelf, Object item) {
@@ -64,7 +68,7 @@ public final class Parcel {
 
   /** Whether its sender only keeps it in the queue, so that it is no work. */
   public boolean isStored() {
-    return !sealed && !passedOn && ofSender.storesIn(shelf);
+    return !sealed && (returned || (!passedOn && ofSender.storesIn(shelf)));
   }
 
   /**

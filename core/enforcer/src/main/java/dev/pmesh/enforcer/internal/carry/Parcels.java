@@ -71,6 +71,13 @@ public final class Parcels {
     }
   }
 
+  /** This thread has had an item that may be nobody's work. Call it after {@link #taken}. */
+  public static void mayHaveBorrowed(Shelf shelf, Object item) {
+    if (Errand.owner() instanceof Errand.Sender taker && !taker.takings().hasWorkFrom(shelf)) {
+      shelf.lend(item);
+    }
+  }
+
   /** This thread has asked the queue for items, and has {@linkplain #taken had} them. */
   public static void asked(Shelf shelf) {
     if (Errand.owner() instanceof Errand.Sender asker) {

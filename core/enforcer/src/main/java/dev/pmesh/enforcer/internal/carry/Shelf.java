@@ -3,9 +3,11 @@ package dev.pmesh.enforcer.internal.carry;
 import com.google.common.collect.MapMaker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Stands for a queue, without keeping it alive, and lists the awaited items that are in it. */
@@ -17,6 +19,9 @@ public final class Shelf {
 
   /** By the item's identity. One object may be in the queue several times. */
   private @Nullable Map<Object, Deque<Parcel>> parcels;
+
+  /** What awaited work has taken from it as from a pool, and nobody has put back. */
+  private @Nullable Set<Object> lent;
 
   private Shelf() {}
 
@@ -53,6 +58,18 @@ public final class Shelf {
       parcels.remove(item);
     }
     return found ? parcel : null;
+  }
+
+  synchronized void lend(Object item) {
+    if (lent == null) {
+      lent = Collections.newSetFromMap(new MapMaker().weakKeys().concurrencyLevel(1).makeMap());
+    }
+    lent.add(item);
+  }
+
+  /** Whether the item was out on loan, which ends now. */
+  synchronized boolean endLoan(Object item) {
+    return lent != null && lent.remove(item);
   }
 
   public synchronized boolean has(@Nullable Object item) {

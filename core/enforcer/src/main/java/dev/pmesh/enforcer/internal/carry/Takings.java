@@ -30,6 +30,14 @@ public final class Takings {
     return !asked.getOrDefault(shelf, true);
   }
 
+  synchronized boolean hasWorkFrom(Shelf shelf) {
+    return asked.getOrDefault(shelf, false);
+  }
+
+  synchronized boolean isAWorker() {
+    return !awaited.isEmpty();
+  }
+
   synchronized boolean hasReceived(Object item) {
     return awaited.contains(item);
   }
