@@ -31,3 +31,25 @@ An attempt before this one was lost, as the warehouse's shard was still loading 
 ## The second question
 
 With that client mended, copies of equal size, and producers that keep to one broker, does a level 40,000 hold? The last has never run in a fleet.
+
+## The second run
+
+At 397fd776, on 227 cores, as all nine copies have 8. Some machines had an older processor, and a read took twice as long as in the first run.
+
+| Requests a second | 28,000 | 34,000 | 40,000 | 46,000 |
+| --- | --- | --- | --- | --- |
+| Seconds | 18 | 28 | 60 | 26 |
+| Completed | 99.6% | 89.5% | 97.1% | 95.9% |
+| An emit's median; a write's, ms | 42; 19 | 31; 25 | 38; 29 | 44; 53 |
+
+No step held, and no promise was broken. Tightenings took 159 ms at the median, and 431 at most.
+
+- **A primary stood aside at 34,000,** for slow links, with no fault injected. That cost about 3.5 s of all traffic. This time the shard came back.
+- **One service's upserts failed from then on, and had begun to before.** Each of three instances of `geo` makes 700 to 900 a second. A connection commits its writes in series, so eight carry about 600 when a commit takes 13 ms.
+  Pipelining had removed the limit of eight for reads and for appends, which share commits, and left it for upserts.
+- **Emits were slower than in the first run.** The host withheld 27% of a broker's machine in the first step. Whether keeping to one broker or the new pace had a part is unknown. A broker still had about 380 connections.
+
+## The third question
+
+A client now earns up to 32 connections for writes, one for each 25 that it completes in a second. A fixed 24 had [made things worse](a-tenth-of-the-fleet.md#more-connections-were-worse), as a slow server then gets them from every client at once.
+Was that the limit?

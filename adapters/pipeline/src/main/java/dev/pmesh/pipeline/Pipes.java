@@ -19,13 +19,14 @@ final class Pipes implements Pipe.Owner {
   /**
    * The measurements are in journal/pipelined-sql.md.
    *
-   * @param most how many pipes there may be
+   * @param least how many pipes there may always be
+   * @param most how many an {@link Allowance} can make that
    * @param crowded the depth of every pipe at which another is opened
    * @param full the depth at which statements wait here, where a lost connection leaves no doubt
    */
-  record Size(int most, int crowded, int full) {
-    static final Size READS = new Size(2, 64, 256);
-    static final Size WRITES = new Size(8, 2, 2);
+  record Size(int least, int most, int crowded, int full) {
+    static final Size READS = new Size(2, 2, 64, 256);
+    static final Size WRITES = new Size(8, 32, 2, 2);
   }
 
   /** With a longer queue the newest go first. Else overload would make every statement late. */
@@ -38,6 +39,7 @@ final class Pipes implements Pipe.Owner {
 
   private final Primary primary;
   private final Size size;
+  private final Allowance allowance;
   private final int maxWaiting;
   private final List<Pipe> pipes = new ArrayList<>();
   private final ArrayDeque<Request> backlog = new ArrayDeque<>();
@@ -53,6 +55,7 @@ final class Pipes implements Pipe.Owner {
     this.maxWaiting = maxWaiting;
     this.primary = primary;
     this.size = size;
+    this.allowance = new Allowance(size.least, size.most, System.nanoTime());
   }
 
   void send(Request request) {
@@ -81,7 +84,7 @@ final class Pipes implements Pipe.Owner {
           best = pipe;
         }
       }
-      int most = backlog.element().commitsBy() == null ? size.most : FOR_APPENDS;
+      int most = backlog.element().commitsBy() == null ? allowance.pipes() : FOR_APPENDS;
       if (!opening
           && pipes.size() < most
           && (best == null
@@ -91,6 +94,7 @@ final class Pipes implements Pipe.Owner {
       if (best == null || best.depth() >= size.full || backlog.isEmpty()) {
         return;
       }
+      allowance.noteSent();
       best.send(next());
     }
   }
@@ -142,6 +146,7 @@ final class Pipes implements Pipe.Owner {
 
   /** Says whether anything is left to look after. */
   boolean tick(long now) {
+    allowance.tick(now);
     List<Request> late = new ArrayList<>();
     backlog.removeIf(request -> request.isLate(now) && late.add(request));
     late.forEach(request -> request.giveUp(Failures.late()));
