@@ -18,7 +18,7 @@ These were weighed on paper. Only the last was built.
 
 ## The rule
 
-`Health` is the same for keepers and brokers. Each node times a sync of one byte, and keeps asking each peer whether it is well. It is sick if its syncs have been slow for 0.7 s, if five answers in a row from *every* peer
+Keepers and brokers share `Health`. Each node times a sync of one byte, and keeps asking each peer whether it is well. It is sick if its syncs have been slow for 0.7 s, if five answers in a row from *every* peer
 took 40 ms more than twice the usual, or if all peers answer and none asks. It yields only while all peers say that they are well, which a single slow sync in the last second ends.
 
 A primary resigns, and restarts as a standby. A broker names itself among the suspects in its pulses, so its peers fence it and take the controllers' lead, and its heartbeats ask to stay fenced.
@@ -36,8 +36,12 @@ One run of `long-scroll.json` at 300 requests/s, with four faults of 16 s and a 
 
 So only the last met the goal of 2 s. Why the others lost traffic after the node had left is not known. The pipelined SQL client of that build could keep an overload alive.
 
+**The rule for slow links was then taken out for keepers.** On a tenth of the fleet at 34,000 requests/s, a busy primary stood aside for it with no fault, which cost about 3.5 s of traffic.
+An answer's time includes the queues of the asker's own machine, and only a primary has clients, so under load it always looks worse than its standbys. Brokers share their load, and keep the rule.
+
 ## Left
 
+- A primary with a slow link stays, as before. The least round trip that the kernel has seen might tell a link from a queue.
 - A node that is slow only in its CPU is not noticed, unless its answers are late.
 - A link that was slow from the start counts as usual.
 - A standby whose replay hangs still [holds up a failover](bugs/stalled-standby-passes-status.md).

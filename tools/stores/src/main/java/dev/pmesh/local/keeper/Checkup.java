@@ -5,16 +5,18 @@ import dev.pmesh.local.keeper.Request.Reply;
 import java.io.IOException;
 import java.util.function.Supplier;
 
-/** Keeps asking one peer whether it is well, and times its answers. */
+/**
+ * Keeps asking one peer whether it is well. Answers are not timed, since load alone delays them at
+ * the primary, and at no standby.
+ */
 record Checkup(Link link, Supplier<Request> question, Health health) implements Runnable {
   @Override
   public void run() {
     while (true) {
-      long sent = Keeper.millis();
       try {
         Reply reply = link.call(question.get());
         boolean well = reply.seat().equals(Reply.WELL);
-        health.answeredBy(reply.standing().copy(), Keeper.millis() - sent, well);
+        health.answeredBy(reply.standing().copy(), 0, well);
       } catch (IOException down) {
         // It then counts as unwell.
       }
