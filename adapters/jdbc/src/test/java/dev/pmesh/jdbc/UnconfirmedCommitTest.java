@@ -15,10 +15,13 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits on a primary whose standby is away. */
 class UnconfirmedCommitTest {
   private static final String INSERT = "INSERT INTO notes (id) VALUES (7)";
+  private static final String IN_A_TRANSACTION = INSERT + ", (9)";
   private static final String LOOKUP = "SELECT id FROM notes WHERE id = 7";
 
   private final Server server = Server.single();
@@ -51,8 +54,9 @@ class UnconfirmedCommitTest {
     assertThat(write.get().rows()).containsExactly("1");
   }
 
-  @Test
-  void writeThatTimedOutIsHiddenUntilItIsConfirmed() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {INSERT, IN_A_TRANSACTION})
+  void writeThatTimedOutIsHiddenUntilItIsConfirmed(String insert) throws SQLException {
     try (HikariDataSource pool = new HikariDataSource()) {
       pool.setDataSource(site.source("app"));
       pool.setMaximumPoolSize(1);
@@ -60,7 +64,7 @@ class UnconfirmedCommitTest {
           Scope zone = site.enter("app");
           Statement write = connection.createStatement()) {
         write.setQueryTimeout(3);
-        OnDatabase.assertFails("40003", () -> write.execute(INSERT));
+        OnDatabase.assertFails("40003", () -> write.execute(insert));
       }
       try (Connection next = pool.getConnection();
           Scope zone = site.enter("app")) {
@@ -70,14 +74,15 @@ class UnconfirmedCommitTest {
     assertHiddenUntilConfirmed();
   }
 
-  @Test
-  void soIsOneThatWasCancelled() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {INSERT, IN_A_TRANSACTION})
+  void soIsOneThatWasCancelled(String insert) throws SQLException {
     try (Statement write = site.connection("app").createStatement()) {
       Future<SQLException> failure =
           site.inBackground(
               () -> {
                 try (Scope zone = site.enter("app")) {
-                  return catchThrowableOfType(SQLException.class, () -> write.execute(INSERT));
+                  return catchThrowableOfType(SQLException.class, () -> write.execute(insert));
                 }
               });
       Site.patiently().until(this::commitWaits);
