@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
 
 /** Sends every statement that a pipe can carry, as it is. */
 record PlainSender(Primary primary, Pool pool) implements Sender {
@@ -84,8 +85,13 @@ record PlainSender(Primary primary, Pool pool) implements Sender {
 
   private <T extends @Nullable Object> void lend(
       SqlClient.Task<T> task, long deadline, CompletableFuture<T> result) {
+    SqlClient.Task<T> inText =
+        connection -> {
+          Values.askForText(connection.unwrap(BaseConnection.class));
+          return task.run(connection);
+        };
     pool.run(
-        () -> pool.lend(task, deadline, result::complete, result::completeExceptionally),
+        () -> pool.lend(inText, deadline, result::complete, result::completeExceptionally),
         result::completeExceptionally);
   }
 

@@ -132,6 +132,7 @@ public final class SqlClient implements AutoCloseable {
       try (Scope none = Custody.NONE.resume(Custody.Tenure.CALLBACK)) {
         GuardedDataSource guarded = new GuardedDataSource(enforcer, source);
         Guard guard = guarded.unwrap(Guard.class);
+        guard.setUpEach(Values::askForText);
 
         Primary primary =
             new Primary(new Dialer(source), new GuardedSender.Source(guard), maxWaiting);

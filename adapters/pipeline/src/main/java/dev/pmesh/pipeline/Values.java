@@ -22,11 +22,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.Oid;
+import org.postgresql.core.QueryExecutor;
+import org.postgresql.jdbc.TimestampUtils;
 
 /** The types that both drivers carry alike, so that a caller cannot tell which one it was given. */
 final class Values {
@@ -56,6 +61,22 @@ final class Values {
   private static final Map<String, String> SERIALS =
       Map.of("smallserial", "int2", "serial", "int4", "bigserial", "int8");
 
+  private static final Set<Integer> NEVER_PRINTED =
+      Set.of(
+          Oid.INT2,
+          Oid.INT4,
+          Oid.INT8,
+          Oid.FLOAT4,
+          Oid.FLOAT8,
+          Oid.NUMERIC,
+          Oid.BYTEA,
+          Oid.UUID,
+          Oid.DATE,
+          Oid.TIMESTAMP,
+          Oid.TIMESTAMPTZ);
+
+  private static final int NEAR_YEARS = 4000;
+
   private Values() {}
 
   /** Whether a pipe takes them all. Once copied, none of them can change. */
@@ -79,7 +100,14 @@ final class Values {
 
   /** Empty for null, whose type the server chooses. */
   static String typeOf(@Nullable Object plain) {
-    return plain == null ? "" : requireNonNull(TYPES.get(plain.getClass()));
+    String type = plain == null ? "" : requireNonNull(TYPES.get(plain.getClass()));
+    return isRemote(plain) ? "text::" + type : type;
+  }
+
+  /** Vert.x would cut such a time down to the server's range, so it goes as JDBC prints it. */
+  private static boolean isRemote(@Nullable Object plain) {
+    return (plain instanceof LocalDateTime local && Math.abs(local.getYear()) > NEAR_YEARS)
+        || (plain instanceof OffsetDateTime moment && Math.abs(moment.getYear()) > NEAR_YEARS);
   }
 
   static Tuple toDriver(List<@Nullable Object> plain) {
@@ -87,6 +115,12 @@ final class Values {
     for (int i = 0; i < all.length; i++) {
       if (all[i] instanceof byte[] bytes) {
         all[i] = BufferInternal.buffer(Unpooled.wrappedBuffer(bytes));
+      } else if (isRemote(all[i])) {
+        TimestampUtils jdbc = new TimestampUtils(false, TimeZone::getDefault);
+        all[i] =
+            all[i] instanceof LocalDateTime local
+                ? jdbc.toString(local)
+                : jdbc.toString((OffsetDateTime) all[i]);
       }
     }
     return Tuple.wrap(all);
@@ -115,6 +149,13 @@ final class Values {
       rows.add(new Row(names, values));
     }
     return Collections.unmodifiableList(rows);
+  }
+
+  /** Else the JDBC driver prints arrays and times in its own way, once a statement is prepared. */
+  static void askForText(BaseConnection driver) {
+    QueryExecutor executor = driver.getQueryExecutor();
+    executor.setBinaryReceiveOids(
+        NEVER_PRINTED.stream().filter(executor::useBinaryForReceive).collect(Collectors.toSet()));
   }
 
   static List<Row> rows(ResultSet found, Consumer<List<String>> onTypes) throws SQLException {

@@ -7,7 +7,9 @@ import dev.pmesh.jdbc.internal.store.Schema;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
 
 /** What the guarded connections to one server share. */
 public final class Guard {
@@ -24,6 +26,7 @@ public final class Guard {
   private final Readers service;
   private final boolean standby;
   private volatile @Nullable Plans plans;
+  private volatile Consumer<BaseConnection> setUp = driver -> {};
 
   public Guard(Gate gate, Database database, boolean standby) {
     this.gate = gate;
@@ -32,10 +35,16 @@ public final class Guard {
     this.standby = standby;
   }
 
+  /** Has each later connection of the driver's set up, before it is guarded. */
+  public void setUpEach(Consumer<BaseConnection> action) {
+    setUp = action;
+  }
+
   /** Takes over a connection of the PostgreSQL driver, and closes it if that fails. */
   public Connection guard(GuardRole.Taken taken) throws SQLException {
     Connection physical = taken.connection();
     try {
+      setUp.accept(physical.unwrap(BaseConnection.class));
       return new ConnectionFacade(new Session(this, physical), physical, taken.isolation()).proxy();
     } catch (SQLException e) {
       physical.close();
