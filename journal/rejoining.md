@@ -40,6 +40,8 @@ A node that crashed, an heir that has restarted meanwhile, and two nodes that st
 Both `RejoiningTest`s restart each of two nodes by role, and then bring one back with a farewell that was used. `--faults stores` of the promise check does the restarts under load.
 Its first run (seed 4401) found [a deadlock](bugs/kafka-last-leaders-wait-for-each-other.md). The same seed after that fix, on a machine whose load was over 200, had 157,731 transfers, 25 faults and 66 tightenings with no leak, loss or vouch.
 But it failed the bound on stalls, with up to 32 s after the power cut, and two brokers took 59 and 80 s to come back.
+Its first two episodes were then timed on 12 cores of a calmer machine (`--seconds 148 --rate 200`): 221,075 transfers, 244 tightenings and no violation. After the power cut, rows flowed within 14 s and every flow within 23 s.
+Beside a dead third, a stopped broker listened again 5 s after its start. The full round has not passed.
 
 `SimulatedElectionsTest` runs the keepers' real promises, counting of votes and memory of lives over lists for logs. The steps between them are its own, and a call and its answer are one step.
 60,000 seeds of 1,500 steps lose no commit. One is lost within 500 seeds if any peer may confirm, if a voter does not forget, or if every farewell is believed.
