@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.control.Policies.Outcome;
+import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.local.Child;
@@ -43,6 +44,17 @@ abstract class FenceFaults {
     args.add(0, plane.credentialsDir(Role.SERVICE, "gateway").toString());
     Child sender = plane.launch("sender", Sender.class, args, prefix);
     sender.await("a first delivery", Plane.LONG, () -> sender.logTail().contains("ALLOWED"));
+    return sender;
+  }
+
+  static Child senderWithReserve(Plane plane, String... prefix) {
+    Child sender = sender(plane, prefix);
+    await()
+        .atMost(Plane.LONG)
+        .until(
+            () ->
+                StateFile.decode(plane.admin.backup(), "a backup").getReservesList().stream()
+                    .anyMatch(entry -> entry.getName().equals("gateway")));
     return sender;
   }
 

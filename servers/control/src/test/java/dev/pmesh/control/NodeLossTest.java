@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 import dev.pmesh.control.Policies.Outcome;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.spi.Registry;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,7 +20,8 @@ import org.junit.jupiter.api.Test;
 class NodeLossTest extends FenceFaults {
   @Test
   void losingAnyOneNodeRefusesNothing() throws Exception {
-    try (Plane plane = new Plane(dir, 3)) {
+    // A reserve would hide a gap between grants.
+    try (Plane plane = new Plane(dir, 3, Duration.ofSeconds(5))) {
       plane.admin.apply(LOOSE);
       List<Enforcer> fleet =
           List.of(plane.enforcer("gateway"), plane.enforcer("gateway"), plane.enforcer("gateway"));

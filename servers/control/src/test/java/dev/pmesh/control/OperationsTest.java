@@ -121,7 +121,8 @@ class OperationsTest extends Operations {
 
   @Test
   void theAuthorityIsReplacedUnderARunningCluster() throws Exception {
-    try (Plane plane = new Plane(dir, 3)) {
+    // A reserve would hide that the enforcer gets no more grants.
+    try (Plane plane = new Plane(dir, 3, Duration.ofSeconds(5))) {
       plane.admin.apply(TIGHT);
       Enforcer gateway = plane.enforcer("gateway");
       Credentials outdated =

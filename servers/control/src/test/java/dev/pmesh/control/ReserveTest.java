@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.control.Policies.Outcome;
-import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.ProcessTrees;
@@ -81,16 +80,5 @@ class ReserveTest extends FenceFaults {
       assertThat(plane.admin.apply(TIGHT).getVersion()).isEqualTo(2);
       await().atMost(Plane.LONG).until(() -> !ProcessTrees.running(undertaker));
     }
-  }
-
-  private static Child senderWithReserve(Plane plane, String... prefix) {
-    Child sender = sender(plane, prefix);
-    await()
-        .atMost(Plane.LONG)
-        .until(
-            () ->
-                StateFile.decode(plane.admin.backup(), "a backup").getReservesList().stream()
-                    .anyMatch(entry -> entry.getName().equals("gateway")));
-    return sender;
   }
 }

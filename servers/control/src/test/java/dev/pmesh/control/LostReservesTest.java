@@ -1,0 +1,65 @@
+package dev.pmesh.control;
+
+import static dev.pmesh.control.Policies.LOOSE;
+import static dev.pmesh.control.Policies.TIGHT;
+import static dev.pmesh.control.Policies.verdict;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.pmesh.control.Policies.Outcome;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.local.Child;
+import dev.pmesh.protocol.HolderClock;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Reserves whose record is lost with all the roots' disks. */
+class LostReservesTest extends Restores {
+  @Test
+  void aResumeWaitsOutAReserveThatTheBackupLacks() throws Exception {
+    try (Plane plane = new Plane(dir, 3, FenceFaults.SHORT_TERM, Duration.ofSeconds(25))) {
+      plane.admin.apply(LOOSE);
+      List<String> restore = backUp(plane);
+      Child sender = FenceFaults.senderWithReserve(plane);
+      sender.pause();
+      loseDisks(plane);
+      startFrom(plane, restore);
+
+      resume(plane);
+
+      FenceFaults.assertSendsNothingMore(plane, sender);
+      assertThat(verdict(plane.enforcer("gateway"), "ranker")).isEqualTo(Outcome.ALLOWED);
+    }
+  }
+
+  @Test
+  void anEnforcerThatCanReachANewControlPlaneStopsBeforeItsFirstPolicy() throws Exception {
+    try (Plane plane = new Plane(dir, 3)) {
+      plane.admin.apply(LOOSE);
+      Enforcer old = plane.enforcer("gateway");
+      Registry registry = old.gate().registry();
+      var unused = registry.get("key", Duration.ZERO);
+      await().atMost(Plane.LONG).until(() -> registry.isReserved("key", HolderClock.nanos()));
+      loseDisks(plane);
+      FenceFaults.awaitReserve(registry);
+      assertThat(Policies.send(old, "ads")).isEqualTo(Outcome.ALLOWED);
+      plane.roots.forEach(plane::start);
+      plane.awaitWhole();
+
+      plane.admin.apply(TIGHT);
+
+      assertThat(Policies.send(old, "ads")).isEqualTo(Outcome.REFUSED);
+      assertThat(verdict(plane.enforcer("gateway"), "ranker")).isEqualTo(Outcome.ALLOWED);
+    }
+  }
+
+  private static void loseDisks(Plane plane) throws IOException {
+    for (String root : plane.roots) {
+      plane.node(root).kill();
+      Plane.wipe(plane.folder(root));
+    }
+  }
+}
