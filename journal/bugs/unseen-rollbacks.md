@@ -14,4 +14,4 @@
 The position lies just before the commit's record, so a snapshot from between the two passes as well. Operators' loads, and the labels that a guard writes after a rollback, note no position.
 A guard needs up to 3 s to tell the roots, and copies that are back sooner serve other guards until it has, and they next verify the server.
 
-**Test.** `WitnessedCopiesTest.aWriterTellsAPowerCutFromARollbackToTheLastSecond`.
+**Test.** `LastSecondTest.aWriterTellsAPowerCutFromARollbackToTheLastSecond`.

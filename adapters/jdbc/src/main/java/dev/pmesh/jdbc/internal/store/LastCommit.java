@@ -11,6 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes a guard the witness of its own commits to three copies, which the keepers' counts cover
  * only after a second. It speaks only if the database stops answering within that time, or comes
- * back without them. See journal/witness.md.
+ * back without them, or if the roots are away. See journal/witness.md.
  */
 public final class LastCommit {
   /** To be selected in a transaction that has written, as late as can be. */
@@ -31,8 +32,13 @@ public final class LastCommit {
   private static final Logger log = LoggerFactory.getLogger(LastCommit.class);
   private static final long LOOK_MILLIS = 500;
 
-  /** Keepers that are still there after so many looks have raised their counts. */
+  /**
+   * Keepers that are still there after so many looks have raised their counts, if the roots are.
+   */
   private static final int COUNTED = 3;
+
+  /** For the length of a reserve it tries at each look, to be heard before the copies are back. */
+  private static final int EAGER_LOOKS = 200;
 
   private static final int RETRY_LOOKS = 20;
 
@@ -50,6 +56,7 @@ public final class LastCommit {
   private final Step ping;
   private final Future<?> looks;
   private final AtomicReference<Reach> last = new AtomicReference<>(Reach.NONE);
+  private final AtomicBoolean telling = new AtomicBoolean();
   private volatile String database = "";
   private volatile long term;
   private volatile Reach witnessed = Reach.NONE;
@@ -109,10 +116,21 @@ public final class LastCommit {
     quietLooks = own.equals(seen) && own.isPast(witnessed) ? quietLooks + 1 : 0;
     seen = own;
     if (quietLooks == COUNTED) {
-      CALLERS.execute(() -> witness(own, ping));
-    } else if (quietLooks % RETRY_LOOKS == COUNTED + 1) {
-      CALLERS.execute(() -> witness(own, () -> own.record(registry, database)));
+      CALLERS.execute(() -> witness(own, this::requireCounted));
+    } else if (quietLooks > COUNTED
+        && (quietLooks < EAGER_LOOKS || quietLooks % RETRY_LOOKS == 0)
+        && telling.compareAndSet(false, true)) {
+      CALLERS.execute(
+          () -> {
+            witness(own, () -> own.record(registry, database));
+            telling.set(false);
+          });
     }
+  }
+
+  private void requireCounted() throws SQLException {
+    ping.run();
+    Takeovers.requireRoots(registry);
   }
 
   private void witness(Reach own, Step proof) {

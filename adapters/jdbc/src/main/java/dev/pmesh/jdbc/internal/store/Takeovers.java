@@ -92,6 +92,11 @@ final class Takeovers {
     return SHARED.computeIfAbsent(registry, Takeovers::new);
   }
 
+  /** Refuses unless the roots answer. All who ask one control node share its read. */
+  static void requireRoots(Registry registry) {
+    var unused = registry.get(KEY, MAX_AGE);
+  }
+
   /** Where a database's number is. */
   static int slot(String database) {
     return 1 + Long.BYTES * Math.floorMod(database.hashCode(), SLOTS);
