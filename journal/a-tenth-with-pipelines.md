@@ -42,7 +42,7 @@ At 397fd776, on 227 cores, as all nine copies have 8. Some machines had an older
 | Completed | 99.6% | 89.5% | 97.1% | 95.9% |
 | An emit's median; a write's, ms | 42; 19 | 31; 25 | 38; 29 | 44; 53 |
 
-No step held, and no promise was broken. Tightenings took 159 ms at the median, and 431 at most.
+No step held, and no promise was broken. Tightenings took 171 ms at the median, and 431 at most.
 
 - **A primary stood aside at 34,000,** for slow links, with no fault injected. That cost about 3.5 s of all traffic. This time the shard came back.
 - **One service's upserts failed from then on, and had begun to before.** Each of three instances of `geo` makes 700 to 900 a second. A connection commits its writes in series, so eight carry about 600 when a commit takes 13 ms.
