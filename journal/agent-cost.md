@@ -43,6 +43,7 @@ That is one pair of three. The host withheld cores from the other four runs: two
 
 ## Wrong guesses, and what failed
 
+- To spare an array its stamp until it is given away [dropped labels](bugs/fresh-array-given-away.md). The figures here were taken before such arrays got their entries back.
 - Deoptimisation at the first tightening: the log shows 5 to 60 methods in each 3 s across all services, before it and after.
 - Advice that is inlined into the JDK: with that forbidden, C2 wrote 64 MB of code and not 65.
 - To give the boot clock an address in place of an array saved little: it still takes 16 µs, of 19. A longer time between its readings would weaken the lease.

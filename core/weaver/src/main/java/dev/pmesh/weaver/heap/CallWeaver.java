@@ -3,7 +3,6 @@ package dev.pmesh.weaver.heap;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
-import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.ISTORE;
 import static org.objectweb.asm.Opcodes.POP;
@@ -181,7 +180,10 @@ final class CallWeaver {
       body.after(
           step, Code.of(Code.load(slots[written]), Code.site(site), Code.hook("writeArgument")));
     }
-    if (call.name.equals("clone") && call.getOpcode() == INVOKESPECIAL) {
+    if (call.name.equals("clone")
+        && !isStatic()
+        && types.length == 0
+        && !call.owner.startsWith("[")) {
       code.add(Code.of(Code.op(DUP), Code.hook("readArgument")));
     }
     return code;

@@ -22,7 +22,8 @@ final class ClassWeaver {
     Set<String> tooLarge = new HashSet<>();
     while (true) {
       ClassNode type = Code.parse(file, ClassReader.EXPAND_FRAMES);
-      if (Outline.define(type, loader) == null) {
+      // The flight recorder has the JVM keep the woven form of an event's class as its original.
+      if (Shadows.isIn(type) || Outline.define(type, loader) == null) {
         return null;
       }
       if (loaded == null ? Shadows.isNeededBy(type) : Shadows.offsetIn(loaded) != Shadows.NONE) {

@@ -14,8 +14,10 @@ import static org.objectweb.asm.Opcodes.PUTSTATIC;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
@@ -50,6 +52,14 @@ final class Origins extends BasicInterpreter {
   private int lentSlot = -1;
   private boolean keepsWhatIsLent;
 
+  /** Those that have been followed through a call, and those that other code gets at any point. */
+  private final Set<BasicValue> followed = new HashSet<>();
+
+  private final Set<BasicValue> givenAway = new HashSet<>();
+
+  /** Those that were both. They need their stamps, as a library may keep them where none is set. */
+  private final Set<BasicValue> notToFollow = new HashSet<>();
+
   /** A reference from one instruction, or a constructor's {@code this} if there is none. */
   private static final class Origin extends BasicValue {
     final @Nullable AbstractInsnNode source;
@@ -80,7 +90,14 @@ final class Origins extends BasicInterpreter {
   /** The state before each instruction, which is null where none can be reached. */
   static @Nullable Frame<BasicValue>[] of(String owner, MethodNode method, ClassLoader loader)
       throws AnalyzerException {
-    return new Origins(method, loader, 0).states(owner);
+    Origins origins = new Origins(method, loader, 0);
+    while (true) {
+      @Nullable Frame<BasicValue>[] states = origins.states(owner);
+      origins.followed.retainAll(origins.givenAway);
+      if (!origins.notToFollow.addAll(origins.followed)) {
+        return states;
+      }
+    }
   }
 
   /** Whether only the caller has an argument, or the {@link Callees#RESULT}, after a call. */
@@ -178,7 +195,20 @@ final class Origins extends BasicInterpreter {
     keepsWhatIsLent |= lent.equals(value);
     if (value instanceof Origin && field(value) == null) {
       escaped.add(value);
+      givenAway.add(value);
     }
+  }
+
+  private boolean follows(BasicValue value) {
+    if (isNew(value)) {
+      followed.add(value);
+    }
+    return !notToFollow.contains(value);
+  }
+
+  @Override
+  public void returnOperation(AbstractInsnNode step, BasicValue value, BasicValue expected) {
+    givenAway.add(value);
   }
 
   @Override
@@ -235,20 +265,28 @@ final class Origins extends BasicInterpreter {
       throws AnalyzerException {
     BasicValue result = super.naryOperation(step, values);
     if (!(step instanceof MethodInsnNode call)) {
-      if (!isOnlyRun(step)) {
+      if (!isOnlyRun(step) || !values.stream().allMatch(this::follows)) {
         values.forEach(this::escape);
       }
       return result;
     }
-    if (call.owner.equals("java/util/Objects") && call.name.equals("requireNonNull")) {
+    if (call.owner.equals("java/util/Objects")
+        && call.name.equals("requireNonNull")
+        && follows(values.get(0))) {
       return values.get(0);
     }
     if (wraps(call)) {
-      return isNew(values.get(0)) ? values.get(0) : from(step);
+      if (isNew(values.get(0)) && follows(values.get(0))) {
+        return values.get(0);
+      }
+      escape(values.get(0));
+      return from(step);
     }
     int first = call.getOpcode() == INVOKESTATIC ? 0 : 1;
     for (int i = first; i < values.size(); i++) {
-      if (!isNew(values.get(i)) || !Callees.borrows(call, i - first, loader, depth)) {
+      if (!isNew(values.get(i))
+          || !Callees.borrows(call, i - first, loader, depth)
+          || !follows(values.get(i))) {
         escape(values.get(i));
       }
     }
@@ -258,7 +296,7 @@ final class Origins extends BasicInterpreter {
     if (first > 0 && mayShareItsReceiver(call, values.get(0))) {
       escape(values.get(0));
     }
-    return Callees.makes(call, loader, depth) ? from(step) : result;
+    return Callees.makes(call, loader, depth) && follows(from(step)) ? from(step) : result;
   }
 
   /** The result is the receiver or a view of it, so the two count as one object. */

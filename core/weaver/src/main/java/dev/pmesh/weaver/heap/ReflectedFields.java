@@ -17,20 +17,10 @@ final class ReflectedFields {
   private static final Site.Position REFLECTION =
       new Site.Position("java/lang/reflect/Field", "set", 0);
 
-  private static final ClassValue<Map<String, FieldSite>> SITES =
-      new ClassValue<>() {
-        @Override
-        protected Map<String, FieldSite> computeValue(Class<?> type) {
-          Outline outline = Outline.of(type);
-          Map<String, FieldSite> sites = new HashMap<>();
-          if (outline != null) {
-            outline
-                .fields()
-                .forEach(name -> sites.put(name, new FieldSite(REFLECTION, outline.name(), name)));
-          }
-          return Map.copyOf(sites);
-        }
-      };
+  private static final Sites SITES = new Sites();
+
+  /** Apart, since a site remembers where its holders have their shadow. */
+  private static final Sites STATIC_SITES = new Sites();
 
   private static final ClassValue<Optional<Site>> CONTENTS =
       new ClassValue<>() {
@@ -40,6 +30,20 @@ final class ReflectedFields {
               .map(own -> new Site(REFLECTION, "a collection of " + own.name(), own.name()));
         }
       };
+
+  private static final class Sites extends ClassValue<Map<String, FieldSite>> {
+    @Override
+    protected Map<String, FieldSite> computeValue(Class<?> type) {
+      Outline outline = Outline.of(type);
+      Map<String, FieldSite> sites = new HashMap<>();
+      if (outline != null) {
+        outline
+            .fields()
+            .forEach(name -> sites.put(name, new FieldSite(REFLECTION, outline.name(), name)));
+      }
+      return Map.copyOf(sites);
+    }
+  }
 
   private ReflectedFields() {}
 
@@ -57,10 +61,14 @@ final class ReflectedFields {
   }
 
   static void write(Field field, @Nullable Object holder) {
+    boolean isStatic = Modifier.isStatic(field.getModifiers());
+    if (!isStatic && !field.getDeclaringClass().isInstance(holder)) {
+      return; // The write is about to fail.
+    }
     FieldSite site =
         field.getDeclaringClass().getClassLoader() == null || Label.PUBLIC.covers(Custody.held())
             ? null
-            : SITES.get(field.getDeclaringClass()).get(field.getName());
+            : (isStatic ? STATIC_SITES : SITES).get(field.getDeclaringClass()).get(field.getName());
     if (site != null) {
       Stamps.writeField(holderOf(field, holder), site);
     }

@@ -52,8 +52,7 @@ final class Shadows {
   }
 
   static boolean isIn(ClassNode type) {
-    return !type.fields.isEmpty()
-        && type.fields.get(type.fields.size() - 1).name.equals(Linkage.NAME);
+    return type.fields.stream().anyMatch(field -> field.name.equals(Linkage.NAME));
   }
 
   static long offsetIn(Class<?> type) {

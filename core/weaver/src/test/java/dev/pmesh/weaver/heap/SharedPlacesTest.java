@@ -73,6 +73,10 @@ class SharedPlacesTest extends PlacesFixture {
     Bean copy() throws CloneNotSupportedException {
       return (Bean) super.clone();
     }
+
+    Bean twin() throws CloneNotSupportedException {
+      return (Bean) clone();
+    }
   }
 
   @Test
@@ -80,6 +84,7 @@ class SharedPlacesTest extends PlacesFixture {
     assertCarries(Bean::new, (bean, faith) -> bean.note = faith, bean -> bean.note);
     assertCarries(Bean::new, (bean, faith) -> bean.count = faith.length(), bean -> bean.count);
     assertCarries(Bean::new, (bean, faith) -> bean.note = faith, Bean::copy);
+    assertCarries(Bean::new, (bean, faith) -> bean.note = faith, Bean::twin);
     assertCarries(MutableObject<String>::new, MutableObject::setValue, Object::toString);
     request(() -> lastSeen = readReligion());
     assertRaises(() -> assertThat(lastSeen).isEqualTo("a faith"));

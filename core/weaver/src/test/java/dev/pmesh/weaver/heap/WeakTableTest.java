@@ -1,15 +1,22 @@
 package dev.pmesh.weaver.heap;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.pmesh.expected.ExpectedFailure;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.tuple.MutablePair;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.junit.jupiter.api.Test;
+import org.objectweb.asm.Type;
 import org.springframework.util.SerializationUtils;
 
 /** Which writes need no entry in the weak table, each of which the collector would have to copy. */
@@ -46,16 +53,64 @@ class WeakTableTest extends PlacesFixture {
     out.putInt(text.length());
   }
 
+  static final class Scribe {
+    static byte[] sheet() {
+      return new byte[16];
+    }
+
+    int checksum(String faith) {
+      byte[] bytes = sheet();
+      ByteBuffer out = ByteBuffer.wrap(bytes).putInt(faith.length());
+      Stream.of(1, 2).forEach(out::putInt);
+      System.arraycopy(bytes, 0, out.array(), 12, 4);
+      return Arrays.hashCode(bytes);
+    }
+  }
+
   @Test
-  void whatOnlyItsMakerHasNeedsNoStamp() throws Exception {
+  void whatOnlyItsMakerHasNeedsNoBarrier() throws Exception {
+    ClassLoader loader = Scribe.class.getClassLoader();
+    byte[] file = Code.fileOf(Type.getInternalName(Scribe.class), loader);
+    assertThat(new String(ClassWeaver.weave(file, loader, null), ISO_8859_1))
+        .doesNotContain(Linkage.HOOKS);
+  }
+
+  private static byte[] encode(String text) {
+    return ByteBuffer.allocate(4).putInt(text.length()).array();
+  }
+
+  @Test
+  void whatItsMakerGivesAwayStillDoes() throws Exception {
+    Supplier<Headers> make = () -> new RecordHeaders().add("note", blank());
+    Read<Headers> read = headers -> headers.lastHeader("note").value()[3];
+    assertCarries(make, (headers, faith) -> headers.add("note", encode(faith)), read);
+    assertCarries(
+        make,
+        (headers, faith) -> {
+          byte[] bytes = new byte[4];
+          System.arraycopy(blank(), 0, bytes, 0, 2);
+          System.arraycopy(encode(faith), 2, bytes, 2, 2);
+          headers.add("note", bytes);
+        },
+        read);
+    assertCarries(
+        make,
+        (headers, faith) -> {
+          byte[] bytes = new byte[4];
+          List.of(faith.length()).forEach(ByteBuffer.wrap(bytes)::putInt);
+          headers.add("note", bytes);
+        },
+        read);
+  }
+
+  @Test
+  void anArrayThatNoBarrierWroteInAClientsObject() throws Exception {
+    Headers headers = new RecordHeaders();
+    request(() -> headers.add("note", readReligion().getBytes(ISO_8859_1)));
     request(
         () -> {
-          String faith = readReligion();
-          byte[] bytes = blank();
-          ByteBuffer out = ByteBuffer.wrap(bytes).putInt(faith.length());
-          List.of(1, 2).forEach(out::putInt);
-          System.arraycopy(bytes, 0, out.array(), 12, 4);
-          assertThat(Cells.find(bytes)).isNull();
+          assertThat(headers.lastHeader("note").value()[0]).isPositive();
+          ExpectedFailure.of("unseen-places", this::assertHoldsReligion);
         });
   }
 
