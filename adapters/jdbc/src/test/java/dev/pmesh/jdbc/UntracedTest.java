@@ -7,6 +7,7 @@ import dev.pmesh.enforcer.BlockedException;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.audit.FlowCount;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -118,6 +119,52 @@ class UntracedTest extends OnDatabase {
   void theServersListOfStatementsMayQuoteAnything(String view) throws SQLException {
     assertThat(site.ask("app", "SELECT * FROM " + view).label()).contains("religion");
     assertThat(site.ask("app", "SELECT count(*) FROM pg_tables").label()).isEmpty();
+  }
+
+  @Test
+  void soMayAFunctionThatReadsTheServersStateHoweverItIsReached() throws SQLException {
+    site.create(
+        """
+        CREATE FUNCTION peek() RETURNS text LANGUAGE sql AS
+          'SELECT max(statement) FROM pg_prepared_statement()';
+        CREATE FUNCTION "peek again"() RETURNS text RETURN public.peek();
+        CREATE FUNCTION eval(q text, OUT r text) LANGUAGE plpgsql AS 'BEGIN EXECUTE q INTO r; END';
+        CREATE TABLE t_peeks (id bigint PRIMARY KEY, body text DEFAULT public.peek());
+        """);
+    for (String sql :
+        List.of(
+            "SELECT statement FROM pg_prepared_statement()",
+            "SELECT query FROM PG_STAT_GET_ACTIVITY(NULL)",
+            "SELECT (1).pg_stat_get_backend_activity",
+            "SELECT \"peek again\"()",
+            "SELECT eval('SELECT statement FROM pg_cur' || 'sor()')",
+            "SELECT query_to_xml('SELECT * FROM pg_cur' || 'sor()', true, true, '')::text",
+            "INSERT INTO t_peeks VALUES (1) RETURNING body")) {
+      assertThat(site.ask("app", sql).label()).as(sql).contains("religion", "location");
+    }
+    String harmless = "SELECT version(), to_char(now(), 'YYYY'), pg_try_advisory_xact_lock(1)";
+    assertThat(site.ask("app", harmless).label()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN"})
+  void anInsertIntoATableThatObservesIsOneFlowAndOneTransfer(String begin) throws SQLException {
+    site.mesh.apply(OF_TABLES);
+    String insert = "INSERT INTO ads_picks VALUES (1, 'quaker')";
+    try (Scope zone = site.enter("app", "religion")) {
+      for (String sql : begin.isEmpty() ? List.of(insert) : List.of(begin, insert, "COMMIT")) {
+        Site.run(site.connection("app"), sql);
+      }
+    }
+    site.mesh.enforcer("app").close();
+    List<String> sources = site.mesh.audit().stream().map(AuditEvent::source).distinct().toList();
+    long transfers =
+        site.mesh.tallies().stream()
+            .flatMap(tally -> tally.flows().stream())
+            .filter(flow -> flow.outcome() == FlowCount.Outcome.OBSERVED)
+            .mapToLong(FlowCount::count)
+            .sum();
+    assertThat(transfers + " from " + sources).isEqualTo("1 from [app]");
   }
 
   @Test

@@ -216,7 +216,8 @@ public final class Gate {
   }
 
   /**
-   * As {@link #check(Label, Target, String, String)}, for a label that is made of several.
+   * As {@link #check(Label, Target, String, String)}, for a label that is made of several. If it is
+   * only observed, the caller counts the transfer.
    *
    * @param parts where each came from, for the record of a block
    */
@@ -304,8 +305,8 @@ public final class Gate {
         .begin(
             label,
             policy ->
-                allows(policy, label, target)
-                    ? derived(label, target)
+                letsThrough(policy, label, target)
+                    ? derived(policy, label, target, reference, true)
                     : judge.leave(policy, label, target, null, reference));
   }
 
@@ -320,8 +321,8 @@ public final class Gate {
         .begin(
             label,
             policy ->
-                target.allows(policy, label)
-                    ? derived(label, target)
+                target.letsThrough(policy, label)
+                    ? derived(policy, label, target, reference, false)
                     : tryCheck(policy, label, target, self.name(), reference));
   }
 
@@ -337,10 +338,18 @@ public final class Gate {
             policy -> policy.version() == checked.version() ? null : refuse(Reason.STALE_POLICY));
   }
 
-  /** Allows a whole label, and counts it as no transfer of its own. */
-  private @Nullable Denial derived(Label label, Target target) {
-    flows.count(self.name(), target, label, Outcome.DERIVED);
-    return null;
+  /** Lets a whole label through, maybe only observed, and counts it as no transfer of its own. */
+  private @Nullable Denial derived(
+      Policy policy, Label label, Target target, String reference, boolean heldHere) {
+    if (heldHere && !self.allows(policy, label)) {
+      Denial own = judge.checkAgain(policy, label, self, reference);
+      return own != null ? own : derived(lastPolicy(), label, target, reference, false);
+    }
+    Denial denial = judge.checkAgain(policy, label, target, reference);
+    if (denial == null) {
+      flows.count(self.name(), target, label, Outcome.DERIVED);
+    }
+    return denial;
   }
 
   /** Blocks data whose label is missing or damaged. */

@@ -96,6 +96,15 @@ final class Judge {
     return decide(policy, new Case(label, to, source, zone, reference, via, parts));
   }
 
+  /** Checks what this service has sent already, and so does not count it if it goes ahead. */
+  @Nullable Denial checkAgain(Policy policy, Label label, Target to, String reference) {
+    if (to.allows(policy, label)) {
+      return null;
+    }
+    var whole = List.of(new AuditEvent.Entry(self.name(), label));
+    return decide(policy, new Case(label, to, self.name(), null, reference, denials, whole));
+  }
+
   private @Nullable Denial decide(Policy policy, Case it) {
     if (!policy.knows(it.label)) {
       return denials.refuse(Reason.STALE_POLICY);

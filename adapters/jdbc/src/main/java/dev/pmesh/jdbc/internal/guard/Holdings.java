@@ -7,7 +7,9 @@ import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Verdict;
+import dev.pmesh.protocol.audit.AuditEvent;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -50,7 +52,10 @@ final class Holdings {
     Destination table = row.table.store().under(policy);
     if (!table.carrier() && table.check(row.table.held(policy, row.label)) != Verdict.ALLOW) {
       String zone = Zone.find().map(Zone::id).orElse("");
-      gate.check(row.table.held(policy, row.label), row.table.store(), gate.self().name(), zone);
+      String writer = gate.self().name();
+      Label held = row.table.held(policy, row.label);
+      gate.check(
+          held, row.table.store(), writer, zone, List.of(new AuditEvent.Entry(writer, held)));
     }
   }
 }

@@ -174,6 +174,10 @@ final class Untraced {
 
     List<Input> written = new ArrayList<>();
     Footprint footprint = footprint(plans, before, written, refusal);
+    List<String> changed = written.stream().map(input -> input.table().name()).toList();
+    if (OpaqueCalls.mayBeReachedFrom(sql.text() + " " + changed, session.own())) {
+      gain(gate.policy().anything());
+    }
     Transaction transaction = session.transaction();
     RowLabels rows = transaction.ownWrites(footprint).addList(runner.probe(footprint, parameters));
     Clearance clearance = new Clearance(session.readers(), footprint, rows).deliver();

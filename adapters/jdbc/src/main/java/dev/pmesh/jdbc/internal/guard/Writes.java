@@ -119,7 +119,8 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     if (plan.whole().store().under(policy).check(held) != Verdict.ALLOW) {
       plans.requireFresh(session.access(), plan.footprint().relations());
       List<AuditEvent.Entry> parts = new ArrayList<>(gate.zone().trail());
-      String origin = plan.footprint().origin();
+      String origin =
+          plan.footprint().inputs().isEmpty() ? gate.self().name() : plan.footprint().origin();
       parts.add(new AuditEvent.Entry(origin, label));
       parts.add(new AuditEvent.Entry(plan.table().name(), held));
       gate.check(held, plan.whole().store(), origin, gate.zone().id(), parts);
