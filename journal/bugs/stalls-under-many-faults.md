@@ -25,3 +25,12 @@ Each restart is slower on full cores, and the stalls grew with the load. That th
 An independent tester (a model) ran the outside record at 739b092e with the seeds 6101 to 6104: 927,765 deliveries, 159 faults and 536 tightenings, with no violation. Its rig was adapted to three copies of a database,
 and lost a thread local that now carries labels. A first run with that thread local had 6,891 needless blocks and is not counted.
 Another upgraded loaded clusters from 175101c and d6bc6f4 to that commit, and read back every acknowledged value, label and audit id. The archive's demo passed as an ordinary user.
+
+## One cause: a neighbour's writes
+
+`ShortRunTest` failed in a full run at 5aebaa41: writes stood still for 21.1 s against the bound of 20, after all three copies had been rolled back. No other promise was broken.
+One copy took 8.2 s from "was interrupted" to "entering standby mode", where the others took 0.05 and 1.3. That span is PostgreSQL's `syncfs`, which waits for all that anybody has written to the file system.
+A cold start needs all three copies, so the shard waited too. That other jobs' writes filled those seconds is inferred, not measured.
+
+The server is not mended. Its other method syncs each file in turn, which [took 14 s](../database-failover.md). Starting with `fsync` off would skip the step, and risks what was never synced.
+So a database should have a volume of its own. The test's limits, timing, workload and seed are unchanged, but the runner now starts it last, so it no longer meets a crowded machine.

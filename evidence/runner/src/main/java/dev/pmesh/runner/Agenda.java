@@ -25,7 +25,11 @@ final class Agenda {
     this.cores = cores;
     waiting =
         new ArrayDeque<>(
-            jobs.stream().sorted(Comparator.comparing(costs::seconds).reversed()).toList());
+            jobs.stream()
+                .sorted(
+                    Comparator.comparing(costs::startsLast)
+                        .thenComparing(costs::seconds, Comparator.reverseOrder()))
+                .toList());
   }
 
   /**

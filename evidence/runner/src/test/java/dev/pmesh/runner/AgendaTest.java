@@ -13,13 +13,20 @@ import org.junit.jupiter.api.Test;
 
 class AgendaTest {
   private static Agenda agenda(int cores, String faults) {
+    return agenda(cores, faults, "none");
+  }
+
+  private static Agenda agenda(int cores, String faults, String last) {
     Map<String, Cost> measured = Map.of("long", new Cost(90, 4), "middle", new Cost(50, 4));
     List<Job> jobs =
         Stream.of("unlisted", "middle", "long")
             .map(name -> new Job(name, Path.of(""), List.of()))
             .toList();
     return new Agenda(
-        jobs, new Costs(measured, Pattern.compile(faults), Pattern.compile("none")), cores);
+        jobs,
+        new Costs(
+            measured, Pattern.compile(faults), Pattern.compile("none"), Pattern.compile(last)),
+        cores);
   }
 
   private static List<String> start(Agenda agenda, double busy) {
@@ -27,6 +34,11 @@ class AgendaTest {
         .takeWhile(Optional::isPresent)
         .map(job -> job.orElseThrow().name())
         .toList();
+  }
+
+  @Test
+  void aJobThatNeedsCalmStartsLastHoweverLongItIs() {
+    assertThat(start(agenda(32, "none", "long"), 0)).containsExactly("middle", "unlisted", "long");
   }
 
   @Test
