@@ -95,3 +95,39 @@ The first run also found a fault of the stand-in: 3 of 90 restarted instances di
 
 A run between these two was lost. The warehouse's shard was still loading when the warm-up began, a live upsert made a row first, and the load failed on the duplicate key. That probably also explains
 the run lost in [scale.md](scale.md). It is not mended: leave two minutes for the start. That shard was also 14 and 17 s late for the warm-up of run 6 and of the second run of faults, with no harm seen.
+
+## The figures of the sixth run
+
+```
+pmesh bench workloads/tidewell.json --scale 0.1 --rate 24000 --warmup 130 --topology topology.json ...
+```
+
+That is 182 instances and 25,000 tables, guarded, with a tightening every 3 s, on [many machines](../docs/workloads.md#many-machines). The file's faults were taken out, and its `rate` was
+replaced by steps of 14 to 20 s. The topology has `"queues": 1, "shards": 5`: three control nodes of 5 cores, and 3 brokers, 5 shards and 15 machines of services, each of 8 cores.
+They are virtual and share their hosts, so their speed drifts by up to a factor of two. Their network is a tunnel with a round trip of 3 ms, which takes about a core of each.
+
+| Requests a second, in one run | 24,000 | 30,000 | 36,000 | 42,000 | 48,000 |
+| --- | --- | --- | --- | --- | --- |
+| Completed within their deadline | 100% | 100% | 99.96% | 99.99% | 97.2% |
+| Wait, ms: median; p99 | 75; 220 | 92; 267 | 91; 328 | 96; 385 | 125; failed |
+| An emit's median wait, ms | 40 | 48 | 43 | 38 | 39 |
+| CPU a completed request, µs | 3,450 | 2,920 | 2,610 | 2,360 | 2,220 |
+| Of that: services | 2,389 | 2,050 | 1,830 | 1,638 | 1,526 |
+| Databases | 376 | 358 | 353 | 319 | 329 |
+| Brokers | 297 | 227 | 194 | 186 | 181 |
+| JIT compilers | 183 | 112 | 91 | 83 | 64 |
+| Load generators | 156 | 128 | 105 | 88 | 83 |
+| Control nodes | 48 | 40 | 38 | 40 | 32 |
+
+A separate run at a level 40,000 for 60 s, after 150 s of warm-up, **completed only 95.3%**. So the step of 42,000 is not a rate to count on. Neither run broke a promise.
+
+![Requests completed and their wait, against the rate offered](scale.png)
+
+Release 0.1.0 ran once on the same machines, with six brokers and four shards. It completed 13,000 to 21,000 a second, at 7.3 to 4.7 ms of CPU each.
+
+**The limits.** The wait is mostly two emits in a row, and queueing on service machines that are 70 to 85% busy. From about 40,000 a second, statements wait for connections to the shards.
+The services use nearly three times their [floor](service-hand-offs.md#the-roofline), with no single hot spot.
+
+**The tax** is 1.32 ± 0.12, or 187 ms against 142, and the CPU ratio 1.19 ± 0.01. That is one run of `bench-turns --rate 20000 --turns 10 --warmup 170` at a level rate. Both goals are 1.05.
+
+In the run of steps, 33 tightenings took 150 ms at the median. The first took 418 ms, and the slowest other 196. At the level 40,000, four of 20 took over the goal of 250 ms, and 488 at most.

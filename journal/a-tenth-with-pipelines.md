@@ -30,7 +30,7 @@ An attempt before this one was lost, as the warehouse's shard was still loading 
 
 ## The second question
 
-With that client mended, copies of equal size, and producers that keep to one broker, does a level 40,000 hold? The last has never run in a fleet.
+With that client mended, and copies of equal size, does a level 40,000 hold?
 
 ## The second run
 
@@ -47,9 +47,22 @@ No step held, and no promise was broken. Tightenings took 171 ms at the median, 
 - **A primary stood aside at 34,000,** for slow links, with no fault injected. That cost about 3.5 s of all traffic. This time the shard came back.
 - **One service's upserts failed from then on, and had begun to before.** Each of three instances of `geo` makes 700 to 900 a second. A connection commits its writes in series, so eight carry about 600 when a commit takes 13 ms.
   Pipelining had removed the limit of eight for reads and for appends, which share commits, and left it for upserts.
-- **Emits were slower than in the first run.** The host withheld 27% of a broker's machine in the first step. Whether keeping to one broker or the new pace had a part is unknown. A broker still had about 380 connections.
+- **Emits were slower than in the first run.** The host withheld 27% of a broker's machine in the first step. Kafka's settings were the same. Large services keep to one broker, and each broker had about 380 connections.
 
 ## The third question
 
 A client now earns up to 32 connections for writes, one for each 25 that it completes in a second. A fixed 24 had [made things worse](a-tenth-of-the-fleet.md#more-connections-were-worse), as a slow server then gets them from every client at once.
 Was that the limit?
+
+## The third run
+
+The same layout on new machines, with that allowance, and without the rule by which a primary stood aside for slow links. The two changes ran together, once. [Scale](../docs/scale.md) has the table.
+
+A level 34,000 held for 60 s, with a p99 of 196 ms. At 40,000, 99.5% completed, with a p99 of 447 ms, so the goal is still missed. A write's p99 there was 105 ms, where it had been 2,087.
+
+- **SQL no longer fails first.** Nearly all failures were refusals, and 100 requests were late. In a sample at that time the host withheld 36% of one machine of services and 18% of two brokers'. That these were the cause is not proved.
+- **An emit is now the largest wait:** 24 ms at 28,000 and 34 at 40,000, twice in a row. In the first run it was 24 at 34,000, and here 31. All three runs had the new linger, pace and home brokers. 87e1fe6a had 17 to 25 at lower rates, so their gain on loopback is not shown on a network.
+- **Standbys are 85% idle, and primaries 25%.** Reads leave only a primary that is slow.
+- **A share is still 1.3 MB** from a machine of services. It holds the offset of every acknowledged record, which is what shows a lost one.
+
+The three runs and the lost attempt took 114 core-hours.
