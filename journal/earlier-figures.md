@@ -353,3 +353,77 @@ The services' part by cause is from async-profiler, on three machines of 8 cores
 ### The agent's part
 
 Every figure of this section includes the [agent](../docs/agent.md). Its code for carrying labels took 58 µs in that profile, spread over the first rows. That is 0.9% of the guarded side's CPU.
+
+## The main job at f435d218
+
+```
+pmesh bench-turns workloads/evening-peak.json --rate 6000 --turns 5 --warmup 75
+```
+
+That is 33 service instances with the [agent](../docs/agent.md) on, three durable brokers and PostgreSQL, with three tightenings.
+The sides [take turns](../docs/workloads.md#taking-turns) on the same requests, and each is charged the CPU that it uses at rest.
+The command ran three times at f435d218. Later changes, some to the barriers and the JDBC guard, were not timed. A ± is two standard errors within a run.
+
+| Runs 1; 2; 3 | Baseline | Mesh | Ratios | Median | Goal |
+| --- | --- | --- | --- | --- | --- |
+| p99 wait, ms: **the tax** | 50; 45; 45 | 251; 266; 203 | 5.1 ± 4.0; 5.9 ± 5.5; 4.5 ± 2.9 | **5.1** | 1.05 |
+| p50 wait, ms | 18.2; 17.1; 17.2 | 34.3; 30.7; 30.5 | 1.89 ± 0.23; 1.79 ± 0.17; 1.78 ± 0.08 | 1.79 | |
+| CPU a request, all processes, µs | 2,568; 2,444; 2,464 | 3,936; 3,923; 3,961 | 1.53 ± 0.07; 1.61 ± 0.04; 1.61 ± 0.03 | **1.61** | 1.05 |
+| CPU added, µs | | 1,369; 1,479; 1,497 | | **1,479** | 75, and half the peer's |
+| Allowed requests completed, % | 100; 100; 100 | 100; 99.96; 99.98 | | | |
+| Cores in use at rest | 0.55; 0.53; 0.54 | 0.91; 0.92; 0.92 | | | |
+
+- No guarded run had a violation or a needless block, in 5.6 to 5.9 million transfers each.
+- The mesh's slowest turn is that of the first tightening, with a p99 of 332 to 388 ms. Its best has 106 to 120 ms. Tightenings took 69 to 224 ms.
+- The tax depends on how full the machine is. Half of the cores are idle in the baseline's turns, and a quarter in the mesh's.
+- The JVMs are still compiling after this warm-up, the guarded ones most.
+- Blocks save the mesh 2.7% of the events consumed. The runs were not repeated with `--allow-all`.
+- The checker's recording takes 1.5% of the baseline's CPU and 1.6% of the mesh's.
+- The [peer](../docs/workloads.md#the-peer), the capacity, `--pin` and the noise between two baselines were measured only [on older code](earlier-figures.md#the-main-job-at-e4d1f02).
+
+### Where the cost is
+
+CPU a request in those runs, in µs. The floors are older estimates, from the parts' own benchmarks and a bare synced file.
+
+| Process | Baseline | The mesh adds | The mesh's floor |
+| --- | --- | --- | --- |
+| Services | 1,496; 1,437; 1,445 | 789; 878; 886 | 40: the adapters in a tight loop |
+| PostgreSQL | 348; 330; 332 | 274; 286; 288 | 10 |
+| JIT compilers of all JVMs | 88; 81; 85 | 204; 194; 196 | 0, once warm |
+| Control nodes: audit and leases | | 95; 91; 93 | 25 |
+| Brokers | 513; 479; 484 | 9; 23; 27 | 0 |
+| Query engine | | 7; 7; 7 | |
+| Generator | 122; 117; 118 | -8; 1; 0 | 0 |
+
+## Adapters with no agent, before 87e1fe6a
+
+Guarded throughput over plain, as the median of three runs with `-XX:+UseParallelGC`. The goal is 0.9.
+
+| Adapter | Ratio | Command |
+| --- | --- | --- |
+| gRPC, 200 B; 65 KB | 0.92; **0.81**, [half of it the checksum](grpc-envelope.md#where-the-time-goes-at-65-kb) | `hops.HopThroughput grpc 200 65000` |
+| HTTP, 200 B | **0.89** | `hops.HopThroughput http 200` |
+| File, 200 B | **0.80**: 0.3 to 0.5 µs on 1.6 | `hops.HopThroughput file 200` |
+| Kafka producer, 100 B; 1 KB; 16 KB | **0.83**; 0.93; 1.12 | `kafka.KafkaThroughput 2 3 100`, `3 5 1000`, `3 5 16000` |
+| Kafka consumer by batch, empty handler | **0.51**; **0.76**; 0.94 | the same |
+| Kafka consumer by record | **0.38**; **0.75**; 0.99 | the same |
+
+Kafka's brokers kept their logs in memory (`-Djava.io.tmpdir=/dev/shm`), so that the clients are the limit. Plain against plain varies from 0.8 to 1.15 there.
+A guarded consumer spends 330 to 490 ns more on a record of 100 B, which a handler that works for a few microseconds hides.
+
+### SQL, with 25,000 tables
+
+`jdbc.JdbcThroughput 25000 4 9` alternates plain and guarded turns on one server with TLS and `fsync`, and checks every answer. Joins read 50 rows.
+
+| Statement | Guarded throughput over plain; the goal is 0.9 |
+| --- | --- |
+| Lookup; of an absent key | 0.92; **0.88** |
+| Update; upsert; insert | 0.93; 0.92; 0.92 |
+| Batch of 32 updates in a transaction | **0.80** |
+| Join of 2; 20; 64; 130 tables | **0.82; 0.80; 0.78; 0.74** |
+| A different 20-way join each time | **0.68** |
+
+A join carries one label a table through every join, and a new one is analysed first, which takes 0.6 ms for 20 tables. Enrolling the tables takes 22 s.
+
+`sql.EngineBenchmark` runs one query node. It gives its first answer 2.6 to 3.6 s after its start, peaks at 376 MB, and streams 141 MB/s against
+517 directly. A repeated join of 20 tables takes 3.1 ms against 1.0.

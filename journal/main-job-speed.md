@@ -240,3 +240,20 @@ half an hour, so the warm-up is short and there is no peer. No run is left out.
 - The whole command takes 20 to 45 s longer on the same schedule. That time lies before or after the load, and I did not find out where.
 - Both sides of all six runs had steps that failed on deadlines. Those counts cover the whole run, and the baseline completed every measured request.
 - The manual's 1.14 for the CPU and 1.55 for the tax, from e4d1f02 at 8,000 a second, were already untrue of the release.
+
+## With one statement, pipelines and shadow fields
+
+c989eea8 against 2fe04516, in turn on a quiet machine, with the command in [performance](../docs/performance.md#the-main-job).
+
+| Three runs each | c989eea8 | 2fe04516 |
+| --- | --- | --- |
+| Guarded p99, ms | failed; 398; 475 | 74; 66; 74 |
+| The tax | failed; 8.3; 10.0 | 1.63; 1.45; 1.58 |
+| Guarded CPU a request, µs | 3,733; 4,082; 4,070 | 3,555; 3,478; 3,561 |
+| The baseline's | 2,912; 2,723; 2,696 | 2,560; 2,541; 2,611 |
+| Guarded capacity | Under 8,000 | 10,000 |
+
+The host withheld 6% of the cores in c989eea8's first run, and 4% of its requests failed. Its baseline [ran the barriers](visible-costs.md), which flatters its ratios.
+It was worse than f435d218, whose tax was 5, and nobody had timed the fixes between them.
+
+The parts were not timed apart on this job. [Shadow fields](agent-cost.md) halved the p99 of a smaller one by themselves. Attempts to time [the pipelined client](pipelined-sql.md) and [the emits](emits.md) alone ran past their own time limits.
