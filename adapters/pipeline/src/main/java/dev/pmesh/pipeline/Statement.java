@@ -24,7 +24,7 @@ record Statement<T>(
   T runOn(Connection connection, Consumer<List<String>> onTypes) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int i = 0; i < values.size(); i++) {
-        statement.setObject(i + 1, values.get(i));
+        statement.setObject(i + 1, Values.toJdbc(values.get(i)));
       }
       statement.setQueryTimeout(seconds);
       if (!statement.execute()) {

@@ -17,12 +17,12 @@ import java.sql.SQLException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TimeZone;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.Oid;
 import org.postgresql.core.QueryExecutor;
-import org.postgresql.jdbc.TimestampUtils;
+import org.postgresql.util.PGobject;
 
 /** The types that both drivers carry alike, so that a caller cannot tell which one it was given. */
 final class Values {
@@ -63,19 +63,7 @@ final class Values {
 
   private static final Set<Integer> NEVER_PRINTED =
       Set.of(
-          Oid.INT2,
-          Oid.INT4,
-          Oid.INT8,
-          Oid.FLOAT4,
-          Oid.FLOAT8,
-          Oid.NUMERIC,
-          Oid.BYTEA,
-          Oid.UUID,
-          Oid.DATE,
-          Oid.TIMESTAMP,
-          Oid.TIMESTAMPTZ);
-
-  private static final int NEAR_YEARS = 4000;
+          Oid.INT2, Oid.INT4, Oid.INT8, Oid.FLOAT4, Oid.FLOAT8, Oid.NUMERIC, Oid.BYTEA, Oid.UUID);
 
   private Values() {}
 
@@ -93,7 +81,7 @@ final class Values {
   static List<@Nullable Object> copyOf(@Nullable Object[] values) {
     List<@Nullable Object> copy = new ArrayList<>(values.length);
     for (Object value : values) {
-      copy.add(value instanceof byte[] bytes ? bytes.clone() : value);
+      copy.add(value instanceof byte[] bytes ? bytes.clone() : Times.asStored(value));
     }
     return copy;
   }
@@ -101,13 +89,17 @@ final class Values {
   /** Empty for null, whose type the server chooses. */
   static String typeOf(@Nullable Object plain) {
     String type = plain == null ? "" : requireNonNull(TYPES.get(plain.getClass()));
-    return isRemote(plain) ? "text::" + type : type;
+    return Times.isRemote(plain) ? "text::" + type : type;
   }
 
-  /** Vert.x would cut such a time down to the server's range, so it goes as JDBC prints it. */
-  private static boolean isRemote(@Nullable Object plain) {
-    return (plain instanceof LocalDateTime local && Math.abs(local.getYear()) > NEAR_YEARS)
-        || (plain instanceof OffsetDateTime moment && Math.abs(moment.getYear()) > NEAR_YEARS);
+  static @Nullable Object toJdbc(@Nullable Object value) throws SQLException {
+    if (!(value instanceof Temporal time && Times.isRemote(time))) {
+      return value;
+    }
+    PGobject printed = new PGobject();
+    printed.setType(requireNonNull(TYPES.get(time.getClass())));
+    printed.setValue(Times.print(time));
+    return printed;
   }
 
   static Tuple toDriver(List<@Nullable Object> plain) {
@@ -115,12 +107,8 @@ final class Values {
     for (int i = 0; i < all.length; i++) {
       if (all[i] instanceof byte[] bytes) {
         all[i] = BufferInternal.buffer(Unpooled.wrappedBuffer(bytes));
-      } else if (isRemote(all[i])) {
-        TimestampUtils jdbc = new TimestampUtils(false, TimeZone::getDefault);
-        all[i] =
-            all[i] instanceof LocalDateTime local
-                ? jdbc.toString(local)
-                : jdbc.toString((OffsetDateTime) all[i]);
+      } else if (all[i] instanceof Temporal time && Times.isRemote(time)) {
+        all[i] = Times.print(time);
       }
     }
     return Tuple.wrap(all);
@@ -184,6 +172,10 @@ final class Values {
     Class<?> known = CLASSES.get(type);
     if (known == null) {
       return row.getString(column);
+    }
+    if (Temporal.class.isAssignableFrom(known)) {
+      String text = row.getString(column);
+      return text == null ? null : Times.parse(text, known);
     }
     // No BigDecimal is NaN or infinite.
     return known == BigDecimal.class ? row.getObject(column) : row.getObject(column, known);

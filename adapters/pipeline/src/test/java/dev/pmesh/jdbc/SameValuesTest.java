@@ -4,8 +4,11 @@ import static dev.pmesh.jdbc.Clients.stateOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.pmesh.pipeline.SqlClient;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -28,6 +31,49 @@ class SameValuesTest extends OnDatabase {
       assertThat(site.admin("SELECT a, b FROM t_ends")).containsExactly("infinity|-infinity");
       assertThat(stateOf(clients.ask("app", put, LocalDateTime.of(400_000, 1, 1, 0, 0), null)))
           .isEqualTo("22008");
+    }
+  }
+
+  @Test
+  void timesAtTheEdgesAreWrittenAndReadAlikeByBothDrivers() throws Exception {
+    site.create("CREATE TABLE t_edges (id int PRIMARY KEY, d date, t timestamp, z timestamptz)");
+    String put =
+        "INSERT INTO t_edges VALUES (1, ?, ?, ?) ON CONFLICT (id) DO UPDATE SET d = excluded.d, t = excluded.t, z = excluded.z";
+    Map<String, String> readAs =
+        Map.of(
+            "0000-02-29T01:00Z", "[0000-02-29, 0000-02-29T01:00, 0000-02-29T01:00Z]",
+            "2020-01-02T18:00+17:00", "[2020-01-02, 2020-01-02T18:00, 2020-01-02T01:00Z]",
+            "2020-01-02T00:00:59.9999996Z", "[2020-01-02, 2020-01-02T00:01, 2020-01-02T00:01Z]",
+            "-4713-12-01T00:00-17:00", "[-4713-12-01, -4713-12-01T00:00, -4713-12-01T17:00Z]",
+            "+12000-02-29T00:00Z", "[+12000-02-29, +12000-02-29T00:00, +12000-02-29T00:00Z]");
+    try (Clients clients = new Clients(site)) {
+      for (Map.Entry<String, String> edge : readAs.entrySet()) {
+        OffsetDateTime time = OffsetDateTime.parse(edge.getKey());
+        Object[] values = {time.toLocalDate(), time.toLocalDateTime(), time};
+        // No pipe takes a statement that names no key.
+        clients.ask("app", put, null, null, null).get();
+        clients.ask("app", "UPDATE t_edges SET d = ?, t = ?, z = ?", values).get();
+        List<String> stored = site.admin("SELECT d, t, z FROM t_edges");
+        assertThat(clients.ask("app", "SELECT d, t, z FROM t_edges").get().rows())
+            .containsExactly(edge.getValue());
+
+        clients.piped(
+            () -> {
+              clients.ask("app", put, values).get();
+              assertThat(
+                      clients
+                          .ask("app", "SELECT d, t, z FROM t_edges WHERE id = ?", 1)
+                          .get()
+                          .rows())
+                  .containsExactly(edge.getValue());
+            });
+        assertThat(site.admin("SELECT d, t, z FROM t_edges")).isEqualTo(stored);
+      }
+      assertThat(stateOf(clients.ask("app", put, LocalDate.of(-5000, 1, 1), null, null)))
+          .isEqualTo("22008");
+      assertThat(
+              clients.ask("app", "SELECT 'infinity'::date, '-infinity'::timestamptz").get().rows())
+          .containsExactly(List.of(LocalDate.MAX, OffsetDateTime.MIN).toString());
     }
   }
 
