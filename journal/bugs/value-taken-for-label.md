@@ -8,6 +8,6 @@
 
 **Fix.** An undeclared insert fails unless each part of the label that it brings is in some table's high-water label. So `INSERT ... SELECT *` still copies rows with their labels.
 
-**What is left.** A null in that place looks like no value, and `-` or `*` like a label. The manual says to name the columns.
+A null, `-` or `*` in that place still passed, until [a second fix](open-table-positional-insert.md).
 
 **Test.** `GradualEnrolmentTest.aValueThatIsMeantForALaterColumnIsNotTakenForALabel`.

@@ -37,6 +37,26 @@ BEGIN
   END IF;
 END $$;
 
+-- An insert that names no columns gives the label's column the value of the one after it, and so on.
+-- If there is none after it, a copy of a row may bring its label.
+CREATE OR REPLACE FUNCTION pmesh.is_shifted(target regclass, given text) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  later text[] := ARRAY(SELECT a.attname FROM pg_attribute l JOIN pg_attribute a USING (attrelid)
+    WHERE attrelid = target AND l.attname = 'pmesh_label' AND l.atthasdef AND a.attnum > l.attnum AND NOT a.attisdropped);
+  callers text;
+BEGIN
+  IF given IS DISTINCT FROM pmesh.unfilled() THEN
+    RETURN later <> '{}'
+      OR NOT pmesh.covers((SELECT string_agg(high_water, ',') FROM pmesh.tables) || ',-,EAA,*', given || ',-');
+  ELSIF later = '{}' THEN
+    RETURN false;
+  END IF;
+  -- Only the statement's text tells the word DEFAULT from no value.
+  GET DIAGNOSTICS callers = PG_CONTEXT;
+  RETURN current_query() || ';' || callers ~* '\minsert\M[^(;]*\mvalues\s*\(.*,\s*default\s*,';
+END $$;
+
 CREATE OR REPLACE FUNCTION pmesh.on_bypass() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -67,9 +87,8 @@ BEGIN
     -- Owners have approved the table's source, which every read carries, for what such clients write.
     own.kind := 'write';
     own.label := '-';
-    -- An insert that names no columns fills the label's too. Only a copy of a row may do that.
-    IF TG_OP = 'INSERT' AND NEW.pmesh_label IS NOT NULL THEN
-      IF NOT pmesh.covers((SELECT string_agg(high_water, ',') FROM pmesh.tables) || ',-,EAA,*', NEW.pmesh_label || ',-') THEN
+    IF (TG_LEVEL, TG_OP) = ('ROW', 'INSERT') THEN
+      IF pmesh.is_shifted(TG_RELID, NEW.pmesh_label) THEN
         RAISE invalid_parameter_value USING MESSAGE =
           format('an insert into %s gives pmesh_label a value that is no label: name the columns', TG_RELID::regclass);
       END IF;
@@ -80,6 +99,9 @@ BEGIN
       MESSAGE = format('%s on %s past the guard needs a declared label', TG_OP, TG_RELID::regclass),
       HINT = 'Write through a guard, or run this program with ''pmesh sql write''. '
         'Under the Spring starter, set pmesh.migrations.';
+  END IF;
+  IF TG_OP = 'INSERT' AND NEW.pmesh_label = pmesh.unfilled() THEN
+    NEW.pmesh_label := NULL;
   END IF;
   returned := 'pmesh.returned_' || own.id;
   IF TG_LEVEL = 'STATEMENT' THEN

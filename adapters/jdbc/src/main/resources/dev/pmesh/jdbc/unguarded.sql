@@ -55,6 +55,10 @@ CREATE OR REPLACE FUNCTION pmesh.views_on(target regclass) RETURNS SETOF oid LAN
   SELECT DISTINCT ev_class FROM pg_depend JOIN pg_rewrite r ON classid = 'pg_rewrite'::regclass AND objid = r.oid
   WHERE refclassid = 'pg_class'::regclass AND refobjid = target $$;
 
+-- The default of an open table's label column, which shows that an insert gave that no value.
+-- No guard writes it, and it is a safe label if it is stored while the triggers are missing.
+CREATE OR REPLACE FUNCTION pmesh.unfilled() RETURNS text LANGUAGE sql IMMUTABLE AS $$ SELECT '*,EAA,*' $$;
+
 -- What a table and the views on it lack, as commands.
 CREATE OR REPLACE FUNCTION pmesh.openings(target regclass) RETURNS SETOF text
 LANGUAGE plpgsql STABLE AS $$
@@ -62,6 +66,8 @@ DECLARE
   policies name[] := ARRAY(SELECT polname FROM pg_policy WHERE polrelid = target);
 BEGIN
   IF (SELECT open FROM pmesh.tables WHERE rel = target) THEN
+    RETURN QUERY SELECT format('ALTER TABLE %s ALTER pmesh_label SET DEFAULT %L', target, pmesh.unfilled())
+    FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label' AND NOT atthasdef;
     RETURN;
   END IF;
   RETURN QUERY SELECT format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY', target)
@@ -115,6 +121,8 @@ BEGIN
     (SELECT ARRAY(SELECT polname FROM pg_policy WHERE polrelid = target) = '{pmesh_guard_only}') own (restored)
   WHERE rel = target AND c.oid = target;
   EXECUTE format('REVOKE ALL ON %s FROM PUBLIC', target);
+  PERFORM pmesh.quietly(format('ALTER TABLE %s ALTER pmesh_label DROP DEFAULT', target))
+  FROM pg_attribute WHERE attrelid = target AND attname = 'pmesh_label' AND atthasdef;
   PERFORM pmesh.close_table(target);
 END $$;
 
@@ -133,7 +141,8 @@ BEGIN
     RETURN;
   END IF;
   FOREACH command IN ARRAY ARRAY(
-    SELECT format(unnest(undo), target) FROM pmesh.tables WHERE rel = target
+    SELECT pmesh.openings(target)
+    UNION ALL SELECT format(unnest(undo), target) FROM pmesh.tables WHERE rel = target
     UNION ALL SELECT format(v.undo, v.rel) FROM pmesh.views v WHERE v.undo IS NOT NULL
       AND v.rel IN (SELECT pmesh.views_on(target))
       AND v.rel NOT IN (SELECT pmesh.views_on(rel) FROM pmesh.tables WHERE NOT open))

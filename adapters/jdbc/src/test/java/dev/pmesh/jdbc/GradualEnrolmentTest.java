@@ -186,6 +186,38 @@ class GradualEnrolmentTest extends OnDatabase {
     assertThat(site.ask("ads", "SELECT id FROM t_likes WHERE id = 2").rows()).hasSize(1);
   }
 
+  @Test
+  void anInsertThatNamesNoColumnsNeverShiftsItsValues() throws SQLException {
+    site.admin(TABLES);
+    apply("*", MATCHING);
+    enrol();
+    // As an earlier format left it.
+    site.admin("ALTER TABLE t_likes ALTER pmesh_label DROP DEFAULT");
+    enrol();
+    site.admin("ALTER TABLE t_later ADD a text, ADD b text; ALTER TABLE t_likes ADD a text");
+
+    try (Connection old = site.operator()) {
+      for (String rows :
+          List.of(
+              "t_later VALUES (1, NULL, 'b')",
+              "t_later VALUES (1, '-', 'b')",
+              "t_later SELECT 1, '*'",
+              "t_later VALUES (1, DEFAULT, 'b')",
+              "t_likes VALUES (1, '', '-')")) {
+        assertThatThrownBy(() -> Site.run(old, "INSERT INTO " + rows), rows)
+            .hasMessageContaining("name the columns");
+      }
+      Site.run(old, "INSERT INTO t_later VALUES (2)");
+      Site.run(old, "INSERT INTO t_later VALUES (DEFAULT)");
+      Site.run(old, "INSERT INTO t_later (id, a, b) VALUES (3, DEFAULT, 'b')");
+    }
+
+    assertThat(site.ask("ads", "SELECT id FROM t_later WHERE id = 2").rows()).hasSize(1);
+    assertThat(site.admin("SELECT id, a, b FROM t_later ORDER BY id"))
+        .containsExactly("1|null|null", "2|null|null", "3|null|b");
+    assertThat(site.problems()).noneMatch(problem -> problem.contains("turn away"));
+  }
+
   private void apply(String tables, String sink) {
     String open = "  'unguarded:%s.%s': %s\n".formatted(site.database, tables, sink);
     site.mesh.apply(
