@@ -31,22 +31,37 @@ public final class Peer {
   private final Target target;
   private final boolean plain;
   private final boolean remembers;
+  private final @Nullable Memory memory;
   private volatile boolean hidesAService;
 
-  public Peer(Gate gate, String name, boolean plain) {
-    this(gate, name, plain, plain);
+  /** What a sidecar knows its program to hold, even if the policy calls that stateless. */
+  public interface Memory {
+    /** Called before any of the data leaves. */
+    void add(Label label);
+
+    Label label();
   }
 
-  private Peer(Gate gate, String name, boolean plain, boolean remembers) {
+  public Peer(Gate gate, String name, boolean plain) {
+    this(gate, name, plain, plain, null);
+  }
+
+  private Peer(Gate gate, String name, boolean plain, boolean remembers, @Nullable Memory memory) {
     this.gate = gate;
     this.target = remembers ? gate.target(name).asPeer() : gate.target(name);
     this.plain = plain;
     this.remembers = remembers;
+    this.memory = memory;
   }
 
   /** A plain peer that is not taken to give back what it was sent: the public, or a log. */
   public static Peer end(Gate gate, String name) {
-    return new Peer(gate, name, true, false);
+    return new Peer(gate, name, true, false, null);
+  }
+
+  /** The program behind a sidecar: a plain peer with this service's name, which needs no source. */
+  public static Peer program(Gate gate, Memory memory) {
+    return new Peer(gate, gate.self().name(), true, true, memory);
   }
 
   /** The peer that holds a certificate, or null if its role takes no part in calls. */
@@ -118,13 +133,32 @@ public final class Peer {
   /** See {@link HandOver#begin}. */
   @CheckReturnValue
   public HandOver handOver(Zone zone, Label label, Consumer<HandOver> abort) {
-    return HandOver.begin(gate, zone, label, target, abort);
+    return remembered(HandOver.begin(gate, zone, label, target, abort));
   }
 
   /** See {@link HandOver#resting}. */
   @CheckReturnValue
   public HandOver restingHandOver(Zone zone, Label label, Consumer<HandOver> abort) {
-    return HandOver.resting(gate, zone, label, target, abort);
+    return remembered(HandOver.resting(gate, zone, label, target, abort));
+  }
+
+  /** See {@link HandOver#widen}. */
+  @CheckReturnValue
+  public @Nullable Denial widen(HandOver handOver, Zone zone, Label label) {
+    Denial denial = handOver.widen(zone, label);
+    remember(label, denial);
+    return denial;
+  }
+
+  private HandOver remembered(HandOver handOver) {
+    remember(handOver.label(), handOver.denial());
+    return handOver;
+  }
+
+  private void remember(Label label, @Nullable Denial denial) {
+    if (memory != null && denial == null) {
+      memory.add(label);
+    }
   }
 
   /**
@@ -178,6 +212,9 @@ public final class Peer {
   }
 
   private @Nullable Label ofPlain() {
+    if (memory != null) {
+      return gate.heldBy(target).join(memory.label());
+    }
     Label source = gate.policy().source(name()).orElse(null);
     return source != null && remembers ? gate.heldBy(target) : source;
   }

@@ -30,8 +30,12 @@ final class ClientGuard implements ClientInterceptor {
       MethodDescriptor<?, ?> given, MethodDescriptor<Outgoing, Incoming> wire) {}
 
   ClientGuard(Gate gate, String service) {
-    this.guarded = new Peer(gate, service, false);
-    this.plain = new Peer(gate, service, true);
+    this(new Peer(gate, service, true));
+  }
+
+  ClientGuard(Peer plain) {
+    this.guarded = new Peer(plain.gate(), plain.name(), false);
+    this.plain = plain;
   }
 
   @Override

@@ -64,6 +64,7 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
   private final @Nullable Errand errand;
 
   private boolean accepted;
+  private boolean single;
 
   ClientListener(
       GuardedClientCall<?, R> call,
@@ -111,7 +112,9 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
     Denial proxy = attempts.peer().refuseIfProxy(headers.containsKey(LabelHeader.SERVER));
     if (proxy != null) {
       call.stop(proxy);
-    } else if (method.getType().serverSendsOneMessage()) {
+    } else if (method.getType().serverSendsOneMessage()
+        || LabelHeader.opensSingle(method, attempts.peer(), headers)) {
+      single = true;
       heldHeaders = headers;
     } else if (accept(() -> LabelHeader.RESPONSE.take(headers, attempts.peer(), name()))) {
       try (Scope scope = enter()) {
@@ -174,9 +177,7 @@ final class ClientListener<R> extends ClientCall.Listener<Incoming> {
   /** True for a failure on this side, and for the bare OK that follows a single response. */
   private boolean needsNoLabel(Status status) {
     if (status.isOk()) {
-      return accepted
-          && method.getType().serverSendsOneMessage()
-          && status.getDescription() == null;
+      return accepted && single && status.getDescription() == null;
     }
     // A plain server may have failed after its first message, with a text and no trailers.
     return !accepted || !attempts.peer().plain();

@@ -5,6 +5,7 @@ import dev.pmesh.protocol.tls.GrpcTls;
 import dev.pmesh.protocol.tls.Role;
 import io.grpc.Attributes;
 import io.grpc.ChannelCredentials;
+import io.grpc.Grpc;
 import io.grpc.ServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.shaded.io.grpc.netty.InternalNettyChannelCredentials;
@@ -52,7 +53,11 @@ final class Connection {
   Role role(Attributes transport) {
     Role known = role;
     if (known == null) {
-      known = GrpcTls.peer(transport).role();
+      // Only the connections of ProgramGrpc have no TLS.
+      known =
+          transport.get(Grpc.TRANSPORT_ATTR_SSL_SESSION) == null
+              ? Role.PLAIN
+              : GrpcTls.peer(transport).role();
       role = known;
     }
     return known;

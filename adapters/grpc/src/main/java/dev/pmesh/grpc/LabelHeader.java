@@ -7,6 +7,7 @@ import dev.pmesh.exits.Peer;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.LabelFormatException;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,16 @@ enum LabelHeader {
   /** On a reply to a peer with no enforcer, in case that is a proxy which dropped the above. */
   static final Metadata.Key<String> SERVER =
       Metadata.Key.of("pmesh-server", Metadata.ASCII_STRING_MARSHALLER);
+
+  /**
+   * Whether one message follows this metadata, for a proxy that does not know the method's type.
+   * Only a stream's metadata needs a label of its own.
+   */
+  static boolean opensSingle(MethodDescriptor<?, ?> method, Peer from, Metadata metadata) {
+    return method.getType() == MethodDescriptor.MethodType.UNKNOWN
+        && !from.plain()
+        && !metadata.containsKey(KEY);
+  }
 
   void put(Metadata metadata, Label label, Peer to, String method) {
     metadata.put(KEY, Seal.seal(label, place(to.gate().self().name(), to.name(), method)));

@@ -8,6 +8,7 @@ import io.grpc.BindableService;
 import io.grpc.ForwardingServerBuilder;
 import io.grpc.HandlerRegistry;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
 import io.grpc.ServerCall;
@@ -22,6 +23,7 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -120,11 +122,20 @@ public final class MeshServerBuilder extends ForwardingServerBuilder<MeshServerB
 
   private static <Q, R> ServerMethodDefinition<Incoming, Outgoing> guard(
       ServerMethodDefinition<Q, R> method, List<ServerInterceptor> chain) {
-    ServerCallHandler<Q, R> handler = intercepted(method.getServerCallHandler(), chain);
+    return guard(
+        method.getMethodDescriptor(),
+        intercepted(method.getServerCallHandler(), chain),
+        (transport, headers) -> transport.get(CALLER));
+  }
+
+  static <Q, R> ServerMethodDefinition<Incoming, Outgoing> guard(
+      MethodDescriptor<Q, R> method,
+      ServerCallHandler<Q, R> handler,
+      BiFunction<Attributes, Metadata, @Nullable Peer> callers) {
     return ServerMethodDefinition.create(
-        method.getMethodDescriptor().toBuilder(Incoming.MARSHALLER, Outgoing.MARSHALLER).build(),
+        method.toBuilder(Incoming.MARSHALLER, Outgoing.MARSHALLER).build(),
         (call, headers) -> {
-          Peer caller = call.getAttributes().get(CALLER);
+          Peer caller = callers.apply(call.getAttributes(), headers);
           if (caller == null) {
             call.close(
                 Status.UNAUTHENTICATED.withDescription("only services and plain peers may call"),
@@ -132,7 +143,7 @@ public final class MeshServerBuilder extends ForwardingServerBuilder<MeshServerB
             return new ServerCall.Listener<Incoming>() {};
           }
           ServerListener<Q, R> requests =
-              new ServerListener<>(call, headers, method.getMethodDescriptor(), handler, caller);
+              new ServerListener<>(call, headers, method, handler, caller);
           requests.start();
           return requests;
         });

@@ -39,7 +39,7 @@ final class PlainExit {
   /** Checks a label, and widens the hand-over to it. Earlier bytes may still be queued. */
   synchronized @Nullable Denial cover(Zone zone, Label label) {
     if (handOver != null) {
-      return handOver.widen(zone, label);
+      return peer.widen(handOver, zone, label);
     }
     if (finished) {
       return peer.gate().refuse(RefusedException.Reason.PEER);

@@ -36,6 +36,7 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
   private final ServerCallHandler<Q, R> handler;
   private final Peer caller;
   private final Zone zone;
+  private final boolean single;
   private final GuardedServerCall<Q, R> replies;
   private final AtomicReference<Demand> demand = new AtomicReference<>(Demand.NONE);
   private volatile ServerCall.@Nullable Listener<Q> application;
@@ -61,6 +62,9 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
     this.method = method;
     this.handler = handler;
     this.caller = caller;
+    this.single =
+        method.getType().clientSendsOneMessage()
+            || LabelHeader.opensSingle(method, caller, headers);
     this.zone = caller.gate().open(Label.PUBLIC, caller.name(), null);
     this.replies = new GuardedServerCall<>(wire, method, caller, zone, this);
   }
@@ -69,7 +73,7 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
     if (caller.plain() && headers.containsKey(LabelHeader.CLIENT)) {
       // A proxy has ended TLS, and the reply would be checked against it and not its caller.
       replies.stop(caller.gate().refuse(RefusedException.Reason.UNTRACEABLE));
-    } else if (single()) {
+    } else if (single) {
       // One more than is allowed, to notice a second.
       wire.request(2);
     } else if (accept(() -> LabelHeader.REQUEST.take(headers, caller, name()))) {
@@ -79,22 +83,31 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
 
   @Override
   public void onMessage(Incoming envelope) {
-    if (single() && held.compareAndSet(null, envelope)) {
+    if (single && held.compareAndSet(null, envelope)) {
       return;
     }
     try (envelope) {
-      if (single()) {
-        fail(Status.INTERNAL.withDescription("Too many requests"));
+      if (single) {
+        afterSingle(envelope);
       } else if (accept(envelope)) {
         run(() -> deliver(envelope));
       }
     }
   }
 
+  /** A proxy takes every call for a stream, and so may label its end. */
+  private void afterSingle(Incoming envelope) {
+    if (accept(envelope) && envelope.hasMessage()) {
+      fail(Status.INTERNAL.withDescription("Too many requests"));
+    } else {
+      wire.request(1);
+    }
+  }
+
   @Override
   public void onHalfClose() {
     Incoming request = held.get();
-    if (!single()) {
+    if (!single) {
       if (live()) {
         run(() -> application().onHalfClose());
       }
@@ -119,7 +132,7 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
   }
 
   void request(int count) {
-    if (!single()) {
+    if (!single) {
       wire.request(count);
     } else if (count > 0 && demand.getAndSet(Demand.ASKED) == Demand.WAITING) {
       run(() -> deliverSingle(true));
@@ -147,7 +160,7 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
   private void deliver(Incoming envelope) {
     if (envelope.hasMessage()) {
       application().onMessage(method.parseRequest(envelope.message(caller)));
-    } else if (!single()) {
+    } else if (!single) {
       wire.request(1);
     }
   }
@@ -226,10 +239,6 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
 
   private boolean live() {
     return !failed && !replies.denied();
-  }
-
-  private boolean single() {
-    return method.getType().clientSendsOneMessage();
   }
 
   private String name() {

@@ -3,6 +3,7 @@ package dev.pmesh.query;
 import com.zaxxer.hikari.HikariDataSource;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.exits.Sockets;
+import dev.pmesh.exits.Peer;
 import dev.pmesh.jdbc.GuardedDataSource;
 import dev.pmesh.jdbc.internal.store.MeshSocketFactory;
 import dev.pmesh.jdbc.internal.store.SilentPeers;
@@ -24,8 +25,11 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
+import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /**
@@ -51,16 +55,21 @@ public final class QueryEngine implements AutoCloseable {
   private final ChannelFuture bound;
 
   private QueryEngine(
-      Enforcer enforcer, PGSimpleDataSource warehouse, InetSocketAddress address, int connections) {
+      Enforcer enforcer,
+      PGSimpleDataSource warehouse,
+      InetSocketAddress address,
+      int connections,
+      @Nullable SSLContext tls,
+      Sessions.Admission admission) {
     // As text, values pass through exactly as the warehouse printed them.
     warehouse.setBinaryTransfer(false);
     warehouse.setBinaryTransferDisable("point,box");
     warehouse.setMaxResultBuffer(Long.toString(portionLimit(connections)));
     guard = new GuardedDataSource(enforcer, warehouse);
     pool = new HikariDataSource(Pools.settings("warehouse", guard, connections));
-    sessions = new Sessions(enforcer.gate(), new Warehouse(pool, portionLimit(connections)));
+    sessions = new Sessions(admission, new Warehouse(pool, portionLimit(connections)));
     Budget budget = new Budget(Runtime.getRuntime().maxMemory() / 4);
-    SSLContext tls = enforcer.credentials().sslContext(anyone -> true);
+
     bound =
         new ServerBootstrap()
             .group(network)
@@ -96,12 +105,49 @@ public final class QueryEngine implements AutoCloseable {
   public static QueryEngine start(
       Enforcer enforcer, PGSimpleDataSource warehouse, InetSocketAddress address, int connections)
       throws IOException {
-    QueryEngine engine = new QueryEngine(enforcer, warehouse, address, connections);
-    if (!engine.bound.isSuccess()) {
-      engine.close();
-      throw new IOException("cannot listen on " + address, engine.bound.cause());
+    Sessions.Admission certified =
+        link -> {
+          Peer peer = Peer.of(enforcer.gate(), link.peer());
+          if (peer == null) {
+            throw new SQLException("only services and plain clients may query", "28000");
+          }
+          return peer;
+        };
+    SSLContext tls = enforcer.credentials().sslContext(anyone -> true);
+    return new QueryEngine(enforcer, warehouse, address, connections, tls, certified)
+        .listening(address);
+  }
+
+  /**
+   * Starts an engine that serves only a sidecar's program, with no TLS.
+   *
+   * @param isProgram says by a connection's remote and local address whether it is the program's
+   */
+  public static QueryEngine forProgram(
+      Enforcer enforcer,
+      PGSimpleDataSource warehouse,
+      InetSocketAddress address,
+      Peer program,
+      BiPredicate<InetSocketAddress, InetSocketAddress> isProgram)
+      throws IOException {
+    Sessions.Admission own =
+        link -> {
+          if (!isProgram.test(link.remote(), link.local())) {
+            throw new SQLException("a sidecar serves only its own program", "28000");
+          }
+          return program;
+        };
+
+    return new QueryEngine(enforcer, warehouse, address, DEFAULT_CONNECTIONS, null, own)
+        .listening(address);
+  }
+
+  private QueryEngine listening(InetSocketAddress address) throws IOException {
+    if (!bound.isSuccess()) {
+      close();
+      throw new IOException("cannot listen on " + address, bound.cause());
     }
-    return engine;
+    return this;
   }
 
   /** So that the heap holds a full portion for every connection at once. */

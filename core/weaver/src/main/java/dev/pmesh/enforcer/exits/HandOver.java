@@ -8,6 +8,7 @@ import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Term;
 import dev.pmesh.enforcer.Transfer;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.internal.carry.JavaAgent;
 import dev.pmesh.policy.Label;
 import dev.pmesh.protocol.HolderClock;
 import dev.pmesh.weaver.deadlines.KernelTimer;
@@ -102,7 +103,8 @@ public final class HandOver implements AutoCloseable {
    */
   public static HandOver resting(
       Gate gate, Zone zone, Label label, Target target, Consumer<HandOver> abort) {
-    return new HandOver(gate, zone, label, target, abort, 0).start();
+    // Only the agent sees each write.
+    return new HandOver(gate, zone, label, target, abort, JavaAgent.isAbsent() ? 1 : 0).start();
   }
 
   /** No other thread knows of the hand-over until it is among the open ones. */

@@ -2,12 +2,12 @@ package dev.pmesh.query.session;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import dev.pmesh.enforcer.Gate;
 import dev.pmesh.exits.Peer;
 import dev.pmesh.protocol.internal.link.Chores;
 import dev.pmesh.query.wire.Framer;
 import dev.pmesh.query.wire.Link;
 import java.security.SecureRandom;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,7 +25,7 @@ public final class Sessions implements Framer.Listener, AutoCloseable {
   private static final int MAX_SESSIONS = 500;
   private static final long SUPERVISION_MILLIS = 100;
 
-  private final Gate gate;
+  private final Admission admission;
   private final Warehouse warehouse;
   private final ServerVersion version;
   private final Map<Integer, Session> open = new ConcurrentHashMap<>();
@@ -36,13 +36,18 @@ public final class Sessions implements Framer.Listener, AutoCloseable {
   private final ScheduledExecutorService supervisor =
       Executors.newSingleThreadScheduledExecutor(daemons("pmesh-query-supervisor"));
 
+  /** Says who is at the other end of a connection. */
+  public interface Admission {
+    Peer admit(Link link) throws SQLException;
+  }
+
   /**
    * Starts with no sessions.
    *
    * @param warehouse a pool of guarded connections
    */
-  public Sessions(Gate gate, Warehouse warehouse) {
-    this.gate = gate;
+  public Sessions(Admission admission, Warehouse warehouse) {
+    this.admission = admission;
     this.warehouse = warehouse;
     this.version = new ServerVersion(warehouse.pool(), threads);
     Future<?> unused =
@@ -56,10 +61,14 @@ public final class Sessions implements Framer.Listener, AutoCloseable {
 
   @Override
   public void connected(Link link) {
-    Peer peer = Peer.of(gate, link.peer());
-    if (peer == null) {
-      link.reject("28000", "only services and plain clients may query");
-    } else if (!places.tryAcquire()) {
+    Peer peer;
+    try {
+      peer = admission.admit(link);
+    } catch (SQLException stranger) {
+      link.reject(stranger.getSQLState(), String.valueOf(stranger.getMessage()));
+      return;
+    }
+    if (!places.tryAcquire()) {
       link.reject("53300", "the limit on an engine's sessions is " + MAX_SESSIONS);
     } else {
       threads.execute(

@@ -39,7 +39,9 @@ public final class Framer extends ByteToMessageDecoder {
     void cancel(int processId, int secret, Runnable done);
   }
 
-  private final SSLContext tls;
+  /** Null on loopback, for a sidecar's program. */
+  private final @Nullable SSLContext tls;
+
   private final Listener listener;
   private final Budget budget;
   private @Nullable Link link;
@@ -51,7 +53,7 @@ public final class Framer extends ByteToMessageDecoder {
   private boolean declinedGss;
   private volatile boolean over;
 
-  public Framer(SSLContext tls, Listener listener, Budget budget) {
+  public Framer(@Nullable SSLContext tls, Listener listener, Budget budget) {
     this.budget = budget;
     this.tls = tls;
     this.listener = listener;
@@ -120,7 +122,9 @@ public final class Framer extends ByteToMessageDecoder {
       // The secret is the proof, as libpq sends this without TLS.
       listener.cancel(body.skipBytes(4).readInt(), body.readInt(), () -> close(context));
       over = true;
-    } else if (encrypted) {
+    } else if (tls == null && (code == SSL_REQUEST || code == GSS_REQUEST)) {
+      answer(context, 'N');
+    } else if (encrypted || tls == null) {
       stopTimeout();
       link = new Link(context.channel(), budget.newShare());
       link.receive(new Message(Message.STARTUP, ByteBufUtil.getBytes(body)));

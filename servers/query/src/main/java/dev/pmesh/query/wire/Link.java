@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
@@ -32,8 +33,7 @@ public final class Link {
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
 
   private final Channel channel;
-  private final ChannelHandlerContext tls;
-  private final Identity peer;
+  private final ChannelHandlerContext first;
   private final BlockingQueue<Message> inbox = new LinkedBlockingQueue<>();
   private final Replies replies = new Replies();
   private final Budget.Share memory;
@@ -44,8 +44,7 @@ public final class Link {
   Link(Channel channel, Budget.Share memory) {
     this.memory = memory;
     this.channel = channel;
-    this.tls = channel.pipeline().context(SslHandler.class);
-    this.peer = Identity.of(((SslHandler) tls.handler()).engine().getSession());
+    this.first = channel.pipeline().firstContext();
     channel
         .closeFuture()
         .addListener(
@@ -55,8 +54,17 @@ public final class Link {
             });
   }
 
+  /** The holder of the certificate, on a connection with TLS. */
   public Identity peer() {
-    return peer;
+    return Identity.of(((SslHandler) first.handler()).engine().getSession());
+  }
+
+  public InetSocketAddress remote() {
+    return (InetSocketAddress) channel.remoteAddress();
+  }
+
+  public InetSocketAddress local() {
+    return (InetSocketAddress) channel.localAddress();
   }
 
   public Replies replies() {
@@ -116,7 +124,7 @@ public final class Link {
 
   /** Ends the connection below TLS, which would first try to send what is queued. */
   public void abort() {
-    ChannelFuture unused = tls.close();
+    ChannelFuture unused = first.close();
   }
 
   /** Call before a message is gathered. */

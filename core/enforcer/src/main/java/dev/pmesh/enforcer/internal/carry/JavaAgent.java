@@ -14,13 +14,29 @@ import org.jspecify.annotations.Nullable;
 public abstract class JavaAgent {
   private static final Supplier<JavaAgent> FOUND = Suppliers.memoize(JavaAgent::find);
 
+  private static volatile @Nullable JavaAgent none;
+
   /**
    * The agent on the class path.
    *
    * @throws IllegalStateException if there is none, saying what to add
    */
   public static JavaAgent get() {
-    return FOUND.get();
+    JavaAgent absent = none;
+    return absent != null ? absent : FOUND.get();
+  }
+
+  /**
+   * For a process that runs only the mesh's own code, which carries its zones itself and has no
+   * exit but the adapters. Call it before the first enforcer starts.
+   */
+  public static void doWithout() {
+    none = new NoAgent();
+  }
+
+  /** Whether the process {@linkplain #doWithout does without} an agent. */
+  public static boolean isAbsent() {
+    return none != null;
   }
 
   private static JavaAgent find() {
