@@ -56,4 +56,4 @@ An insert gains since the triggers' condition, which the server parses for each 
 
 ## What remains
 
-A declaration covers any rewrite of its table while it lasts, also another session's. A cast or an overload that is added during a transaction with one snapshot is noticed only after it.
+A declaration covers any rewrite of its table while it lasts, also another session's.

@@ -13,7 +13,8 @@ The first missed [swapped names](bugs/event-triggers-off.md), and the second [to
 | --- | --- |
 | A dump renumbers columns | It keeps their order. Numbers count only while the table has its id and its gaps. |
 | `ALTER city TYPE text USING faith` changes no name or type | It makes a new file and a new version of the column's catalog row |
-| `VACUUM FULL` makes a new file too, and `GRANT` or a lazy default a new version | Those keep the TOAST table. Without one, the column's grants and default decide. |
+| `VACUUM FULL` makes a new file too, and `GRANT` or a lazy default a new version | Those keep the TOAST table. Without one, the column is refused. |
+| After a restore, no id or version is as recorded | A TOAST table that is younger than its table shows a rewrite, and a column's row that is younger shows which |
 
 Not taken: a check or an index over all columns, which PostgreSQL would make anew at each retyping. Every write would pay for it. A policy that names all columns would forbid retyping altogether.
 
@@ -22,5 +23,4 @@ A repeated enrolment went from 61 to 135 µs a table, and the doctor from 53 to 
 
 ## What it cannot see
 
-With no event triggers, in a table with no TOAST table: a refill of a column whose own grants changed too, and one that keeps the type of a column whose lazy default was dropped.
-In any table: a refill after a dump's restore, before enrolment or a guard has met the table.
+With no event triggers: a refill that nothing has met when a dump is taken, in the copy that is restored from it. [The others are mended](bugs/unseen-refills.md).

@@ -10,6 +10,9 @@
 through functions, views, defaults and triggers. It gives every category for dynamic SQL, and for any compiled function that can give text and that the catalog marks as reading state.
 A list of names would miss extensions and later releases. To count every function that is not immutable would close a table for a call of `now()`.
 
-**Left.** Calls in constraints, domains and row policies are not followed, nor are the views of `information_schema`. A compiled function's marks are believed. Extensions such as `pg_stat_statements` were not tried.
+That first fix listed the places where a call was known to stand, and missed constraints, domains, row policies and users' views in `information_schema`.
+It now reads every column in which the catalog stores an expression that a statement can run (their type is `pg_node_tree`). The code of types, like that of operators and casts, counts for all statements.
 
-**Test.** `UntracedTest.theServersListOfStatementsMayQuoteAnything` and `soMayAFunctionThatReadsTheServersStateHoweverItIsReached`.
+**Trusted.** A compiled function's marks, which only a superuser can set.
+
+**Test.** `UntracedTest.theServersListOfStatementsMayQuoteAnything`, `soMayAFunctionThatReadsTheServersStateHoweverItIsReached`, and `soMayACallInAnyExpressionOfTheSchema`, whose six cases failed before the second fix.

@@ -55,18 +55,20 @@ BEGIN
     UNION ALL SELECT xmin, xmax FROM pg_constraint WHERE contypid >= 16384) parts (made, ended));
 END $$;
 
--- A transaction with one snapshot does not see a trigger or a foreign key that was added since, though
--- its writes obey them. The action of a foreign key always has the latest snapshot. So this provokes one,
+-- A transaction with one snapshot does not see a trigger, a cast or a function that was added since, though
+-- its statements obey them. The action of a foreign key always has the latest snapshot. So this provokes one,
 -- whose planning ends in an error that holds the fingerprint. Both tables stay empty.
 CREATE OR REPLACE FUNCTION pmesh.tell_print() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
-  RAISE SQLSTATE 'PM000' USING MESSAGE = pmesh.relation_print(current_setting('pmesh.asked')::oid);
+  RAISE SQLSTATE 'PM000' USING MESSAGE = CASE current_setting('pmesh.asked') WHEN '0' THEN pmesh.code_print()
+    ELSE pmesh.relation_print(current_setting('pmesh.asked')::oid) END;
 END $$;
 
 CREATE UNLOGGED TABLE IF NOT EXISTS pmesh.asking (pid int PRIMARY KEY);
 CREATE UNLOGGED TABLE IF NOT EXISTS pmesh.telling (
   pid int DEFAULT pmesh.tell_print() REFERENCES pmesh.asking ON DELETE SET DEFAULT);
 
+-- The target 0 stands for the code.
 CREATE OR REPLACE FUNCTION pmesh.latest_print(target oid) RETURNS int8
 LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
 DECLARE
@@ -84,15 +86,22 @@ END $$;
 -- Volatile, since a statement that has waited for a migration has a snapshot from before it.
 CREATE OR REPLACE FUNCTION pmesh.compare(code int8, targets regclass[], prints int8[], written oid)
 RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+  one_snapshot boolean := current_setting('transaction_isolation') IN ('repeatable read', 'serializable');
+  can_ask boolean := one_snapshot AND current_setting('transaction_read_only') = 'off';
 BEGIN
   FOR i IN 1..cardinality(targets) LOOP
-    IF prints[i] <> (CASE WHEN targets[i] = written AND current_setting('transaction_read_only') = 'off'
-        AND current_setting('transaction_isolation') IN ('repeatable read', 'serializable')
+    IF prints[i] <> (CASE WHEN targets[i] = written AND can_ask
       THEN pmesh.latest_print(targets[i]) ELSE pmesh.relation_print(targets[i]) END) THEN
       RETURN pmesh.fail('PM001');
     END IF;
   END LOOP;
-  RETURN CASE WHEN code <> pmesh.code_print() THEN pmesh.fail('PM001') END;
+  IF one_snapshot AND NOT can_ask THEN
+    -- Nothing is written, so the guard can compare on another connection before it gives the result.
+    RAISE INFO SQLSTATE 'PM006' USING MESSAGE = code;
+  END IF;
+  RETURN CASE WHEN code <> CASE WHEN can_ask THEN pmesh.latest_print(0) ELSE pmesh.code_print() END
+    THEN pmesh.fail('PM001') END;
 END $$;
 
 -- Gives null, or stops a statement. It claims to be immutable, so it runs only when the server plans

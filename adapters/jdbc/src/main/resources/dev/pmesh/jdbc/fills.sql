@@ -8,6 +8,12 @@ LANGUAGE sql SET jit = off AS $step$
 {dependencies.sql}
 $step$;
 
+-- The functions, tables and views in a stored expression. Printing it would lock its tables.
+CREATE OR REPLACE FUNCTION pmesh.names_in_tree(tree text) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT string_agg(CASE found[1] WHEN 'relid' THEN found[2]::oid::regclass::text
+    ELSE found[2]::oid::regproc::text END, ' ')
+  FROM regexp_matches(tree, ':(relid|funcid|aggfnoid|winfnoid) (\d+)', 'g') found $$;
+
 -- What a guard needs to judge a function. Those that are not built in have the ids from 16384.
 CREATE OR REPLACE FUNCTION pmesh.functions()
 RETURNS TABLE (id int8, schema text, name text, language text, immutable boolean, extension text,

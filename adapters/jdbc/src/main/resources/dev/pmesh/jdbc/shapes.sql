@@ -26,8 +26,7 @@ BEGIN
     'columns', (SELECT jsonb_agg(jsonb_build_object('num', attnum, 'name', attname,
         'type', concat_ws('/', least(atttypid, 16384), atttypmod,
           (SELECT 'inexact' FROM pg_collation WHERE oid = attcollation AND NOT collisdeterministic)),
-        'generated', attgenerated <> '', 'version', a.xmin, 'grants', attacl::text, 'lazy', atthasmissing,
-        'filler', (SELECT oid FROM pg_attrdef WHERE atthasmissing AND (adrelid, adnum) = (attrelid, attnum)))
+        'generated', attgenerated <> '', 'version', a.xmin, 'lazy', atthasmissing)
         ORDER BY attnum)
       FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped))
     FROM pg_class c WHERE c.oid = target);
@@ -58,23 +57,31 @@ BEGIN
   WHERE coalesce(new.col, old.col) ->> 'name' <> 'pmesh_label';
 END $$;
 
+-- Whether a migration has rewritten a table since a dump made it. It then has a TOAST table from a later
+-- transaction or, if one transaction did both, from after the triggers, which a dump makes last.
+CREATE OR REPLACE FUNCTION pmesh.rewritten_since_made(target regclass) RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT CASE WHEN reltoastrelid = 0 THEN relfilenode <> target::oid
+    ELSE toast.xmin <> made.xmin OR reltoastrelid::text <> pmesh.last_shape(target) ->> 'toast'
+      AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND xmin = made.xmin AND oid < reltoastrelid) END
+  FROM pg_class c JOIN pg_attribute made ON (made.attrelid, made.attnum) = (c.oid, -1)
+  LEFT JOIN pg_attribute toast ON (toast.attrelid, toast.attnum) = (reltoastrelid, -1) WHERE c.oid = target $$;
+
 -- The columns, by their former names, that may have been filled from others unseen. That takes a new
 -- file and a new version of the column. VACUUM FULL makes the first, and the second for a column with
--- a lazy default, as GRANT and the present command do for any. But those keep the TOAST table.
+-- a lazy default, as GRANT and the present command do for any. But those keep the TOAST table, which
+-- the label's column gives every table unless its storage was changed.
 CREATE OR REPLACE FUNCTION pmesh.refilled(target regclass) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 DECLARE
   past jsonb := pmesh.last_shape(target);
   present jsonb := pmesh.shape(target);
 BEGIN
   RETURN ARRAY(SELECT was ->> 'name' FROM pmesh.column_pairs(target)
-    WHERE was -> 'generated' > now -> 'generated'
-      OR (past -> 'oid', past -> 'born') = (present -> 'oid', present -> 'born')
-        AND past -> 'file' <> present -> 'file' AND was -> 'version' <> now -> 'version'
-        AND (past ->> 'toast' <> present ->> 'toast'
-          OR (past ->> 'toast' IS NULL OR present ->> 'toast' IS NULL)
-            AND age((now ->> 'version')::xid) > 0 AND was -> 'grants' = now -> 'grants'
-            AND (was -> 'lazy' = 'false' OR was -> 'type' <> now -> 'type' OR was ->> 'filler' IS NOT NULL
-              AND NOT EXISTS (SELECT FROM pg_attrdef WHERE oid = (was ->> 'filler')::oid))));
+    WHERE was -> 'generated' > now -> 'generated' OR past ? 'file' AND was IS NOT NULL AND CASE
+      WHEN (past -> 'oid', past -> 'born') = (present -> 'oid', present -> 'born')
+      THEN past -> 'file' <> present -> 'file' AND was -> 'version' <> now -> 'version'
+        AND coalesce(past ->> 'toast' <> present ->> 'toast', true)
+      ELSE pmesh.rewritten_since_made(target) AND (SELECT count(DISTINCT concat(xmin, '/', cmin)) > 1
+        FROM pg_attribute WHERE attrelid = target AND attnum IN (-1, (now -> 'num')::int)) END);
 END $$;
 
 CREATE OR REPLACE FUNCTION pmesh.changed_unseen(target regclass) RETURNS boolean

@@ -24,8 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * The samples are dumps of a {@link Site}. In format 1 its notes have clicks, religion and a
  * tombstone. In format 2 one of a member's likes has a tombstone with religion. The sample of
- * release 0.2 also has a renamed column, an operator's copy of that, and a view. So has that of
- * format 3, but for the copy.
+ * release 0.2 also has a renamed column, an operator's copy of that, and a view. So have those of
+ * formats 3 and 4, but for the copy.
  */
 class EnrolledSampleTest extends OnDatabase {
   private static final String OBJECTS =
@@ -157,9 +157,10 @@ class EnrolledSampleTest extends OnDatabase {
     assertThat(ask("matcher", "SELECT belief FROM beliefs").rows()).contains("quaker");
   }
 
-  @Test
-  void aDatabaseInFormatThreeKeepsItsLabelsAndEndsLikeANewOne() throws Exception {
-    restore("3");
+  @ParameterizedTest
+  @ValueSource(strings = {"3", "4"})
+  void aDatabaseInALaterFormatKeepsItsLabelsAndEndsLikeANewOne(String format) throws Exception {
+    restore(format);
     site.mesh.apply(Site.POLICY + "  members.belief: []\n");
     assertThatThrownBy(() -> ask("ads", "SELECT name FROM members"))
         .hasMessageContaining("earlier format");

@@ -8,6 +8,8 @@ import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With no superuser, so that guards see neither the data folder nor the standbys. */
 class OwnersRecoveryTest extends Recovery {
@@ -75,17 +77,22 @@ class OwnersRecoveryTest extends Recovery {
     assertLostRowsKeepTheirLabels();
   }
 
-  @Test
-  void aColumnThatIsRefilledAfterARestoreIsRefusedThoughNobodyEnrolled() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aColumnThatIsRefilledAfterARestoreIsRefusedThoughNobodyEnrolled(boolean met)
+      throws Exception {
     String city = "SELECT city FROM members WHERE id = 1";
     start(false);
     asOwner("pg_dump", "--enable-row-security", "-Fc", "-f" + backup);
     asOwner("pg_restore", "--clean", "--if-exists", "-e", "" + backup);
-    assertThat(site.ask("ads", city).rows()).containsExactly("Oslo");
+    if (met) {
+      assertThat(site.ask("ads", city).rows()).containsExactly("Oslo");
+    }
 
     site.admin("ALTER TABLE members ALTER city TYPE text USING faith");
 
     OnDatabase.assertFails("55000", () -> site.ask("ads", city));
+    assertThat(site.ask("ads", city.replace("city", "name")).rows()).containsExactly("Ann");
   }
 
   private void asOwner(String program, String... arguments) throws Exception {

@@ -118,6 +118,31 @@ class UnseenChangeTest extends OnDatabase {
   }
 
   @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void norACastOrAnOverloadThatWasAddedSince(boolean cast, boolean readOnly) throws SQLException {
+    site.create("CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE t_moods (id int, m mood)");
+    site.write("INSERT INTO t_moods VALUES (1, 'calm')");
+    String query = "SELECT %s FROM t_moods".formatted(cast ? "m::text" : "outside(id)");
+    Connection ads = site.connection("ads");
+    ads.setAutoCommit(false);
+    ads.setReadOnly(readOnly);
+    ads.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    try (Scope zone = site.enter("ads")) {
+      assertThat(Site.run(ads, query)).hasSize(1);
+
+      site.unseen(
+          cast
+              ? """
+              CREATE FUNCTION told(mood) RETURNS text RETURN peek(1);
+              CREATE CAST (mood AS text) WITH FUNCTION told"""
+              : "CREATE FUNCTION outside(int8) RETURNS text RETURN peek(1)");
+
+      assertFails("40001", () -> Site.run(ads, query.replace("(id)", "(id::int8)")));
+      ads.rollback();
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"RENAME TO places, SELECT x FROM places", "RENAME x TO y, SELECT y FROM towns"})
   void aRenamedViewIsRefusedUntilItIsMadeAnew(String change, String query) throws SQLException {
     site.mesh.apply(Site.POLICY + "  towns.x: [religion]\n");

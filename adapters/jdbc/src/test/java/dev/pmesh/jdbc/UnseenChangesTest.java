@@ -137,6 +137,23 @@ class UnseenChangesTest extends OnDatabase {
     assertThat(site.ask("ads", "SELECT id FROM t_a").rows()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"GRANT SELECT (a) ON t_a TO pg_monitor", "SELECT"})
+  void andInOneThatHasNoToastTable(String later) throws Exception {
+    site.create("CREATE TABLE t_a (id int, b int)");
+    site.mesh.apply(SOURCES + "  t_a.a: []\n  t_a.b: [religion]\n");
+    site.admin("ALTER TABLE t_a ALTER pmesh_label SET STORAGE PLAIN");
+    site.admin("VACUUM FULL t_a");
+    site.write("INSERT INTO t_a (id) VALUES (1)");
+    site.create("ALTER TABLE t_a ADD a int DEFAULT 0");
+    site.create("ALTER TABLE t_a ALTER a DROP DEFAULT");
+    assertThat(site.ask("ads", "SELECT a FROM t_a").rows()).containsExactly("0");
+
+    site.unseen("ALTER TABLE t_a ALTER a TYPE int USING b; " + later);
+    assertUntraced("SELECT a FROM t_a");
+    assertThat(site.ask("ads", "SELECT id FROM t_a").rows()).hasSize(1);
+  }
+
   @Test
   void tombstonesOutliveAKeyThatChangedUnseen() throws Exception {
     site.write("DELETE FROM notes WHERE id = 1", "religion");

@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** SQL that the guard cannot trace, from a service that only observes, and tables that observe. */
@@ -144,6 +145,32 @@ class UntracedTest extends OnDatabase {
     }
     String harmless = "SELECT version(), to_char(now(), 'YYYY'), pg_try_advisory_xact_lock(1)";
     assertThat(site.ask("app", harmless).label()).isEmpty();
+  }
+
+  /** A check gives no value, but whether it holds tells as much. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT INTO t_posts (body) VALUES (1)      | ALTER TABLE t_posts ADD CHECK (body <> peek())
+          INSERT INTO t_posts (body) VALUES (1)      | CREATE UNIQUE INDEX ON t_posts (id) WHERE body <> peek()
+          INSERT INTO t_posts (body) VALUES (1)      | CREATE TRIGGER w BEFORE INSERT ON t_posts FOR EACH ROW WHEN (NEW.body < peek()) EXECUTE FUNCTION touch()
+          SELECT 1::text::word                       | ALTER DOMAIN word ADD CHECK (VALUE <> peek())
+          SELECT ctid FROM t_posts                   | CREATE POLICY p ON t_posts AS RESTRICTIVE USING (body < peek())
+          SELECT *, 1::text::word FROM information_schema.sql_text | CREATE OR REPLACE VIEW information_schema.sql_text AS SELECT peek() AS x
+          """)
+  void soMayACallInAnyExpressionOfTheSchema(String sql, String change) throws SQLException {
+    site.create(
+        """
+        CREATE FUNCTION peek() RETURNS text LANGUAGE sql IMMUTABLE AS
+          'SELECT max(statement) FROM pg_prepared_statement()';
+        CREATE DOMAIN word AS text;
+        CREATE VIEW information_schema.sql_text AS SELECT '' AS x;
+        GRANT SELECT ON information_schema.sql_text TO PUBLIC""");
+    assertThat(site.ask("app", sql).label()).isEmpty();
+    site.create(change);
+    assertThat(site.ask("app", sql).label()).contains("religion", "location");
   }
 
   @ParameterizedTest

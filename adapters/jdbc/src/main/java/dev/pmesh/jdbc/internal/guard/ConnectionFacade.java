@@ -52,7 +52,7 @@ final class ConnectionFacade extends Facade {
   ConnectionFacade(Session session, Connection physical, Isolation isolation) throws SQLException {
     this.session = session;
     this.physical = physical;
-    this.runner = new Runner(physical);
+    this.runner = new Runner(physical, session.database());
     noteIsolation(isolation.level());
     try (Statement usual = physical.createStatement()) {
       fetchSize = usual.getFetchSize();
@@ -62,7 +62,7 @@ final class ConnectionFacade extends Facade {
 
   /** For a new statement, with the defaults that the driver would give it. */
   Runner newRunner() {
-    Runner made = new Runner(physical);
+    Runner made = new Runner(physical, session.database());
     made.fetchSize = fetchSize;
     made.timeoutSeconds = timeoutSeconds;
     return made;

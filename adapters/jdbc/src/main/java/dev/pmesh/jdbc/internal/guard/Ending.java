@@ -105,7 +105,6 @@ final class Ending {
               session
                   .runner()
                   .commitOwn(
-                      session.database(),
                       deadline.isInfinite()
                           ? Sql.of(first + statement)
                           : Sql.of(first + "SELECT pmesh.before(?); " + statement, -1),

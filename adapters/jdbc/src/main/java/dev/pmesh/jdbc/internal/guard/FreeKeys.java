@@ -54,7 +54,7 @@ record FreeKeys(
             Queries.inTransaction(
                 idle,
                 () -> {
-                  Runner own = new Runner(idle);
+                  Runner own = new Runner(idle, runner.database);
                   own.timeoutSeconds = access.timeoutSeconds();
                   try {
                     Queries.run(idle, Relabelling.ON_ITS_OWN);

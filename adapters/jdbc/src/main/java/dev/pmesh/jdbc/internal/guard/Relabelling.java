@@ -188,7 +188,7 @@ record Relabelling(Session session, List<Debt> debts) {
   }
 
   private boolean alone(Connection idle, Map<Rise, StringJoiner> rises) throws SQLException {
-    Runner runner = new Runner(idle);
+    Runner runner = new Runner(idle, session.database());
     runner.timeoutSeconds = session.runner().timeoutSeconds;
     Queries.run(idle, ON_ITS_OWN);
     if (session.transaction().isCutOff()) {

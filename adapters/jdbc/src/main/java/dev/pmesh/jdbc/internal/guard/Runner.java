@@ -2,6 +2,7 @@ package dev.pmesh.jdbc.internal.guard;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.jdbc.internal.store.Database;
+import dev.pmesh.jdbc.internal.store.Fingerprints;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Queries.RowMapper;
 import dev.pmesh.sql.Limits;
@@ -30,6 +31,7 @@ final class Runner {
   private static final int UNREAD_BYTES = 32 << 10;
 
   private final Connection physical;
+  final Database database;
   private final List<Statement> open = new ArrayList<>(2);
   private volatile @Nullable Statement running;
   private volatile @Nullable Commit committing;
@@ -44,7 +46,8 @@ final class Runner {
   /** Whether the server must parse each statement anew, however often it has run. */
   boolean unprepared;
 
-  Runner(Connection physical) {
+  Runner(Connection physical, Database database) {
+    this.database = database;
     this.physical = physical;
   }
 
@@ -106,8 +109,7 @@ final class Runner {
   }
 
   /** As {@link #run}, for a {@link Commit}. */
-  PreparedStatement commit(Database database, Sql sql, Parameters parameters, Object... own)
-      throws SQLException {
+  PreparedStatement commit(Sql sql, Parameters parameters, Object... own) throws SQLException {
     Commit commit = new Commit(physical, database);
     committing = commit;
     try {
@@ -122,10 +124,10 @@ final class Runner {
   }
 
   /** The same for a statement of the guard's. Gives its first value, if it has one. */
-  @Nullable String commitOwn(Database database, Sql sql, Object... own) throws SQLException {
+  @Nullable String commitOwn(Sql sql, Object... own) throws SQLException {
     int kept = open.size();
     try {
-      ResultSet first = commit(database, sql, NONE, own).getResultSet();
+      ResultSet first = commit(sql, NONE, own).getResultSet();
       return first != null && first.next() ? first.getString(1) : null;
     } finally {
       if (open.size() > kept) {
@@ -287,6 +289,7 @@ final class Runner {
     watch(statement);
     statement.execute();
     Queries.requireReplicated(statement.getWarnings());
+    Fingerprints.compareIfAsked(statement.getWarnings(), database.spare());
     return statement;
   }
 

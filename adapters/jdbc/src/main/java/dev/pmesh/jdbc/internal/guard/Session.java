@@ -50,7 +50,7 @@ final class Session {
     this.transaction = new Transaction(this, physical);
     this.replay = guard.isStandby() ? new Replay(physical, transaction) : null;
     this.untraced = new Untraced(this, gate);
-    this.runner = new Runner(physical);
+    this.runner = new Runner(physical, guard.database());
     this.readers = Readers.of(gate, null);
   }
 

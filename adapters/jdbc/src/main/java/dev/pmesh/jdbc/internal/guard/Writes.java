@@ -75,8 +75,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
     }
     ResultSet row;
     try {
-      row =
-          runner.commit(session.database(), sql, parameters, own.apply(write.own())).getResultSet();
+      row = runner.commit(sql, parameters, own.apply(write.own())).getResultSet();
     } catch (SQLException e) {
       if (write.failed(e)) {
         return null;
@@ -98,8 +97,7 @@ record Writes(Session session, Runner runner, Plans plans, WritePlan plan) {
 
   private Outcome withNoRow(ResultSet none, Parameters parameters) throws SQLException {
     Sql confirmed = Sql.concat(plan.footprint().probe(), ", (" + Transaction.CONFIRM + ")");
-    String labels =
-        Runner.text(runner.commit(session.database(), confirmed, parameters).getResultSet());
+    String labels = Runner.text(runner.commit(confirmed, parameters).getResultSet());
     return Outcome.of(
         plan, none, clearance(new RowLabels(plan.footprint()).addList(labels)).deliver(), 0);
   }

@@ -1,6 +1,7 @@
 package dev.pmesh.jdbc.internal.store;
 
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +16,8 @@ public final class Fingerprints {
       """
       SELECT 1 WHERE pmesh.code_print() <> ? OR EXISTS (SELECT FROM unnest(?::int8[], ?::int8[]) was (rel, print)
         WHERE pmesh.relation_print(rel::oid) <> print)""";
+
+  private static final String ASKED = "PM006";
 
   private final long code;
   private final Set<Print> read = ConcurrentHashMap.newKeySet();
@@ -35,6 +38,17 @@ public final class Fingerprints {
     long[] relations = all.stream().mapToLong(Print::relation).toArray();
     long[] values = all.stream().mapToLong(Print::value).toArray();
     return !access.run(DIFFER, code, relations, values).isEmpty();
+  }
+
+  /** Does the comparison that a read-only transaction with one snapshot has left to the guard. */
+  public static void compareIfAsked(@Nullable SQLWarning warnings, Access outside)
+      throws SQLException {
+    for (SQLWarning warning = warnings; warning != null; warning = warning.getNextWarning()) {
+      if (ASKED.equals(warning.getSQLState())) {
+        outside.run("SELECT pmesh.compare(?::int8, '{}', '{}', 0)", warning.getMessage());
+        return;
+      }
+    }
   }
 
   /**

@@ -1,0 +1,16 @@
+# Some refills of a column went unseen
+
+**Found by** reasoning about [shapes](../table-shapes.md).
+
+**How it showed.** With no event triggers, `ALTER city TYPE text USING faith` left `city` open to ads: (a) in a table with no TOAST table, if the column's grants changed too or its lazy default had been dropped;
+(b) after a dump's restore, before a guard or enrolment had met the table.
+
+**Cause.** (a) Guesses told a refill from `VACUUM FULL`, and took doubt for innocence. (b) Versions were compared only while the table had its recorded id.
+
+**Fix.** (a) The guesses are deleted, and doubt refuses the column. The label's column gives each table a TOAST table unless its storage is set to `PLAIN`, so this is rare.
+(b) A restored table is compared with its own making: its TOAST table and the column's row must be no younger than it is.
+
+**What cannot be mended.** A dump that is taken after a refill, and before anything has met the table, is the same as one of a table that was never refilled but for the column's values.
+The original database still refuses the column. Run `pmesh sql enrol` after each migration, as the Spring starter does.
+
+**Test.** `UnseenChangesTest.andInOneThatHasNoToastTable` and `OwnersRecoveryTest.aColumnThatIsRefilledAfterARestoreIsRefusedThoughNobodyEnrolled` failed without the fixes.
