@@ -22,6 +22,7 @@ The earlier objections to this rule, and what became of them:
 **Cost.** A worker that never enters a zone now holds its inputs, with an error in the log that says so. It cannot be told from one that is gathering its first batch, and a wait loses nothing.
 
 **What no rule can cover.** A value that is left in a field or a collection, or with another library, may be a cache entry that is never sent. Waiting for it would stop every handler that counts or caches.
-The same goes for a queue that does not block, until the first time that somebody asks it, and for an item that a worker keeps after its turn. A handler that empties its queue before it adds to it looks like the user of a pool, from the first time that it finds nothing there. A stock consumer loses these too. The handler says that they are work by returning a stage.
+The same goes for a queue that does not block, until the first time that somebody asks it, and for an item that a worker keeps after its turn. A handler that polls its queue before it adds to it looks like the user of a pool, from the first time that it finds nothing there.
+One that calls `drainTo` did too, and is now awaited: that is no way to borrow. A stock consumer loses all of these. The handler says that they are work by returning a stage. [The proof](kafka-input-held.md) pairs each with a program that must not wait.
 
 **Tests.** `BareItemsTest`, `QueuedItemsTest`, `ErrandsTest`.

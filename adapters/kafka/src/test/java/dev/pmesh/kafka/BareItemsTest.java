@@ -229,11 +229,28 @@ class BareItemsTest extends TasksScenario {
   }
 
   @Test
-  void aHandlerThatFlushesItsQueueBeforeItAddsToIt() {
+  void aHandlerThatDrainsItsQueueBeforeItAddsToItWaitsForTheNextCall() {
+    Runnable handler =
+        () -> {
+          queue.drainTo(seen);
+          queue.add("item " + seen.size());
+        };
+    Attempt last = callThat(handler);
+    for (int round = 0; round < 3; round++) {
+      assertThat(last.isConfirmed()).isFalse();
+      Attempt next = callThat(handler);
+      assertThat(last.isConfirmed()).isTrue();
+      last = next;
+    }
+  }
+
+  /** It makes the same calls as one that finds its pool empty, and leaves a new buffer there. */
+  @Test
+  void aHandlerThatPollsItsEmptyQueueBeforeItAddsToIt() {
     Attempt call =
         callThat(
             () -> {
-              queue.drainTo(seen);
+              assertThat(queue.poll()).isNull();
               queue.add("a");
             });
     assertThat(queue).containsExactly("a");

@@ -38,7 +38,9 @@ final class Handovers {
         own.and(nameMatches("(take|poll|relaxedPoll|remove)(First|Last)?|pop"))
             .and(not(returns(isPrimitive()))),
         Take.class);
-    advise.accept(own.and(named("drainTo")).and(takesArgument(0, Collection.class)), Drain.class);
+    advise.accept(
+        own.and(named("drainTo")).and(takesArgument(0, Collection.class)).and(returns(int.class)),
+        Drain.class);
     advise.accept(
         own.and(nameMatches("retainAll|remove(All|If|(First|Last)Occurrence)?"))
             .and(takesArguments(1))
@@ -135,9 +137,12 @@ final class Handovers {
       };
     }
 
+    /** Whoever drains an empty queue has flushed it, and has not tried to borrow from a pool. */
     @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.This Object queue) {
-      Take.exit(queue, null);
+    static void exit(@Advice.This Object queue, @Advice.Return int drained) {
+      if (drained > 0) {
+        Take.exit(queue, null);
+      }
     }
   }
 
