@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.kafka.admin.Brokers;
 import dev.pmesh.kafka.admin.Calls;
+import dev.pmesh.local.Child;
 import dev.pmesh.local.kafka.LocalKafka;
 import dev.pmesh.pki.Authority;
 import dev.pmesh.policy.Policy;
@@ -83,6 +84,10 @@ final class SharedBroker {
     return instance;
   }
 
+  Child process() {
+    return kafka.broker(0);
+  }
+
   String bootstrap() {
     return kafka.bootstrap();
   }
@@ -122,9 +127,7 @@ final class SharedBroker {
 
   String topic(String kind, Map<String, String> settings) {
     String name = name(kind);
-    var topic = new NewTopic(name, 1, (short) 1).configs(settings);
-    Calls.await(brokers.admin().createTopics(List.of(topic)).all());
-    brokers.createTopics(Map.of(name, 1));
+    brokers.createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(settings)));
     return name;
   }
 

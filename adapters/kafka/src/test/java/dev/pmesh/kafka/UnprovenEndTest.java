@@ -68,8 +68,7 @@ class UnprovenEndTest {
       List<Integer> nodes = BrokerRoles.controllerFirst(brokers);
       int victim = nodes.get(victimLeads.equals("nothing") ? 2 : 0);
       var homes = Stream.of(LOG, ADOPTED, SPARE).map(name -> new NewTopic(name, Map.of(0, nodes)));
-      await(brokers.admin().createTopics(homes.toList()).all());
-      brokers.createTopics(Map.of(LOG, 1, ADOPTED, 1, SPARE, 1));
+      brokers.createTopics(homes.toList());
       List.of(LOG, SPARE).forEach(brokers::keepForEver);
       GuardedKafka kafka =
           new GuardedKafka(mesh.enforcer("worker").gate(), operator, cluster.bootstrap());

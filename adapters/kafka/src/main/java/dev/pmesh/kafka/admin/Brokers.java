@@ -44,6 +44,8 @@ import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
+import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
+import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -104,26 +106,41 @@ public final class Brokers implements AutoCloseable {
     create(partitions, TopicConfig.CLEANUP_POLICY_DELETE);
   }
 
-  /** As {@link #createTopics}, for topics that keep only the last record of each key. */
+  /** As {@link #createTopics(Map)}, for topics with settings or places of their own. */
+  public void createTopics(Collection<NewTopic> topics) {
+    until("a broker that is not fenced", SPREAD, () -> tryToCreate(topics));
+    List<String> wanted = topics.stream().map(NewTopic::name).toList();
+    until("the new topics' leaders", SPREAD, () -> ends(wanted).size() >= topics.size());
+  }
+
+  /** As {@link #createTopics(Map)}, for topics that keep only the last record of each key. */
   public void createCompactedTopics(Map<String, Integer> partitions) {
     create(partitions, TopicConfig.CLEANUP_POLICY_COMPACT);
   }
 
   private void create(Map<String, Integer> partitions, String cleanup) {
-    List<NewTopic> topics =
+    createTopics(
         partitions.entrySet().stream()
             .map(t -> new NewTopic(t.getKey(), Optional.of(t.getValue()), Optional.empty()))
             .map(topic -> topic.configs(Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, cleanup)))
-            .toList();
+            .toList());
+  }
+
+  private boolean tryToCreate(Collection<NewTopic> topics) {
     for (KafkaFuture<Void> created : admin.createTopics(topics).values().values()) {
       try {
         await(created);
       } catch (TopicExistsException expected) {
-        // A cluster that starts again has its topics already.
+        // A cluster that starts again has its topics, and so has one whose first answer was late.
+      } catch (InvalidReplicationFactorException | InvalidReplicaAssignmentException e) {
+        // Only the words tell brokers that are away from a request that can never be met.
+        if (!String.valueOf(e.getMessage()).contains("fenced")) {
+          throw e;
+        }
+        return false;
       }
     }
-    until(
-        "the new topics' leaders", SPREAD, () -> ends(partitions.keySet()).size() >= topics.size());
+    return true;
   }
 
   /** The names of all topics but Kafka's own. */

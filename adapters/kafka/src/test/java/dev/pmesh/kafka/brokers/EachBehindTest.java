@@ -1,6 +1,5 @@
 package dev.pmesh.kafka.brokers;
 
-import static dev.pmesh.kafka.admin.Calls.await;
 import static java.util.stream.Collectors.toMap;
 
 import dev.pmesh.kafka.admin.Brokers;
@@ -46,7 +45,7 @@ class EachBehindTest extends RecoveryScenario {
     var homes = IntStream.range(0, PARTITIONS).boxed().collect(toMap(p -> p, p -> nodes));
     var made = new NewTopic(topic, homes).configs(Map.of("min.insync.replicas", "" + inSync));
     try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
-      await(brokers.admin().createTopics(List.of(made)).all());
+      brokers.createTopics(List.of(made));
     }
     topics.add(topic);
   }

@@ -34,7 +34,7 @@ class FiveNodesTest extends RecoveryScenario {
     TopicPartition pair = new TopicPartition("pair", 0);
     try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
       var homes = new NewTopic(pair.topic(), Map.of(0, List.of(3, 4, 2)));
-      await(brokers.admin().createTopics(List.of(homes)).all());
+      brokers.createTopics(List.of(homes));
       store(pair, "on three disks");
       kafka.broker(2).kill();
       store(pair, "on two disks");

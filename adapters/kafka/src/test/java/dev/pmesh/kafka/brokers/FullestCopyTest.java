@@ -27,7 +27,7 @@ class FullestCopyTest extends RecoveryScenario {
     Map<Integer, List<Integer>> homes =
         IntStream.range(0, PARTITIONS).boxed().collect(toMap(p -> p, p -> List.of(p % 3)));
     try (Brokers brokers = Brokers.connect(operator, kafka.bootstrap())) {
-      await(brokers.admin().createTopics(List.of(new NewTopic("ring", homes))).all());
+      brokers.createTopics(List.of(new NewTopic("ring", homes)));
     }
     topics.add("ring");
     write("ring");

@@ -56,7 +56,7 @@ class LeaderlessTransactionTest extends RecoveryScenario {
                 new StringDeserializer(),
                 new StringDeserializer())) {
       NewTopic onOneBroker = new NewTopic(lone.topic(), Map.of(0, List.of(victim)));
-      await(brokers.admin().createTopics(List.of(onOneBroker)).all());
+      brokers.createTopics(List.of(onOneBroker));
       commits.initTransactions();
       aborts.initTransactions();
       begin(commits, lone, "committed");

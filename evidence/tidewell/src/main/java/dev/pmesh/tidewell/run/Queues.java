@@ -67,13 +67,7 @@ final class Queues {
       } else {
         brokers.applyAcls(policy);
       }
-      await(
-          brokers
-              .admin()
-              .createTopics(dealtOut(queue, groupPartitions(brokers)))
-              .all()
-              .thenApply(none -> true));
-      brokers.createTopics(partitions(queue));
+      brokers.createTopics(dealtOut(queue, groupPartitions(brokers)));
     }
   }
 

@@ -77,6 +77,7 @@ public final class BrokerMain {
     RetentionClock.start(logs, Time.SYSTEM);
     MarkerHook.install();
     Withdrawal.install();
+    OwnSession.install();
     Health health = new Health(cluster.others(index).size(), Time.SYSTEM::hiResClockMs);
     StatusPort status =
         new StatusPort(cluster, index, credentials, logs, DiskAge.hold(logs), health);
@@ -111,6 +112,7 @@ public final class BrokerMain {
     status.reached(Stage.VOTING);
     AtomicBoolean whole = new AtomicBoolean();
     KafkaNode node = KafkaNode.of(config, commit);
+    OwnSession.keep(node.broker());
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> stop(node, heirs, whole.get()), "broker-stop"));
     node.controller().startup();
