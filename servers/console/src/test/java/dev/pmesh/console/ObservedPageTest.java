@@ -6,6 +6,8 @@ import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.Scope;
 import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Role;
+import dev.pmesh.protocol.wire.ObservedReport;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.logging.LogType;
@@ -14,11 +16,7 @@ class ObservedPageTest extends InBrowser {
   @Test
   void anOwnerSeesWhatEnforcingWouldBreak() throws Exception {
     String observing = LiveMesh.POLICY.replaceAll("(ads|gateway): \\{", "$0observe: true, ");
-    for (String owner : List.of("privacy", "geo")) {
-      mesh.keep(new AdminClient(mesh.credentials(Role.OWNER, owner), mesh.addresses()))
-          .approve(observing);
-    }
-    mesh.admin.apply(observing);
+    applyApproved(observing);
     signIn(Role.OWNER);
     Gate gate = mesh.gateway.gate();
     try (Scope request = mesh.gateway.enter("home")) {
@@ -45,5 +43,32 @@ class ObservedPageTest extends InBrowser {
                     "allow: [ads, matchmaking]"));
 
     assertThat(browser.manage().logs().get(LogType.BROWSER)).isEmpty();
+
+    try (Scope request = mesh.gateway.enter("search")) {
+      gate.send(gate.target("ads"));
+    }
+    AdminClient owner =
+        mesh.keep(new AdminClient(mesh.credentials(Role.OWNER, "privacy"), mesh.addresses()));
+    Instant since = Instant.now().minusSeconds(3600);
+    assertThat(origins(owner.observed(since, null))).containsOnly("search", "<b>profiles</b>");
+    applyApproved(observing.replace("sources:\n", "sources:\n  'route:search': []\n"));
+    ObservedReport cured = owner.observed(since, null);
+    assertThat(origins(cured)).containsExactly("<b>profiles</b>");
+    assertThat(cured.getDoubtsList()).singleElement().asString().contains("search", "left out");
+  }
+
+  private static List<String> origins(ObservedReport report) {
+    return report.getFindingsList().stream()
+        .flatMap(finding -> finding.getEnteredList().stream())
+        .flatMap(origin -> origin.getThroughList().stream())
+        .toList();
+  }
+
+  private void applyApproved(String policy) throws Exception {
+    for (String owner : List.of("privacy", "geo")) {
+      mesh.keep(new AdminClient(mesh.credentials(Role.OWNER, owner), mesh.addresses()))
+          .approve(policy);
+    }
+    mesh.admin.apply(policy);
   }
 }

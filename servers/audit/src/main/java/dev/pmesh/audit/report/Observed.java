@@ -7,15 +7,20 @@ import dev.pmesh.audit.query.AuditReader;
 import dev.pmesh.audit.query.AuditRecord;
 import dev.pmesh.audit.query.Completeness;
 import dev.pmesh.audit.query.Search;
+import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.FlowCount;
 import dev.pmesh.protocol.wire.ObservedReport;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Sums up what was only observed: what enforcing would break, and what would cure it. */
 public final class Observed {
@@ -25,6 +30,12 @@ public final class Observed {
 
   /** By the two ends, and by the rule. */
   private final Table<List<String>, String, Finding> findings = HashBasedTable.create();
+
+  /** The wide labels that are no longer given, each with the last version under which it was. */
+  private final Map<Label, Long> formerGuesses = new HashMap<>();
+
+  private final Set<String> curedSources = new TreeSet<>();
+  private @Nullable Instant lastLeftOut;
 
   private Observed(Policy policy) {
     this.policy = policy;
@@ -45,7 +56,17 @@ public final class Observed {
             .kind(AuditEvent.Kind.OBSERVED)
             .from(Comparators.max(Instant.EPOCH, from.minus(AuditEvent.OBSERVATION_STANDS)))
             .to(to);
+    var unused = audit.search(search, observed::noteCure);
     Completeness answer = audit.search(search, observed::add);
+    if (observed.lastLeftOut != null) {
+      report.addDoubts(
+          ("Flows with the wide label that %s had before the cure are left out, as their true"
+                  + " labels are unknown. Let that work run again, and ask for the time since %s.")
+              .formatted(
+                  String.join(", ", observed.curedSources),
+                  Moments.format(
+                      observed.lastLeftOut.plus(AuditEvent.OBSERVATION_STANDS).plusSeconds(1))));
+    }
     if (!answer.complete()) {
       report.addDoubts("The answer is " + answer + ".");
     }
@@ -65,9 +86,35 @@ public final class Observed {
     return report.addAllFindings(observed.describe()).build();
   }
 
+  private boolean noteCure(AuditRecord found) {
+    AuditEvent event = found.event();
+    Label wide = event.label();
+    if (event.isUntraced()
+        && wide != null
+        && !wide.equals(Label.PUBLIC)
+        && !Finding.stands(event, policy)) {
+      formerGuesses.merge(wide, event.policyVersion(), Math::max);
+      curedSources.add(event.source());
+    }
+    return true;
+  }
+
+  /** Stored data keeps such a label, and is recorded anew under each later version. */
+  private boolean hasFormerGuess(AuditEvent event) {
+    return formerGuesses.entrySet().stream()
+        .filter(guess -> event.policyVersion() <= guess.getValue())
+        .anyMatch(
+            guess -> event.trail().stream().anyMatch(by -> by.label().covers(guess.getKey())));
+  }
+
   private boolean add(AuditRecord found) {
     AuditEvent event = found.event();
-    if (Finding.stands(event, policy)) {
+    if (!Finding.stands(event, policy)) {
+      return true;
+    }
+    if (!event.isUntraced() && hasFormerGuess(event)) {
+      lastLeftOut = lastLeftOut == null ? found.time() : Comparators.max(lastLeftOut, found.time());
+    } else {
       findings
           .row(List.of(event.source(), event.destination()))
           .computeIfAbsent(event.rule(), rule -> new Finding(policy, found))
