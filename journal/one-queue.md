@@ -54,3 +54,5 @@ parameterized tests, and a few were new. `SelectionTest` fails if a class with t
   Up to 320 threads waited for a core, and the promise check's short run stalled for 20.5 s, where 20 is its bound. Now no job starts while over 85% of the cores are in use,
   and the four runs with faults under load weigh nine times as much as any other.
 - A refused socket made a test wait out two limits of five minutes, long after all else had ended. A job's limit is still 30 minutes.
+- Priorities then starved the others. They weigh threads, and a run with faults has thousands. `KeyedStateTest`, with a real broker and the lowest weight, took 209 s for 43 s of CPU, and once its broker
+  was fenced. So no job has a priority now. Those with a timetable run two at a time, and all others are pinned to the other half of the cores until they have ended.

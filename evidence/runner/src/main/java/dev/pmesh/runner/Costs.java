@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** What each job is expected to take, and which jobs have faults and deadlines. */
-record Costs(Map<String, Cost> measured, Pattern faults, Pattern underLoad, Pattern last) {
+record Costs(Map<String, Cost> measured, Pattern faults, Pattern underLoad) {
   /** Wall time, and the mean number of busy cores. */
   record Cost(double seconds, double cores) {}
 
@@ -32,10 +32,7 @@ record Costs(Map<String, Cost> measured, Pattern faults, Pattern underLoad, Patt
           fields[0], new Cost(Double.parseDouble(fields[1]), Double.parseDouble(fields[2])));
     }
     return new Costs(
-        measured,
-        anyOf(root.resolve(".ci/faults")),
-        anyOf(root.resolve(".ci/faults-under-load")),
-        anyOf(root.resolve(".ci/last")));
+        measured, anyOf(root.resolve(".ci/faults")), anyOf(root.resolve(".ci/faults-under-load")));
   }
 
   private static Pattern anyOf(Path file) throws IOException {
@@ -71,16 +68,8 @@ record Costs(Map<String, Cost> measured, Pattern faults, Pattern underLoad, Patt
     return hasFaults(job) ? mean * HEADROOM : mean;
   }
 
-  /** A thread gets about three times the CPU of one that is five steps nicer. */
-  int niceness(Job job) {
-    if (underLoad.matcher(job.name()).find()) {
-      return 0;
-    }
-    return hasFaults(job) ? 10 : 13;
-  }
-
-  boolean startsLast(Job job) {
-    return last.matcher(job.name()).find();
+  boolean hasTimetable(Job job) {
+    return underLoad.matcher(job.name()).find();
   }
 
   boolean hasFaults(Job job) {

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Runs jobs so that they cannot disturb those with faults. These come first for the CPU and, under
- * root, have a network of their own, in which nobody else can take or call a dead node's port.
+ * Runs jobs so that they cannot disturb those with faults. Under root, those have a network of
+ * their own, in which nobody else can take or call a dead node's port.
  */
 final class Machine {
   private static final int LIMIT_MINUTES = 30;
@@ -31,14 +31,15 @@ final class Machine {
     hasNamespaces = probe.waitFor() == 0;
   }
 
-  Outcome run(Job job, boolean faults, int niceness) throws IOException, InterruptedException {
+  Outcome run(Job job, boolean faults, List<String> pinning)
+      throws IOException, InterruptedException {
     Path results = Files.createDirectories(Job.results(root, job.name()));
     Path log = results.resolve("log");
     Path cpu = results.resolve("cpu");
     Path report = results.resolve("TEST-junit-jupiter.xml");
     Files.deleteIfExists(report);
     List<String> command = new ArrayList<>(List.of("bash", "-c", TIMED, cpu.toString()));
-    command.addAll(List.of("nice", "-n" + niceness));
+    command.addAll(pinning);
     if (faults && hasNamespaces) {
       command.addAll(OWN_NETWORK);
     }

@@ -2,10 +2,8 @@ package dev.pmesh.runner;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -124,15 +122,18 @@ public final class Main {
     CompletionService<Outcome> running =
         new ExecutorCompletionService<>(Executors.newCachedThreadPool());
     List<Outcome> outcomes = new ArrayList<>();
-    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    Cores all = new Cores();
     while (outcomes.size() < jobs.size()) {
+      // A run that fills only a part of the machine cannot keep cores free.
+      boolean divided = limit == null && agenda.commonCores() < cores;
+      int common = divided ? agenda.commonCores() : Integer.MAX_VALUE;
       agenda
-          .next(system.getCpuLoad())
+          .next(all.busy(common))
           .ifPresent(
               job -> {
-                var unused =
-                    running.submit(
-                        () -> machine.run(job, costs.hasFaults(job), costs.niceness(job)));
+                List<String> pinning =
+                    all.pin(costs.hasTimetable(job) ? Integer.MAX_VALUE : common);
+                var unused = running.submit(() -> machine.run(job, costs.hasFaults(job), pinning));
               });
       Thread.sleep(TICK_MILLIS);
       for (var ended = running.poll(); ended != null; ended = running.poll()) {

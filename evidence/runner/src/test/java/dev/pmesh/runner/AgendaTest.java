@@ -16,17 +16,14 @@ class AgendaTest {
     return agenda(cores, faults, "none");
   }
 
-  private static Agenda agenda(int cores, String faults, String last) {
+  private static Agenda agenda(int cores, String faults, String timed) {
     Map<String, Cost> measured = Map.of("long", new Cost(90, 4), "middle", new Cost(50, 4));
     List<Job> jobs =
         Stream.of("unlisted", "middle", "long")
             .map(name -> new Job(name, Path.of(""), List.of()))
             .toList();
     return new Agenda(
-        jobs,
-        new Costs(
-            measured, Pattern.compile(faults), Pattern.compile("none"), Pattern.compile(last)),
-        cores);
+        jobs, new Costs(measured, Pattern.compile(faults), Pattern.compile(timed)), cores);
   }
 
   private static List<String> start(Agenda agenda, double busy) {
@@ -37,8 +34,23 @@ class AgendaTest {
   }
 
   @Test
-  void aJobThatNeedsCalmStartsLastHoweverLongItIs() {
-    assertThat(start(agenda(32, "none", "long"), 0)).containsExactly("middle", "unlisted", "long");
+  void jobsWithATimetableKeepHalfOfTheCoresUntilTheLastHasEnded() {
+    Agenda agenda = agenda(10, "none", "long");
+
+    assertThat(start(agenda, 0)).containsExactly("long", "middle");
+    assertThat(agenda.commonCores()).isEqualTo(5);
+    agenda.ended("long");
+    assertThat(start(agenda, 0)).containsExactly("unlisted");
+    assertThat(agenda.commonCores()).isEqualTo(10);
+  }
+
+  @Test
+  void eachJobWithATimetableHasEightCoresHoweverBusyTheOthersAre() {
+    Agenda agenda = agenda(32, "none", ".");
+
+    assertThat(start(agenda, 1)).containsExactly("long", "middle");
+    agenda.ended("middle");
+    assertThat(start(agenda, 1)).containsExactly("unlisted");
   }
 
   @Test

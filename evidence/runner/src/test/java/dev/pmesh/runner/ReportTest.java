@@ -19,7 +19,10 @@ class ReportTest {
 
   private Outcome run(String script, boolean faults) throws Exception {
     return new Machine(root)
-        .run(new Job("job", Job.results(root, "job"), List.of("sh", "-c", script)), faults, 0);
+        .run(
+            new Job("job", Job.results(root, "job"), List.of("sh", "-c", script)),
+            faults,
+            List.of());
   }
 
   private Outcome runWithTest(String verdict) throws Exception {
