@@ -3,6 +3,8 @@ package dev.pmesh.testkit;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.enforcer.spi.Leaseholder;
 import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Choices;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.HolderClock;
@@ -31,7 +33,7 @@ final class ScriptedControl implements AutoCloseable {
   private record Backup(Policy policy, MemoryRegistry registry) {}
 
   ScriptedControl(Policy policy, Duration term) {
-    this.policy = policy;
+    this.policy = policy.inForce(policy.version(), Choices.NONE);
     this.term = term;
     TimerTask renew =
         new TimerTask() {
@@ -52,8 +54,22 @@ final class ScriptedControl implements AutoCloseable {
   }
 
   synchronized CompletableFuture<Void> apply(String text) {
-    policy = policy.next(text);
+    publish(policy.next(text), policy.choices());
+    return drained();
+  }
+
+  synchronized CompletableFuture<Void> choose(List<Choice> choices) {
+    choices.forEach(choice -> choice.requireAskedBy(policy));
+    publish(policy, policy.choices().with(choices));
+    return drained();
+  }
+
+  private void publish(Policy next, Choices choices) {
+    policy = next.inForce(Math.max(policy.edition() + 1, next.version()), choices);
     grant();
+  }
+
+  private CompletableFuture<Void> drained() {
     return CompletableFuture.allOf(
         holders.stream().map(Leaseholder::drain).toArray(CompletableFuture<?>[]::new));
   }
@@ -70,23 +86,21 @@ final class ScriptedControl implements AutoCloseable {
             - from.policy.rules().categories().names().size();
     int purposes =
         resumed.rules().purposes().names().size() - from.policy.rules().purposes().names().size();
-    policy =
+    resumed =
         from.policy
             .skip(
                 policy.version() + 1,
                 Math.max(0, categories) + IDS_SET_ASIDE,
                 Math.max(0, purposes) + IDS_SET_ASIDE)
             .rollBack(text);
-    resumed = policy;
-    grant();
+    publish(resumed, policy.choices());
   }
 
   /** The version goes on counting, so that running enforcers stand in for restarted ones. */
   synchronized void foundAnew(String text) {
     registry.goBackTo(null);
-    policy = Policy.EMPTY.skip(policy.version(), 0, 0).next(text);
     resumed = Policy.EMPTY;
-    grant();
+    publish(Policy.EMPTY.skip(policy.version(), 0, 0).next(text), Choices.NONE);
   }
 
   synchronized void shadow(String text) {

@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.pki.Authority;
+import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
@@ -100,6 +101,25 @@ public final class TestMesh implements AutoCloseable {
   /** Installs the next version. The result is the acknowledgement. */
   public CompletableFuture<Void> applyAsync(String policy) {
     return control.apply(policy);
+  }
+
+  /** Withdraws a member's consent, and returns once every enforcer has drained. */
+  public void withdraw(Object member, String purpose) {
+    chooseAsync(List.of(Choice.withdraw(member.toString(), purpose))).join();
+  }
+
+  public void grant(Object member, String purpose) {
+    chooseAsync(List.of(Choice.grant(member.toString(), purpose))).join();
+  }
+
+  /** Marks a member as erased, which withdraws every purpose. It removes no rows. */
+  public void erase(Object member) {
+    chooseAsync(List.of(Choice.erase(member.toString()))).join();
+  }
+
+  /** Installs members' choices. The result is the acknowledgement. */
+  public CompletableFuture<Void> chooseAsync(List<Choice> choices) {
+    return control.choose(choices);
   }
 
   /** Backs up the policy and the registry. */

@@ -26,6 +26,9 @@ record Declassification(Gate gate, Zone zone, Label label, String name) {
   /** The policy may have changed while the record was written. The stricter result stands. */
   private CompletableFuture<Zone> release(Label recorded, Declassifier declassifier) {
     Label lowered = recorded.join(declassifier.apply(label));
+    if (gate.lastPolicy().consent().isUsed()) {
+      lowered = lowered.about(label.subjects()); // Unknown ones too, though no category is left.
+    }
     gate.tallies().flows().count(service(), gate.target(name), label, Outcome.DECLASSIFIED);
     return CompletableFuture.completedFuture(zone.lowered(label, lowered, "declassifier " + name));
   }

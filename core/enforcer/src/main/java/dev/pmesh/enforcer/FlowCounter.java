@@ -74,8 +74,9 @@ final class FlowCounter {
       @Nullable Origin origin,
       int sourceHash,
       Target target,
-      Label label,
+      Label whole,
       Outcome outcome) {
+    Label label = whole.withoutSubjects();
     int hash = (label.hashCode() * 31 + target.nameHash) * 31 + sourceHash;
     int first = (hash * 0x9E3779B9) >>> 16;
     for (int probe = 0; probe < PROBES; probe++) {

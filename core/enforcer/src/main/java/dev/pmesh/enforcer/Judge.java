@@ -123,7 +123,7 @@ final class Judge {
     if (!now.valid()) {
       return denials.refuse(Reason.NO_LEASE);
     }
-    if (now.policy().version() != policy.version()) {
+    if (now.policy().edition() != policy.edition()) {
       return check(
           now.policy(), it.label, it.to, it.source, it.zone, it.reference, it.via, it.parts);
     }
@@ -137,7 +137,12 @@ final class Judge {
     String rule = it.to.under(policy).rule(it.label);
     return observations.record(
         new Observations.Flow(
-            it.label, it.source, it.to.name(), rule, policy.version(), it.trail()),
+            it.label.withoutSubjects(),
+            it.source,
+            it.to.name(),
+            rule,
+            policy.version(),
+            it.trail()),
         it::request);
   }
 
@@ -172,7 +177,8 @@ final class Judge {
       }
       long version = held.policy().version();
       if (!observations.record(
-          new Observations.Flow(label, source, self.name(), rule, version, List.of()),
+          new Observations.Flow(
+              label.withoutSubjects(), source, self.name(), rule, version, List.of()),
           () -> reference)) {
         throw denials.refusal(Reason.NO_AUDIT);
       }

@@ -51,10 +51,13 @@ final class Lease implements Leaseholder {
   }
 
   @Override
-  public synchronized void hold(Policy policy, long deadlineNanos) {
-    if (surrendered || policy.version() < held.policy().version()) {
+  public synchronized void hold(Policy given, long deadlineNanos) {
+    if (surrendered || given.edition() < held.policy().edition()) {
       return;
     }
+    // A link that knows nothing of choices must not switch consent off.
+    Policy policy =
+        given.consent().isUsed() ? given : given.inForce(given.edition(), given.choices());
     if (policy.version() != held.policy().version()) {
       process.follow(policy);
     }

@@ -76,7 +76,10 @@ final class PeerMemory {
       this.givesBack =
           PeerMarks.SENT
               .of(labels, policy, peer.name())
-              .join(policy.source(peer.name()).orElse(Label.PUBLIC));
+              .join(
+                  policy
+                      .consent()
+                      .ofSource(peer.name(), policy.source(peer.name()).orElse(Label.PUBLIC)));
     }
   }
 
@@ -118,7 +121,7 @@ final class PeerMemory {
     Policy policy = lease.held().policy();
     try {
       if (!isEntrusted(policy, label, peer) && lease.allows(policy, label, peer)) {
-        entrust(policy, label, peer);
+        entrust(policy, label.anonymous(), peer);
       }
       return null;
     } catch (RefusedException e) {

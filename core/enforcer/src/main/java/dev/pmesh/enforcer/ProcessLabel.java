@@ -2,6 +2,7 @@ package dev.pmesh.enforcer;
 
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Subjects;
 import dev.pmesh.protocol.tls.Credentials;
 import java.util.List;
 import java.util.Map;
@@ -36,12 +37,13 @@ final class ProcessLabel {
   /** Call it before anything is checked under the policy. */
   synchronized void follow(Policy policy) {
     firstVersion = firstVersion == 0 ? policy.version() : Math.min(firstVersion, policy.version());
+    Label lacked = policy.lackedBy(service, firstVersion);
     // For good: what the process has stored meanwhile has no label of its own.
     if (policy.destination(service).oneLabel()) {
       floor = floor.join(everHeld);
       oneLabel = true;
     }
-    floor = floor.join(policy.lackedBy(service, firstVersion));
+    floor = floor.join(policy.consent().isUsed() ? lacked.about(Subjects.NOBODY) : lacked);
   }
 
   /** Call it before any code can see the data. */

@@ -98,7 +98,7 @@ final class Tallies {
       }
       counts.add(flow);
       if (candidate != null) {
-        FlowReplay shadow = new FlowReplay(policy, candidate);
+        FlowReplay shadow = new FlowReplay(policy.compiled(), candidate);
         if (shadow.breaks(flow).isPresent()) {
           counts.add(flow.with(Outcome.SHADOW_BLOCKED, flow.count()));
         } else if (shadow.opens(flow).isPresent()) {

@@ -32,11 +32,12 @@ public final class Declassifier {
     return services.contains(service);
   }
 
-  /** Removes exactly the listed categories, adds its own, and leaves declared purposes alone. */
+  /** Removes exactly the listed categories, adds its own, and leaves the rest alone. */
   public Label apply(Label label) {
     BitSet categories = BitSet.valueOf(label.categories);
     categories.andNot(remove);
     categories.or(add);
-    return new Label(categories.toLongArray(), label.declared);
+    Label lowered = new Label(categories.toLongArray(), label.declared);
+    return label.subjects == null ? lowered : lowered.about(label.subjects);
   }
 }

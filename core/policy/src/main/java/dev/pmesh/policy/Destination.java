@@ -20,6 +20,9 @@ public final class Destination {
   /** Null for a carrier and for an unknown destination. */
   private final @Nullable Mask mask;
 
+  /** Null unless one of its purposes needs consent. */
+  private final @Nullable Screen screen;
+
   private final boolean carrier;
 
   /** Why nothing may come here, or null. */
@@ -37,8 +40,9 @@ public final class Destination {
       Vocabulary vocabulary,
       Rule.Place place,
       @Nullable Mask mask,
+      @Nullable Screen screen,
       @Nullable Label cover) {
-    this(name, rules, vocabulary, place, mask, null, cover, false);
+    this(name, rules, vocabulary, place, mask, screen, null, cover, false);
   }
 
   private Destination(
@@ -47,6 +51,7 @@ public final class Destination {
       Vocabulary vocabulary,
       Rule.Place place,
       @Nullable Mask mask,
+      @Nullable Screen screen,
       @Nullable String bar,
       @Nullable Label cover,
       boolean written) {
@@ -58,6 +63,7 @@ public final class Destination {
     this.vocabulary = vocabulary;
     this.place = place;
     this.mask = mask;
+    this.screen = screen;
     this.carrier = place.kind() != Kind.UNKNOWN && place.carrier() && bar == null;
   }
 
@@ -71,14 +77,14 @@ public final class Destination {
     }
     String why = carrier ? CARRIER_RULE : "a table or topic needs an adapter";
     Rule.Place exit = kind().isStore() ? place.observing(false) : place;
-    return new Destination(name, rules, vocabulary, exit, null, why, null, false);
+    return new Destination(name, rules, vocabulary, exit, null, null, why, null, false);
   }
 
   /** The same as an exit of a service. An unlisted one observes if that service does. */
   public Destination asExitOf(Destination service) {
     return known() || !service.observesUntraced()
         ? asExit()
-        : new Destination(name, rules, vocabulary, place.observing(true), null, null);
+        : new Destination(name, rules, vocabulary, place.observing(true), null, null, null);
   }
 
   /**
@@ -88,7 +94,7 @@ public final class Destination {
   public Destination asWritten() {
     return cover == null
         ? this
-        : new Destination(name, rules, vocabulary, place, mask, bar, cover, true);
+        : new Destination(name, rules, vocabulary, place, mask, screen, bar, cover, true);
   }
 
   /**
@@ -96,14 +102,14 @@ public final class Destination {
    * every reader joins anyway may be written.
    */
   public boolean survivesCompaction(Label label) {
-    return cover == null || cover.covers(label);
+    return cover == null || cover.covers(label.withoutSubjects());
   }
 
   private boolean isErased(Label label) {
     return written && !survivesCompaction(label) && vocabulary.knows(label);
   }
 
-  /** Decides by the rules, whether or not it {@link #observes}. It allocates nothing. */
+  /** Decides by the rules, whether or not it {@link #observes}. To allow allocates nothing. */
   public Verdict check(Label label) {
     if (!vocabulary.knows(label)) {
       return Verdict.UNKNOWN_ID;
@@ -111,7 +117,14 @@ public final class Destination {
     if (isErased(label)) {
       return Verdict.BLOCK;
     }
-    return (mask == null ? carrier : mask.obstacle(label) == null) ? Verdict.ALLOW : Verdict.BLOCK;
+    return (mask == null ? carrier : mask.obstacle(label) == null && objection(label) == null)
+        ? Verdict.ALLOW
+        : Verdict.BLOCK;
+  }
+
+  /** The rule of consent that is in the way, or null. */
+  private @Nullable String objection(Label label) {
+    return screen == null ? null : screen.obstacle(label.subjects());
   }
 
   /** Whether it only observes: what the rules forbid is audited, and then let through. */
@@ -139,6 +152,7 @@ public final class Destination {
       return COMPACTED_RULE;
     }
     String obstacle = mask == null ? bar : mask.obstacle(label);
+    obstacle = obstacle == null ? objection(label) : obstacle;
     return obstacle != null
         ? obstacle
         : rules
@@ -157,6 +171,13 @@ public final class Destination {
           rules.entryFor(name).map(rules.destinations()::line).orElse(0),
           "",
           List.of());
+    }
+    String objection = objection(label);
+    if (objection != null && objection.equals(rule(label))) {
+      String purpose = objection.substring(objection.indexOf('/') + 1);
+      int line = rules.consent().line(purpose);
+      String text = line == 0 ? objection : "a member does not consent to " + purpose;
+      return new Reason(objection, text, line, "", List.of());
     }
     return bar != null
         ? new Reason(bar, bar, 0, "", List.of())

@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What data is and, optionally, what it was collected for. A label holds stable ids; a {@link
- * Policy} makes labels from names and says where they may go.
+ * What data is and, optionally, what it was collected for and whose it is. A label holds stable
+ * ids; a {@link Policy} makes labels from names and says where they may go.
  */
 public final class Label {
   /** No category and no declared purposes: it may go to every known destination. */
@@ -25,6 +25,9 @@ public final class Label {
 
   final @Nullable Declared declared;
 
+  /** Null for the usual ones: see {@link #subjects()}. */
+  final @Nullable Subjects subjects;
+
   /** One more than the highest category id. */
   final int limit;
 
@@ -33,20 +36,51 @@ public final class Label {
   private volatile byte @Nullable [] encoded;
 
   Label(long[] categories, @Nullable Declared declared) {
-    this(categories, Bits.occupied(categories), declared);
+    this(categories, Bits.occupied(categories), declared, null);
   }
 
-  private Label(long[] categories, long occupied, @Nullable Declared declared) {
+  private Label(
+      long[] categories, long occupied, @Nullable Declared declared, @Nullable Subjects subjects) {
     this.categories = categories;
     this.occupied = occupied;
     this.first = categories.length == 0 ? 0 : categories[0];
     this.declared = declared;
     this.limit = Bits.limit(categories);
+    this.subjects =
+        subjects == null || (limit == 0 ? subjects.isNobody() : subjects.isUnknown())
+            ? null
+            : subjects;
   }
 
   /**
-   * The label of data derived from both: all their categories, and the purposes that both cover. If
-   * one operand covers the other it is returned itself, this one first.
+   * Whose data it is. Unless it was {@linkplain #about given} them, a label with a category has
+   * unknown subjects, and one without is nobody's.
+   */
+  public Subjects subjects() {
+    if (subjects != null) {
+      return subjects;
+    }
+    return limit == 0 ? Subjects.NOBODY : Subjects.UNKNOWN;
+  }
+
+  /** The same with other subjects. That can lower it, so it takes the policy's word. */
+  public Label about(Subjects others) {
+    return others.equals(subjects()) ? this : new Label(categories, occupied, declared, others);
+  }
+
+  /** A label that covers this one and says nothing of its members. There are few such labels. */
+  public Label anonymous() {
+    return subjects == null ? this : about(Subjects.UNKNOWN);
+  }
+
+  /** Only its categories and purposes, for counts and records. It need not cover this label. */
+  public Label withoutSubjects() {
+    return subjects == null ? this : new Label(categories, occupied, declared, null);
+  }
+
+  /**
+   * The label of data derived from both: all their categories and subjects, and the purposes that
+   * both cover. If one operand covers the other it is returned itself, this one first.
    */
   public Label join(Label other) {
     if (covers(other)) {
@@ -58,7 +92,10 @@ public final class Label {
     long[] both = Arrays.copyOf(categories, Math.max(categories.length, other.categories.length));
     Bits.addTo(both, other.categories, other.occupied);
     return new Label(
-        both, occupied | other.occupied, Declared.intersection(declared, other.declared));
+        both,
+        occupied | other.occupied,
+        Declared.intersection(declared, other.declared),
+        subjects().join(other.subjects()));
   }
 
   /** The join of many labels, without the labels in between. No labels give {@link #PUBLIC}. */
@@ -69,16 +106,20 @@ public final class Label {
     }
     long[] categories = new long[words];
     Declared declared = null;
+    Subjects subjects = Subjects.NOBODY;
     for (Label label : labels) {
       Bits.addTo(categories, label.categories, label.occupied);
       declared = Declared.intersection(declared, label.declared);
+      subjects = subjects.join(label.subjects());
     }
-    return new Label(categories, declared);
+    return new Label(categories, Bits.occupied(categories), declared, subjects);
   }
 
   /** Whether this label is at least as strict as the other, so that joining it changes nothing. */
   public boolean covers(Label other) {
-    return (other.first & ~first) == 0 && (other.isSmall() || coversTheRest(other));
+    return (other.first & ~first) == 0
+        && (other.isSmall() || coversTheRest(other))
+        && ((subjects == null && other.subjects == null) || subjects().covers(other.subjects()));
   }
 
   private boolean isSmall() {
@@ -117,14 +158,18 @@ public final class Label {
   }
 
   /**
-   * Labels whose join is this one: one for each category, and one for the declared purposes if
-   * there are any. A store that cannot read labels can join them as a union of their parts.
+   * Labels whose join is this one: one for each category, and one each for any declared purposes
+   * and given subjects. A store that cannot read labels can join them as a union of their parts.
    */
   public List<Label> parts() {
     List<Label> parts = new ArrayList<>();
     ids().forEach(id -> parts.add(new Label(Bits.of(id), null)));
     if (declared != null) {
       parts.add(new Label(Bits.NONE, declared));
+    }
+    if (subjects != null) {
+      parts.replaceAll(part -> part.about(Subjects.NOBODY));
+      parts.add(PUBLIC.about(subjects));
     }
     return parts.isEmpty() ? List.of(PUBLIC) : parts;
   }
@@ -145,7 +190,8 @@ public final class Label {
         && limit == label.limit
         && (limit <= Long.SIZE
             || (occupied == label.occupied && Arrays.equals(categories, label.categories)))
-        && Objects.equals(declared, label.declared);
+        && Objects.equals(declared, label.declared)
+        && Objects.equals(subjects, label.subjects);
   }
 
   @Override
@@ -153,7 +199,7 @@ public final class Label {
     int known = hash;
     if (known == 0) {
       // Sparse words collide often under the usual 31 * h + x, so mix each in full.
-      long mixed = Objects.hashCode(declared);
+      long mixed = Objects.hashCode(declared) + 31L * Objects.hashCode(subjects);
       for (long rest = occupied; rest != 0; rest &= rest - 1) {
         for (int i = Long.numberOfTrailingZeros(rest); i < categories.length; i += Long.SIZE) {
           mixed = ((mixed + i + 1) * 0xC2B2AE3D27D4EB4FL + categories[i]) * 0x9E3779B97F4A7C15L;
@@ -169,6 +215,9 @@ public final class Label {
   /** Shows ids. {@link Policy#describe} shows names. */
   @Override
   public String toString() {
-    return "Label" + BitSet.valueOf(categories) + (declared == null ? "" : " for " + declared);
+    return "Label"
+        + BitSet.valueOf(categories)
+        + (declared == null ? "" : " for " + declared)
+        + (subjects == null ? "" : " of " + subjects);
   }
 }

@@ -7,6 +7,13 @@ final class LabelFormat {
 
   static final int HAS_PURPOSES = 1;
   static final int BITMAP = 2;
+  static final int HAS_SUBJECTS = 4;
+
+  /** In the subjects' first byte, beside the number of those named. */
+  static final int CROWD = 0x10;
+
+  /** The whole of that byte if there were too many to name. */
+  static final int TOO_MANY = 0x20;
 
   static final int MAX_CATEGORIES = 1 << 16;
   static final int MAX_PURPOSES = 1 << 12;

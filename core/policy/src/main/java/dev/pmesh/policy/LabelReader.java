@@ -17,14 +17,52 @@ final class LabelReader {
     int header = nextByte();
     boolean bitmap = (header & LabelFormat.BITMAP) != 0;
     require(
-        (header & ~(LabelFormat.BITMAP | LabelFormat.HAS_PURPOSES)) == LabelFormat.VERSION << 4,
+        (header & ~(LabelFormat.BITMAP | LabelFormat.HAS_PURPOSES | LabelFormat.HAS_SUBJECTS))
+            == LabelFormat.VERSION << 4,
         "its format version is unknown");
     long[] categories = bitmap ? bitmap() : list();
     Declared declared = (header & LabelFormat.HAS_PURPOSES) == 0 ? null : purposes();
+    Label label =
+        categories.length == 0 && declared == null ? Label.PUBLIC : new Label(categories, declared);
+    if ((header & LabelFormat.HAS_SUBJECTS) != 0) {
+      label = label.about(subjects());
+      require(label.subjects != null, "its subjects should be left out");
+    }
     require(at == end, "bytes follow its end");
-    return categories.length == 0 && declared == null
-        ? Label.PUBLIC
-        : new Label(categories, declared);
+    return label;
+  }
+
+  private Subjects subjects() {
+    int first = nextByte();
+    long[] named = null;
+    if (first != LabelFormat.TOO_MANY) {
+      require((first & ~LabelFormat.CROWD) <= Subjects.MAX_NAMED, "it names too many members");
+      named = new long[first & ~LabelFormat.CROWD];
+      for (int i = 0; i < named.length; i++) {
+        named[i] = fixed(Long.BYTES);
+        require(i == 0 || named[i - 1] < named[i], "its members are out of order");
+      }
+    }
+    int[] screened = new int[number(Math.min(LabelFormat.MAX_PURPOSES, end - at))];
+    for (int i = 0; i < screened.length; i++) {
+      screened[i] = (int) fixed(Integer.BYTES);
+      require(i == 0 || screened[i - 1] < screened[i], "its screening is out of order");
+    }
+    boolean crowd = (first & LabelFormat.CROWD) != 0;
+    if (screened.length == 0) {
+      require(!crowd, "its crowd has no screening");
+      return first == 0 ? Subjects.NOBODY : Subjects.of(named, false, screened, 0);
+    }
+    require(first != 0, "it has a screening of nobody");
+    return Subjects.of(named, crowd, screened, fixed(Integer.BYTES));
+  }
+
+  private long fixed(int bytes) {
+    long value = 0;
+    for (int i = 0; i < bytes; i++) {
+      value = (value << Byte.SIZE) | nextByte();
+    }
+    return value;
   }
 
   private long[] list() {

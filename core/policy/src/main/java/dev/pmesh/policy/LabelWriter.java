@@ -18,12 +18,18 @@ final class LabelWriter {
     boolean bitmap = LabelFormat.usesBitmap(count, label.limit);
     int bitmapBytes = LabelFormat.bitmapBytes(label.limit);
     Declared declared = label.declared;
+    Subjects subjects = label.subjects;
     int numbers = 2 + (bitmap ? 0 : count) + (declared == null ? 0 : numbersIn(declared));
-    var writer = new LabelWriter(numbers * MAX_NUMBER_BYTES + (bitmap ? bitmapBytes : 0));
+    var writer =
+        new LabelWriter(
+            numbers * MAX_NUMBER_BYTES
+                + (bitmap ? bitmapBytes : 0)
+                + (subjects == null ? 0 : bytesIn(subjects)));
 
     writer.number(
         (LabelFormat.VERSION << 4)
             | (bitmap ? LabelFormat.BITMAP : 0)
+            | (subjects == null ? 0 : LabelFormat.HAS_SUBJECTS)
             | (declared == null ? 0 : LabelFormat.HAS_PURPOSES));
     if (bitmap) {
       writer.bitmap(label.categories, bitmapBytes);
@@ -33,7 +39,42 @@ final class LabelWriter {
     if (declared != null) {
       writer.purposes(declared);
     }
+    if (subjects != null) {
+      writer.subjects(subjects);
+    }
     return Arrays.copyOf(writer.out, writer.size);
+  }
+
+  private static int bytesIn(Subjects subjects) {
+    int named = subjects.named == null ? 0 : subjects.named.length;
+    return 1
+        + named * Long.BYTES
+        + MAX_NUMBER_BYTES
+        + (subjects.screened.length + 1) * Integer.BYTES;
+  }
+
+  private void subjects(Subjects subjects) {
+    if (subjects.named == null) {
+      number(LabelFormat.TOO_MANY);
+    } else {
+      number(subjects.named.length | (subjects.crowd ? LabelFormat.CROWD : 0));
+      for (long member : subjects.named) {
+        fixed(member, Long.BYTES);
+      }
+    }
+    number(subjects.screened.length);
+    for (int tag : subjects.screened) {
+      fixed(tag, Integer.BYTES);
+    }
+    if (subjects.screened.length > 0) {
+      fixed(subjects.sinceSeconds, Integer.BYTES);
+    }
+  }
+
+  private void fixed(long value, int bytes) {
+    for (int i = bytes - 1; i >= 0; i--) {
+      out[size++] = (byte) (value >>> (i * Byte.SIZE));
+    }
   }
 
   private static int numbersIn(Declared declared) {

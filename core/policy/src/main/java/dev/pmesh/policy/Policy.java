@@ -27,12 +27,19 @@ public final class Policy {
   private final long fingerprint;
   private final Vocabulary vocabulary;
   private final Masks masks;
+  private final long edition;
+  private final Choices choices;
+  private final Consent consent;
 
   // Filled on first use. Their keys are the policy's own rules, which bounds them.
 
-  private final Map<Rule.Source, Label> sourceLabels = new ConcurrentHashMap<>();
-  private final Map<String, Declassifier> declassifiers = new ConcurrentHashMap<>();
+  private final Map<Rule.Source, Label> sourceLabels;
+  private final Map<String, Declassifier> declassifiers;
   private final Meanings meanings;
+
+  /** The version that this is an edition of. It keeps what is worked out on first use. */
+  private final Policy compiled;
+
   private volatile @Nullable List<Qualifier> qualifiers;
   private volatile @Nullable Label anything;
 
@@ -47,6 +54,67 @@ public final class Policy {
     this.vocabulary = new Vocabulary(rules.purposes(), rules.categories());
     this.masks = new Masks(rules, vocabulary, base == null ? null : base.masks);
     this.meanings = new Meanings(rules);
+    this.sourceLabels = new ConcurrentHashMap<>();
+    this.declassifiers = new ConcurrentHashMap<>();
+    this.compiled = this;
+    this.edition = version;
+    this.choices = Choices.NONE;
+    this.consent = Consent.UNUSED;
+  }
+
+  private Policy(Policy compiled, long edition, Choices choices, Consent consent) {
+    this.version = compiled.version;
+    this.rules = compiled.rules;
+    this.fingerprint = compiled.fingerprint;
+    this.vocabulary = compiled.vocabulary;
+    this.masks = compiled.masks;
+    this.meanings = compiled.meanings;
+    this.sourceLabels = compiled.sourceLabels;
+    this.declassifiers = compiled.declassifiers;
+    this.compiled = compiled;
+    this.edition = edition;
+    this.choices = choices;
+    this.consent = consent;
+  }
+
+  /**
+   * This version in force, with the members' choices as they were committed. Only such a policy
+   * judges {@link #consent}. If this one is in force already, it too goes by the newer choices.
+   */
+  public Policy inForce(long laterEdition, Choices newer) {
+    if (consent.isUsed()) {
+      consent.follow(newer);
+      return new Policy(compiled, laterEdition, newer, consent);
+    }
+    if (rules.consent().size() > 0) {
+      return new Policy(compiled, laterEdition, newer, new Consent(rules, newer));
+    }
+    return laterEdition == edition && newer == choices
+        ? this
+        : new Policy(compiled, laterEdition, newer, consent);
+  }
+
+  /** This version without the members' choices. It says where data may go if they consent. */
+  public Policy compiled() {
+    return compiled;
+  }
+
+  /**
+   * Rises with each version and with each batch of choices, so a verdict may be kept for as long as
+   * it stays. Leases and fences count by it. Until a member chooses, it is the version.
+   */
+  public long edition() {
+    return edition;
+  }
+
+  /** Those of this edition. */
+  public Choices choices() {
+    return choices;
+  }
+
+  /** It is unused unless this policy is {@link #inForce}. */
+  public Consent consent() {
+    return consent;
   }
 
   /**
@@ -182,7 +250,7 @@ public final class Policy {
 
   /** The label of data that could be anything: every category, and every source's purposes. */
   public Label anything() {
-    Label all = anything;
+    Label all = compiled.anything;
     if (all == null) {
       all =
           rules.sources().rules().stream()
@@ -194,7 +262,7 @@ public final class Policy {
                           .filter(name -> !Names.isSetAside(name))
                           .toList()),
                   Label::join);
-      anything = all;
+      compiled.anything = all;
     }
     return all;
   }
@@ -312,7 +380,7 @@ public final class Policy {
   }
 
   private List<Qualifier> qualifiers() {
-    List<Qualifier> used = qualifiers;
+    List<Qualifier> used = compiled.qualifiers;
     if (used == null) {
       used =
           Stream.concat(rules.destinations().names().stream(), rules.sources().names().stream())
@@ -320,7 +388,7 @@ public final class Policy {
               .filter(each -> !each.equals(Qualifier.NONE))
               .distinct()
               .toList();
-      qualifiers = used;
+      compiled.qualifiers = used;
     }
     return used;
   }
@@ -365,7 +433,9 @@ public final class Policy {
     Rule.Place place = rules.entryFor(name).flatMap(rules.destinations()::find).orElse(NOWHERE);
     Mask mask = place.purposes().isEmpty() ? null : masks.of(place.purposes());
     Label cover = place.compacted() ? source(name).orElseThrow() : null;
-    return new Destination(name, rules, vocabulary, place, mask, cover);
+    Screen screen = consent.screenFor(place.purposes());
+    return new Destination(
+        name, rules, vocabulary, place, mask, screen.isNeeded() ? screen : null, cover);
   }
 
   /** The bare names of one kind of destination. A prefix ends in a star. */

@@ -7,8 +7,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -27,12 +25,7 @@ final class PolicyCodec {
   private PolicyCodec() {}
 
   static long fingerprint(long version, Rules rules) {
-    try {
-      byte[] hash = MessageDigest.getInstance("SHA-256").digest(body(Rules.NONE, version, rules));
-      return ByteBuffer.wrap(hash).getLong();
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every Java platform has SHA-256", e);
-    }
+    return Members.digest(body(Rules.NONE, version, rules));
   }
 
   static byte[] delta(Policy old, Policy now) {
@@ -78,7 +71,9 @@ final class PolicyCodec {
         later(old.pureFunctions(), fields -> new Rule.Pure(), in),
         later(old.optOuts(), fields -> new Rule.OptOut(), in),
         later(old.heapExempt(), fields -> new Rule.Exempt(), in),
-        later(old.outdated(), RuleFields::outdated, in));
+        later(old.outdated(), RuleFields::outdated, in),
+        later(old.consent(), RuleFields::consent, in),
+        later(old.subjects(), RuleFields::subject, in));
   }
 
   /** Reads a section that may be left out, in which case only the checksum remains. */

@@ -10,6 +10,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads a policy's text into rules, and rejects all that is wrong with the text by itself. */
 final class PolicyParser {
@@ -21,6 +22,7 @@ final class PolicyParser {
 
   private final List<Entry<Rule.Place>> destinationEntries;
   private final List<Entry<Rule.Source>> sourceEntries;
+  private final Map<Integer, String> consentByTag = new HashMap<>();
   private final Rules rules;
   private final Section<Rule.Purpose> purposes;
   private final Section<Rule.Category> categories;
@@ -63,7 +65,9 @@ final class PolicyParser {
             marked(top.optional("pure_functions"), PolicyParser::anyName, new Rule.Pure()),
             marked(top.optional("opt_outs"), this::categoryName, new Rule.OptOut()),
             marked(top.optional("heap_exempt"), PolicyParser::className, new Rule.Exempt()),
-            Section.empty());
+            Section.empty(),
+            section(named(top.optional("consent"), this::consent), earlier.consent()),
+            section(named(top.optional("subjects"), this::subject), earlier.subjects()));
   }
 
   Rules rules() {
@@ -178,6 +182,35 @@ final class PolicyParser {
       throw value.error(Names.quote(name) + " has 'one_label', so it must be a service");
     }
     return place;
+  }
+
+  private Rule.Consent consent(String purpose, Yaml value) {
+    if (purposes.position(purpose) < 0) {
+      throw value.error(Names.unknown("purpose", purpose, purposes.names()));
+    }
+    String twin = consentByTag.put(Consent.tag(purpose), purpose);
+    if (twin != null) {
+      throw value.error("labels cannot tell " + purpose + " from " + twin + "; rename one");
+    }
+    return ConsentParser.parse(value);
+  }
+
+  private Rule.Subject subject(String name, Yaml value) {
+    String bare = Qualifier.bare(name);
+    if (Rules.entryFor(destinations, name).isEmpty()
+        && Stream.concat(destinations.names().stream(), sources.names().stream())
+            .map(Qualifier::bare)
+            .noneMatch(known -> standsFor(bare, known))) {
+      throw value.error(Names.unknown("store or source", name, destinations.names()));
+    }
+    return new Rule.Subject(
+        anyName(value.isWord() ? value : value.fields("member").required("member")));
+  }
+
+  private static boolean standsFor(String name, String other) {
+    return name.endsWith(Names.STAR)
+        ? name.length() > 1 && other.startsWith(name.substring(0, name.length() - 1))
+        : name.equals(other);
   }
 
   private Rule.Release declassifier(String name, Yaml value) {

@@ -91,6 +91,17 @@ public sealed interface Rule {
   record Exempt() implements Rule {}
 
   /**
+   * A purpose that each member decides on.
+   *
+   * @param optIn whether a member who has not chosen is left out
+   * @param maxAgeSeconds for how long an aggregate may be used after its members were screened
+   */
+  record Consent(boolean optIn, long maxAgeSeconds) implements Rule {}
+
+  /** What names the member in a store or route: a column, the key, a header, or none. */
+  record Subject(String by) implements Rule {}
+
+  /**
    * What the memory of some services may lack, since a source gained it after they had read. It
    * concerns their processes that began under a version before {@code since}. No text has this
    * rule: the roots add it.

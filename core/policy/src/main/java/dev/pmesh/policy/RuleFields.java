@@ -51,6 +51,11 @@ final class RuleFields {
       out.put("category", List.of(never.category()));
       out.put("reaches", never.reaches());
       out.putIfAny("except", never.except());
+    } else if (rule instanceof Rule.Consent consent) {
+      out.put("default", List.of(consent.optIn() ? ConsentParser.OPT_IN : ConsentParser.OPT_OUT));
+      out.put("max_age", List.of(consent.maxAgeSeconds() + "s"));
+    } else if (rule instanceof Rule.Subject subject) {
+      out.put("member", List.of(subject.by()));
     } else if (rule instanceof Rule.Outdated outdated) {
       out.put("since", List.of(String.valueOf(outdated.since())));
       out.put("services", outdated.services());
@@ -78,6 +83,9 @@ final class RuleFields {
             "emptied",
             "one_label",
             "observe",
+            "default",
+            "max_age",
+            "member",
             "absent");
     return of(rule).entrySet().stream()
         .map(
@@ -124,6 +132,16 @@ final class RuleFields {
 
   Rule.Never never() {
     return new Rule.Never(word("category"), list("reaches"), list("except"));
+  }
+
+  Rule.Consent consent() {
+    return new Rule.Consent(
+        word("default").equals(ConsentParser.OPT_IN),
+        Long.parseLong(word("max_age").replace("s", "")));
+  }
+
+  Rule.Subject subject() {
+    return new Rule.Subject(word("member"));
   }
 
   Rule.Outdated outdated() {

@@ -21,10 +21,16 @@ public record Rules(
     Section<Rule.Pure> pureFunctions,
     Section<Rule.OptOut> optOuts,
     Section<Rule.Exempt> heapExempt,
-    Section<Rule.Outdated> outdated) {
+    Section<Rule.Outdated> outdated,
+    Section<Rule.Consent> consent,
+    Section<Rule.Subject> subjects) {
+
+  private static final int OUTDATED_POSITION = 10;
 
   static final Rules NONE =
       new Rules(
+          Section.empty(),
+          Section.empty(),
           Section.empty(),
           Section.empty(),
           Section.empty(),
@@ -54,7 +60,9 @@ public record Rules(
         pureFunctions,
         optOuts,
         heapExempt,
-        otherOutdated);
+        otherOutdated,
+        consent,
+        subjects);
   }
 
   /** The sections by their keys in a policy's text, in the usual order. */
@@ -70,13 +78,15 @@ public record Rules(
     sections.put("pure_functions", pureFunctions);
     sections.put("opt_outs", optOuts);
     sections.put("heap_exempt", heapExempt);
+    sections.put("consent", consent);
+    sections.put("subjects", subjects);
     return sections;
   }
 
-  /** Those, and then the one that no text has. */
+  /** Those and the one that no text has, in the order in which they are stored. */
   List<Section<?>> all() {
     List<Section<?>> sections = new ArrayList<>(byKey().values());
-    sections.add(outdated);
+    sections.add(OUTDATED_POSITION, outdated);
     return sections;
   }
 
@@ -88,7 +98,12 @@ public record Rules(
     return entryFor(destinations, destination);
   }
 
-  static Optional<String> entryFor(Section<Rule.Place> destinations, String name) {
+  /** The entry in {@code subjects} that governs a name, found in the same way. */
+  public Optional<Rule.Subject> subjectOf(String name) {
+    return entryFor(subjects, name).flatMap(subjects::find);
+  }
+
+  static Optional<String> entryFor(Section<?> destinations, String name) {
     List<String> spellings = Qualifier.spellings(name);
     int whole = spellings.get(spellings.size() - 1).length();
     for (String exact : name.endsWith(Names.STAR) ? List.<String>of() : spellings) {

@@ -43,6 +43,10 @@ final class Yaml {
     return node instanceof YamlNode.Sequence;
   }
 
+  boolean isWord() {
+    return node instanceof YamlNode.Scalar;
+  }
+
   String word() {
     if (node instanceof YamlNode.Scalar scalar) {
       return scalar.text();

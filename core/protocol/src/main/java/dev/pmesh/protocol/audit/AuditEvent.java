@@ -57,8 +57,9 @@ public record AuditEvent(
     this(kind, label, source, destination, rule, policyVersion, reference, trail, count, null);
   }
 
-  /** Copies the trail. A null text counts as empty, since it must not cost the record. */
+  /** Drops the subjects. A null text counts as empty, since it must not cost the record. */
   public AuditEvent {
+    label = label == null ? null : label.withoutSubjects();
     source = Strings.nullToEmpty(source);
     destination = Strings.nullToEmpty(destination);
     rule = Strings.nullToEmpty(rule);
@@ -150,6 +151,7 @@ public record AuditEvent(
     /** A null origin counts as empty. */
     public Entry {
       origin = Strings.nullToEmpty(origin);
+      label = label.withoutSubjects();
     }
   }
 }

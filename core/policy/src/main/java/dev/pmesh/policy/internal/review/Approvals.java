@@ -60,7 +60,7 @@ public final class Approvals {
    * none.
    */
   public static Map<String, List<String>> required(Policy before, Policy after) {
-    var approvals = new Approvals(before, after);
+    var approvals = new Approvals(before.compiled(), after.compiled());
     approvals.was.categories().forEach(approvals::category);
     approvals.was.combinations().rules().forEach(approvals::combination);
     approvals.was.never().rules().forEach(approvals::never);
@@ -70,6 +70,7 @@ public final class Approvals {
     approvals.is.pureFunctions().names().forEach(approvals::pureFunction);
     approvals.is.optOuts().names().forEach(approvals::optOut);
     approvals.is.heapExempt().names().forEach(approvals::heapExemption);
+    ConsentChanges.loosenings(before, after).forEach(approvals::askEveryOwner);
     Map<String, List<String>> required = new TreeMap<>();
     approvals.reasons.forEach((owner, why) -> required.put(owner, listed(why)));
     return required;
@@ -149,6 +150,11 @@ public final class Approvals {
     if (was.heapExempt().find(name).isEmpty()) {
       askOwnersOf(restricted(), "what " + name + " keeps in memory carries no label");
     }
+  }
+
+  /** Any category can be a member's, also one that may go everywhere. */
+  private void askEveryOwner(String reason) {
+    askOwnersOf(was.categories().names(), reason);
   }
 
   private void optOut(String category) {

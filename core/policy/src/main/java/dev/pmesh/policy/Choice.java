@@ -1,0 +1,53 @@
+package dev.pmesh.policy;
+
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * One decision of one member.
+ *
+ * @param member as {@link Members#key} gives it
+ * @param purpose a key of the policy's {@code consent}; empty for an erasure
+ */
+public record Choice(long member, Action action, String purpose) {
+  /** What a member can decide. */
+  public enum Action {
+    GRANT,
+    WITHDRAW,
+    /** Withdraws every purpose, also those that need consent only later. */
+    ERASE;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  public static Choice grant(String member, String purpose) {
+    return new Choice(Members.checkedKey(member), Action.GRANT, purpose);
+  }
+
+  public static Choice withdraw(String member, String purpose) {
+    return new Choice(Members.checkedKey(member), Action.WITHDRAW, purpose);
+  }
+
+  public static Choice erase(String member) {
+    return new Choice(Members.checkedKey(member), Action.ERASE, "");
+  }
+
+  /**
+   * Sees that the policy leaves this choice to members.
+   *
+   * @throws IllegalArgumentException if it does not, as the choice would have no effect
+   */
+  public void requireAskedBy(Policy policy) {
+    List<String> asked = policy.rules().consent().names();
+    if (asked.isEmpty()) {
+      throw new IllegalArgumentException("the policy lists no purpose under 'consent'");
+    }
+    if (action != Action.ERASE && !asked.contains(purpose)) {
+      throw new IllegalArgumentException(
+          Names.quote(purpose) + " is not among the purposes under 'consent': " + asked);
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package dev.pmesh.policy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.pmesh.policy.Choice.Action;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+
+/**
+ * What each member has last said of each purpose. It is immutable, and does not depend on the
+ * policy, so a choice outlasts a change of its purpose's default.
+ */
+public final class Choices {
+  public static final Choices NONE = new Choices(Map.of());
+
+  private static final int FORMAT = 1;
+  private static final String GRANTED = "+";
+  private static final String WITHDRAWN = "-";
+
+  /** Those who were ever erased. Each purpose needs a grant from them. */
+  private static final String ONCE_ERASED = "once erased";
+
+  /** Those of them who have granted nothing since. */
+  private static final String ERASED = "erased";
+
+  private final Map<String, MemberSet> sets;
+
+  private Choices(Map<String, MemberSet> sets) {
+    this.sets = sets;
+  }
+
+  /** The members of one purpose. */
+  record Roll(boolean optIn, MemberSet granted, MemberSet withdrawn, MemberSet onceErased) {
+    boolean admits(long member) {
+      return optIn || onceErased.contains(member)
+          ? granted.contains(member)
+          : !withdrawn.contains(member);
+    }
+
+    /** Has all who are not treated by default. */
+    LongStream candidates() {
+      return optIn ? granted.keys() : LongStream.concat(withdrawn.keys(), onceErased.keys());
+    }
+  }
+
+  Roll roll(String purpose, boolean optIn) {
+    return new Roll(optIn, set(GRANTED + purpose), set(WITHDRAWN + purpose), set(ONCE_ERASED));
+  }
+
+  private MemberSet set(String name) {
+    return sets.getOrDefault(name, MemberSet.EMPTY);
+  }
+
+  /** The member's last word on a purpose, if there is one. */
+  public Optional<Action> of(long member, String purpose) {
+    if (set(GRANTED + purpose).contains(member)) {
+      return Optional.of(Action.GRANT);
+    }
+    if (set(ONCE_ERASED).contains(member)) {
+      return Optional.of(isErased(member) ? Action.ERASE : Action.WITHDRAW);
+    }
+    return Optional.of(Action.WITHDRAW).filter(any -> set(WITHDRAWN + purpose).contains(member));
+  }
+
+  /** Whether the member was erased, and has granted nothing since. */
+  public boolean isErased(long member) {
+    return set(ERASED).contains(member);
+  }
+
+  /** After these choices, in their order. */
+  public Choices with(List<Choice> choices) {
+    Set<String> grants = new TreeSet<>(sets.keySet());
+    grants.removeIf(name -> !name.startsWith(GRANTED));
+    Map<String, Map<Long, Boolean>> changes = new HashMap<>();
+    Function<String, Map<Long, Boolean>> in =
+        name -> changes.computeIfAbsent(name, first -> new HashMap<>());
+    for (Choice choice : choices) {
+      long member = choice.member();
+      boolean grant = choice.action() == Action.GRANT;
+      if (choice.action() == Action.ERASE) {
+        in.apply(ONCE_ERASED).put(member, true);
+        grants.forEach(name -> in.apply(name).put(member, false));
+      } else {
+        grants.add(GRANTED + choice.purpose());
+        in.apply(GRANTED + choice.purpose()).put(member, grant);
+        in.apply(WITHDRAWN + choice.purpose()).put(member, !grant);
+      }
+      if (choice.action() != Action.WITHDRAW) {
+        in.apply(ERASED).put(member, !grant);
+      }
+    }
+    Map<String, MemberSet> next = new TreeMap<>(sets);
+    changes.forEach((name, keys) -> next.put(name, set(name).with(keys)));
+    return new Choices(next);
+  }
+
+  /**
+   * The bytes that turn {@code older} into these. If these were made from it, the bytes do the same
+   * for any choices in between.
+   */
+  public byte[] deltaFrom(Choices older) {
+    Set<String> names = new TreeSet<>(sets.keySet());
+    names.addAll(older.sets.keySet());
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new DataOutputStream(bytes)) {
+      out.writeByte(FORMAT);
+      out.writeInt(names.size());
+      for (String name : names) {
+        byte[] text = name.getBytes(UTF_8);
+        out.writeInt(text.length);
+        out.write(text);
+        set(name).writeChanges(older.set(name), out);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  /**
+   * The choices that a delta leads to. No bytes change nothing.
+   *
+   * @throws PolicyException if it is cut short or of an unknown format
+   */
+  public Choices applyDelta(ByteBuffer delta) {
+    if (!delta.hasRemaining()) {
+      return this;
+    }
+    if (delta.get() != FORMAT) {
+      throw new PolicyException(0, "the members' choices have an unknown format");
+    }
+    Map<String, MemberSet> next = new TreeMap<>(sets);
+    try {
+      for (int left = delta.getInt(); left > 0; left--) {
+        byte[] text = new byte[Objects.checkIndex(delta.getInt(), delta.remaining())];
+        delta.get(text);
+        String name = new String(text, UTF_8);
+        next.put(name, set(name).readChanges(delta));
+      }
+    } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
+      throw new PolicyException(0, "the members' choices are malformed: " + e);
+    }
+    return new Choices(next);
+  }
+}

@@ -1,0 +1,159 @@
+package dev.pmesh.policy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * One version's rules of consent. All {@linkplain Policy#edition editions} of the version share it,
+ * and it judges by the choices of the newest, so what is compiled for a version outlasts them.
+ */
+public final class Consent {
+  /** The {@link #subject} of a store that holds no member's data. */
+  public static final String NONE = "none";
+
+  /** Of a policy that is not in force, and so has no choices to go by. */
+  static final Consent UNUSED = new Consent(Rules.NONE, Choices.NONE);
+
+  /** A purpose that needs consent. */
+  record Asked(String purpose, int tag, Rule.Consent rule) {}
+
+  /** Some choices, with their roll for each purpose. */
+  static final class Standing {
+    final Choices choices;
+    final Choices.Roll[] rolls;
+
+    private Standing(Choices choices, List<Asked> asked) {
+      this.choices = choices;
+      this.rolls =
+          asked.stream()
+              .map(each -> choices.roll(each.purpose, each.rule.optIn()))
+              .toArray(Choices.Roll[]::new);
+    }
+  }
+
+  private final Rules rules;
+
+  /** In the order of their tags. */
+  final List<Asked> asked;
+
+  // The keys are sets of the policy's own purposes, which bounds them.
+  private final Map<List<Integer>, Screen> screens = new ConcurrentHashMap<>();
+  private final Screen open;
+  private volatile Standing standing;
+
+  Consent(Rules rules, Choices choices) {
+    Section<Rule.Consent> section = rules.consent();
+    this.rules = rules;
+    asked =
+        section.names().stream()
+            .map(name -> new Asked(name, tag(name), section.find(name).orElseThrow()))
+            .sorted(Comparator.comparingInt(Asked::tag))
+            .toList();
+    standing = new Standing(choices, asked);
+    open = new Screen(this, List.of());
+  }
+
+  /** Stands for a purpose in a screening. Unlike an id, it means the same after any restore. */
+  static int tag(String purpose) {
+    return (int) (Members.digest(purpose.getBytes(UTF_8)) >>> Integer.SIZE);
+  }
+
+  static long nowSeconds() {
+    return TimeUnit.MILLISECONDS.toSeconds(System.currentTimeMillis());
+  }
+
+  void follow(Choices newer) {
+    standing = new Standing(newer, asked);
+  }
+
+  Standing standing() {
+    return standing;
+  }
+
+  /** Whether any purpose needs consent. If none does, no label needs its subjects. */
+  public boolean isUsed() {
+    return !asked.isEmpty();
+  }
+
+  /**
+   * What names the member in a table, topic or route, or else {@link #NONE}. Look it up once for a
+   * version.
+   *
+   * @param name with its {@link Qualifier}
+   */
+  public Optional<String> subject(String name) {
+    return isUsed() ? rules.subjectOf(name).map(Rule.Subject::by) : Optional.empty();
+  }
+
+  /** A source's label as nobody's data, if the policy says so of that name. */
+  public Label ofSource(String name, Label source) {
+    return subject(name).filter(NONE::equals).isPresent() ? source.about(Subjects.NOBODY) : source;
+  }
+
+  /** One member, whose data is read now. */
+  public Subjects of(long member) {
+    return screened(new long[] {member});
+  }
+
+  /** The same members, as read now. A crowd cannot be asked again, and stays as it is. */
+  public Subjects again(Subjects stored) {
+    return stored.crowd || stored.named == null || stored.isNobody()
+        ? stored
+        : screened(stored.named);
+  }
+
+  private Subjects screened(long[] members) {
+    Choices.Roll[] rolls = standing.rolls;
+    int[] tags = new int[rolls.length];
+    int count = 0;
+    for (int i = 0; i < rolls.length; i++) {
+      if (admitsAll(rolls[i], members)) {
+        tags[count++] = asked.get(i).tag;
+      }
+    }
+    return Subjects.of(
+        members, false, count == tags.length ? tags : Arrays.copyOf(tags, count), nowSeconds());
+  }
+
+  static boolean admitsAll(Choices.Roll roll, long[] members) {
+    for (long member : members) {
+      if (!roll.admits(member)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** See {@link Choices#isErased}. */
+  public boolean isErased(long member) {
+    return standing.choices.isErased(member);
+  }
+
+  /** Tells the members whose data may go to all of these destinations. */
+  public Screen screen(List<Destination> readers) {
+    return screenFor(readers.stream().flatMap(reader -> reader.purposes().stream()).toList());
+  }
+
+  /** The same for purposes. As with a {@code deny}, a broader purpose needs the consent too. */
+  public Screen screenFor(Collection<String> purposes) {
+    if (!isUsed() || purposes.isEmpty()) {
+      return open;
+    }
+    List<String> wanted = List.copyOf(purposes);
+    List<Integer> needed =
+        IntStream.range(0, asked.size())
+            .filter(i -> Names.hits(wanted, asked.get(i).purpose))
+            .boxed()
+            .toList();
+    return screens.computeIfAbsent(needed, first -> new Screen(this, needed));
+  }
+}

@@ -1,0 +1,180 @@
+package dev.pmesh.policy;
+
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+
+/**
+ * An immutable set of members' keys, which shares with its successors all that a change left alone.
+ *
+ * <p>A <i>block</i> is 1,024 consecutive keys, and lies in one of 65,536 leaves. A leaf is one
+ * array: the number of its dense blocks, each of those as its number and a bitmap, and then the
+ * keys of its other blocks in order. So a key takes 8 bytes at most, and 60 million in a row 9 MB.
+ */
+final class MemberSet {
+  private static final int FAN = 256;
+  private static final int BLOCK_BITS = 10;
+  private static final int WORDS = (1 << BLOCK_BITS) / Long.SIZE;
+  private static final int DENSE = 1 + WORDS;
+  private static final int END = -1;
+  private static final long[] NO_KEYS = {0};
+  private static final long[][] NO_LEAVES = filled(new long[FAN][], NO_KEYS);
+
+  static final MemberSet EMPTY = new MemberSet(filled(new long[FAN][][], NO_LEAVES));
+
+  private final long[][][] branches;
+
+  private MemberSet(long[][][] branches) {
+    this.branches = branches;
+  }
+
+  private static <T> T[] filled(T[] array, T value) {
+    Arrays.fill(array, value);
+    return array;
+  }
+
+  /** The first 67 million keys get a leaf for each block. */
+  private static int place(long key) {
+    long block = key >>> BLOCK_BITS;
+    return (int) (block + ((block >>> 16) * 0x9E3779B97F4A7C15L >>> 48)) & (FAN * FAN - 1);
+  }
+
+  private long[] leaf(int place) {
+    return branches[place / FAN][place % FAN];
+  }
+
+  boolean contains(long key) {
+    long[] leaf = leaf(place(key));
+    int sparse = sparseStart(leaf);
+    for (int at = 1; at < sparse; at += DENSE) {
+      if (leaf[at] == key >>> BLOCK_BITS) {
+        return (leaf[at + 1 + word(key)] >>> key & 1) != 0;
+      }
+    }
+    return Arrays.binarySearch(leaf, sparse, leaf.length, key) >= 0;
+  }
+
+  private static int sparseStart(long[] leaf) {
+    return 1 + (int) leaf[0] * DENSE;
+  }
+
+  private static int word(long key) {
+    return (int) (key >>> 6) & (WORDS - 1);
+  }
+
+  /** In no order. */
+  LongStream keys() {
+    LongStream.Builder all = LongStream.builder();
+    Arrays.stream(branches).flatMap(Arrays::stream).forEach(leaf -> forEach(leaf, all));
+    return all.build();
+  }
+
+  private static void forEach(long[] leaf, LongConsumer out) {
+    int sparse = sparseStart(leaf);
+    for (int at = 1; at < sparse; at += DENSE) {
+      for (int word = 0; word < WORDS; word++) {
+        for (long rest = leaf[at + 1 + word]; rest != 0; rest &= rest - 1) {
+          out.accept(
+              (leaf[at] << BLOCK_BITS) | ((long) word << 6) | Long.numberOfTrailingZeros(rest));
+        }
+      }
+    }
+    for (int at = sparse; at < leaf.length; at++) {
+      out.accept(leaf[at]);
+    }
+  }
+
+  /** With the keys that map to true, and without those that map to false. */
+  MemberSet with(Map<Long, Boolean> changes) {
+    Map<Integer, LongStream.Builder> added = new HashMap<>();
+    changes.forEach(
+        (key, wanted) -> {
+          if (contains(key) != wanted) {
+            var keys = added.computeIfAbsent(place(key), first -> LongStream.builder());
+            if (wanted) {
+              keys.add(key);
+            }
+          }
+        });
+    long[][][] next = branches.clone();
+    added.forEach(
+        (place, keys) -> {
+          forEach(leaf(place), keys);
+          LongStream kept = keys.build().filter(key -> changes.getOrDefault(key, true));
+          put(next, place, pack(kept.sorted().toArray()));
+        });
+    return added.isEmpty() ? this : new MemberSet(next);
+  }
+
+  private void put(long[][][] next, int place, long[] leaf) {
+    int branch = place / FAN;
+    if (next[branch] == branches[branch]) {
+      next[branch] = branches[branch].clone();
+    }
+    next[branch][place % FAN] = leaf;
+  }
+
+  private static long[] pack(long[] keys) {
+    long[] leaf = new long[1 + keys.length];
+    int size = 1;
+    int sparse = 0;
+    int from = 0;
+    while (from < keys.length) {
+      long block = keys[from] >>> BLOCK_BITS;
+      int to = from;
+      while (to < keys.length && keys[to] >>> BLOCK_BITS == block) {
+        to++;
+      }
+      if (to - from > DENSE) {
+        leaf[0]++;
+        leaf[size] = block;
+        for (int i = from; i < to; i++) {
+          leaf[size + 1 + word(keys[i])] |= 1L << keys[i];
+        }
+        size += DENSE;
+      } else {
+        System.arraycopy(keys, from, keys, sparse, to - from);
+        sparse += to - from;
+      }
+      from = to;
+    }
+    System.arraycopy(keys, 0, leaf, size, sparse);
+    return Arrays.copyOf(leaf, size + sparse);
+  }
+
+  /**
+   * Writes each leaf that was touched since an ancestor, even if it is as it was. So what is
+   * written also leads here from any set in between.
+   */
+  void writeChanges(MemberSet older, DataOutputStream out) throws IOException {
+    for (int branch = 0; branch < FAN; branch++) {
+      for (int i = 0; i < FAN && branches[branch] != older.branches[branch]; i++) {
+        long[] leaf = branches[branch][i];
+        if (leaf != older.branches[branch][i]) {
+          byte[] bytes = new byte[leaf.length * Long.BYTES];
+          ByteBuffer.wrap(bytes).asLongBuffer().put(leaf);
+          out.writeInt(branch * FAN + i);
+          out.writeInt(leaf.length);
+          out.write(bytes);
+        }
+      }
+    }
+    out.writeInt(END);
+  }
+
+  MemberSet readChanges(ByteBuffer in) {
+    long[][][] next = branches.clone();
+    for (int place = in.getInt(); place != END; place = in.getInt()) {
+      long[] leaf = new long[Objects.checkIndex(in.getInt(), in.remaining())];
+      Arrays.setAll(leaf, i -> in.getLong());
+      put(next, place, leaf);
+    }
+    return new MemberSet(next);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.pmesh.policy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/**
+ * Turns a member's id into the 64 bits that stand for it in labels and choices. An integer that is
+ * not negative is its own key. Any other id has the start of its SHA-256, with the top bit set.
+ */
+public final class Members {
+  private static final int MAX_LENGTH = 1024;
+  private static final String LARGEST = String.valueOf(Long.MAX_VALUE);
+  private static final int UUID_LENGTH = 36;
+  private static final Pattern UUID =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+  private Members() {}
+
+  /** The same as for the number's decimal text. */
+  public static long key(long id) {
+    return id >= 0 ? id : hash(String.valueOf(id));
+  }
+
+  /** Case matters, except in a UUID. */
+  public static long key(String id) {
+    if (isNumber(id)) {
+      return Long.parseLong(id);
+    }
+    boolean uuid = id.length() == UUID_LENGTH && UUID.matcher(id).matches();
+    return hash(uuid ? id.toLowerCase(Locale.ROOT) : id);
+  }
+
+  /**
+   * Whether a text can be an id. Binary data, JSON and padded text cannot: taken for an id, they
+   * would match no member's choice.
+   */
+  public static boolean isId(String text) {
+    if (text.isEmpty() || text.length() > MAX_LENGTH || "\"{[".indexOf(text.charAt(0)) >= 0) {
+      return false;
+    }
+    for (int i = 0; i < text.length(); i++) {
+      char next = text.charAt(i);
+      if (Character.isISOControl(next) || next == '\uFFFD' || next == '\uFEFF') {
+        return false;
+      }
+    }
+    return text.strip().length() == text.length();
+  }
+
+  /**
+   * The key of an id that a person gave.
+   *
+   * @throws IllegalArgumentException unless it {@link #isId}
+   */
+  public static long checkedKey(String id) {
+    if (!isId(id)) {
+      throw new IllegalArgumentException(
+          "a member's id has 1 to 1,024 characters, no control character, no space at either end,"
+              + " and no quote or bracket at its start");
+    }
+    return key(id);
+  }
+
+  private static boolean isNumber(String id) {
+    int length = id.length();
+    if (length == 0 || length > LARGEST.length() || (length > 1 && id.charAt(0) == '0')) {
+      return false;
+    }
+    for (int i = 0; i < length; i++) {
+      if (id.charAt(i) < '0' || id.charAt(i) > '9') {
+        return false;
+      }
+    }
+    return length < LARGEST.length() || id.compareTo(LARGEST) <= 0;
+  }
+
+  private static long hash(String id) {
+    return digest(id.getBytes(UTF_8)) | Long.MIN_VALUE;
+  }
+
+  /** The first 64 bits of the SHA-256. */
+  static long digest(byte[] bytes) {
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes)).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java platform has SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.pmesh.policy;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the members who allow some purposes from those who do not, by their newest choices. */
+public final class Screen {
+  private static final class Listed {
+    final Consent.Standing standing;
+    final long[] members;
+
+    Listed(Consent.Standing standing, long[] members) {
+      this.standing = standing;
+      this.members = members;
+    }
+  }
+
+  private final Consent consent;
+
+  /** Positions in {@link Consent#asked}. */
+  private final int[] needed;
+
+  private volatile @Nullable Listed listed;
+
+  Screen(Consent consent, List<Integer> needed) {
+    this.consent = consent;
+    this.needed = needed.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /** Whether any of the purposes needs consent. */
+  public boolean isNeeded() {
+    return needed.length > 0;
+  }
+
+  /** Whether the member allows all the purposes. */
+  public boolean admits(long member) {
+    return admits(consent.standing(), member);
+  }
+
+  private boolean admits(Consent.Standing standing, long member) {
+    for (int purpose : needed) {
+      if (!standing.rolls[purpose].admits(member)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether it admits a member who has never chosen. */
+  public boolean admitsByDefault() {
+    return Arrays.stream(needed).noneMatch(purpose -> consent.asked.get(purpose).rule().optIn());
+  }
+
+  /**
+   * The members who are not treated {@linkplain #admitsByDefault by default}, in order. It is the
+   * same array until the choices change, so do not write to it.
+   */
+  public long[] exceptions() {
+    Consent.Standing now = consent.standing();
+    Listed last = listed;
+    if (last == null || last.standing != now) {
+      boolean usual = admitsByDefault();
+      long[] all =
+          Arrays.stream(needed).boxed().flatMapToLong(i -> now.rolls[i].candidates()).toArray();
+      Arrays.sort(all);
+      int size = 0;
+      for (long member : all) {
+        if ((size == 0 || all[size - 1] != member) && admits(now, member) != usual) {
+          all[size++] = member;
+        }
+      }
+      last = new Listed(now, Arrays.copyOf(all, size));
+      listed = last;
+    }
+    return last.members;
+  }
+
+  /** Those of data that has just been filtered through this screen. */
+  public Subjects subjects() {
+    int[] tags = Arrays.stream(needed).map(purpose -> consent.asked.get(purpose).tag()).toArray();
+    return Subjects.of(new long[0], true, tags, Consent.nowSeconds());
+  }
+
+  /** The rule in the way of these members' data, or null if it may pass. */
+  @Nullable String obstacle(Subjects subjects) {
+    Consent.Standing now = consent.standing();
+    for (int purpose : needed) {
+      Consent.Asked asked = consent.asked.get(purpose);
+      if (subjects.named != null && !Consent.admitsAll(now.rolls[purpose], subjects.named)) {
+        return "consent/" + asked.purpose();
+      }
+      if (subjects.crowd && !subjects.isScreenedFor(asked.tag())) {
+        return asked.purpose() + " needs consent, and the data's members are unknown or unscreened";
+      }
+      if (subjects.crowd
+          && Consent.nowSeconds() - subjects.sinceSeconds >= asked.rule().maxAgeSeconds()) {
+        return asked.purpose() + " needs consent, and the aggregate is past its max_age";
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,237 @@
+package dev.pmesh.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.pmesh.policy.internal.review.Approvals;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ConsentTest {
+  private static final String TEXT =
+      """
+      purposes: [product, ads.targeting, training]
+      categories:
+        profile: {owner: product, allow: ["*"]}
+        faith: {owner: privacy, allow: [product]}
+      destinations:
+        feed: {kind: service, purposes: [product]}
+        ads: {kind: service, purposes: [ads.targeting]}
+        trainer: {kind: service, purposes: [training]}
+        "members*": {kind: table, carrier: true}
+      consent: {ads: opt_out, training: {default: opt_in, max_age: 1h}}
+      subjects: {"members*": id, members_log: who}
+      """;
+
+  private Policy policy = Policy.EMPTY.next(TEXT).inForce(1, Choices.NONE);
+  private final Label profile = policy.label(List.of("profile"));
+
+  private void choose(Choice... choices) {
+    policy = policy.inForce(policy.edition() + 1, policy.choices().with(List.of(choices)));
+  }
+
+  private Label of(long... members) {
+    return Label.joinAll(
+        LongStream.of(members).mapToObj(id -> profile.about(policy.consent().of(id))).toList());
+  }
+
+  private boolean reaches(String destination, Label label) {
+    return policy.destination(destination).check(label) == Verdict.ALLOW;
+  }
+
+  @Test
+  void aWithdrawalBindsDataThatWasLabelledBeforeAndAGrantFreesIt() {
+    Destination kept = policy.destination("ads");
+    Label hers = of(7, 8);
+    choose(Choice.withdraw("7", "ads"));
+    assertThat(kept.check(hers)).isEqualTo(Verdict.BLOCK);
+    assertThat(kept.why(hers).text()).isEqualTo("a member does not consent to ads");
+    assertThat(policy.rule(kept.rule(hers)).orElseThrow().line()).isEqualTo(10);
+    assertThat(reaches("ads", of(8))).isTrue();
+    assertThat(reaches("feed", hers)).isTrue();
+    Label readMeanwhile = of(7);
+    choose(Choice.grant("7", "ads"));
+    assertThat(reaches("ads", hers.join(readMeanwhile))).isTrue();
+  }
+
+  @Test
+  void optInAndErasureNeedAGrant() {
+    choose(Choice.grant("1", "training"), Choice.grant("2", "training"), Choice.erase("2"));
+    assertThat(List.of(of(1), of(2), of(3)))
+        .map(l -> reaches("trainer", l))
+        .containsExactly(true, false, false);
+    assertThat(policy.consent().screenFor(List.of("ads")).exceptions()).containsExactly(2);
+    assertThat(policy.consent().screenFor(List.of("ads", "training")).exceptions())
+        .containsExactly(1);
+    choose(Choice.grant("2", "training"));
+    assertThat(policy.consent().isErased(2)).isFalse();
+    assertThat(reaches("trainer", of(2))).isTrue();
+    assertThat(reaches("ads", of(2))).isFalse();
+  }
+
+  @Test
+  void unknownMembersReachNoPurposeThatNeedsConsent() {
+    Label tagged = Label.PUBLIC.about(policy.consent().of(7));
+    for (Label label :
+        List.of(profile, profile.join(of(7)), of(7).anonymous(), tagged.anonymous())) {
+      assertThat(reaches("ads", label)).isFalse();
+      assertThat(reaches("feed", label)).isTrue();
+    }
+    assertThat(reaches("ads", Label.PUBLIC)).isTrue();
+    assertThat(reaches("ads", profile.about(Subjects.NOBODY))).isTrue();
+  }
+
+  @Test
+  void aCrowdPassesIfAllConsentedWhenItWasReadUntilItIsTooOld() {
+    long[] nine = LongStream.range(0, 9).toArray();
+    Label before = of(nine);
+    choose(Choice.withdraw("3", "ads"));
+    assertThat(reaches("ads", before)).isTrue();
+    assertThat(reaches("ads", of(nine))).isFalse();
+    assertThat(reaches("ads", before.join(of(3)))).isFalse();
+
+    Subjects fresh = policy.consent().screenFor(List.of("training")).subjects();
+    Subjects old = Subjects.of(fresh.named, true, fresh.screened, fresh.sinceSeconds - 3600);
+    assertThat(reaches("trainer", profile.about(fresh))).isTrue();
+    assertThat(reaches("ads", profile.about(fresh))).isFalse();
+    assertThat(reaches("trainer", profile.about(fresh.join(old)))).isFalse();
+  }
+
+  @Test
+  void labelsWithSubjectsAreALatticeWithOneEncodingEach() {
+    var random = new Random(1);
+    for (int round = 0; round < 5_000; round++) {
+      Label a = any(random);
+      Label b = any(random);
+      Label c = any(random);
+      assertThat(a.join(b)).isEqualTo(b.join(a)).hasSameHashCodeAs(b.join(a));
+      assertThat(a.join(b).join(c)).isEqualTo(a.join(b.join(c)));
+      assertThat(a.covers(b)).isEqualTo(a.join(b).equals(a));
+      assertThat(a.join(b).covers(b) && a.anonymous().covers(a)).isTrue();
+      assertThat(Label.joinAll(a.parts())).isEqualTo(a);
+      byte[] bytes = a.encode();
+      assertThat(Label.decode(bytes)).isEqualTo(a);
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(0x28);
+      Label damaged;
+      try {
+        damaged = Label.decode(bytes);
+      } catch (LabelFormatException rejected) {
+        continue;
+      }
+      assertThat(LabelWriter.write(damaged)).isEqualTo(bytes);
+    }
+  }
+
+  private Label any(Random random) {
+    Label label =
+        List.of(Label.PUBLIC, profile, policy.label(List.of("faith"), List.of("product")))
+            .get(random.nextInt(3));
+    long[] named = random.longs(random.nextInt(7), -3, 9).distinct().sorted().toArray();
+    int[] tags = random.ints(random.nextInt(6), -1, 2).distinct().sorted().toArray();
+    return switch (random.nextInt(8)) {
+      case 0 -> label;
+      case 1 -> label.about(Subjects.NOBODY);
+      default ->
+          label.about(
+              Subjects.of(
+                  named, named.length == 0 || random.nextInt(4) == 0, tags, 1 + random.nextInt(3)));
+    };
+  }
+
+  @Test
+  void storedBytesKeepTheirMeaning() {
+    Subjects seven =
+        Subjects.of(new long[] {7}, false, new int[] {Consent.tag("ads")}, 1_800_000_000);
+    assertThat(HexFormat.of().formatHex(profile.about(seven).encode()))
+        .isEqualTo("140100" + "010000000000000007" + "01788eb2ef" + "6b49d200");
+    assertThat(Members.key("ada@example.com")).isEqualTo(0xb5fc85e55755f9e0L | Long.MIN_VALUE);
+    String withdrawn =
+        "01" + "00000001" + "000000042d616473" + "0000000000000002" + "0".repeat(31) + "7ffffffff";
+    Choices stored = Choices.NONE.applyDelta(ByteBuffer.wrap(HexFormat.of().parseHex(withdrawn)));
+    assertThat(stored.of(7, "ads")).contains(Choice.Action.WITHDRAW);
+  }
+
+  @Test
+  void anIdHasOneKeyHoweverItIsGiven() {
+    assertThat(Members.key("7")).isEqualTo(Members.key(7)).isNotEqualTo(Members.key("07"));
+    assertThat(Members.key("-7")).isEqualTo(Members.key(-7));
+    assertThat(Members.key("9223372036854775808")).isNegative();
+    assertThat(Members.key("123E4567-E89B-12D3-A456-426614174000"))
+        .isEqualTo(Members.key("123e4567-e89b-12d3-a456-426614174000"));
+    assertThat(List.of("", " 7", "\"7\"", "{id: 7}", "\0\0\7")).noneMatch(Members::isId);
+  }
+
+  @Test
+  void choicesAgreeWithAPlainMapAndADeltaLeadsOnFromAnyStepInBetween() {
+    var random = new Random(2);
+    long[] keys =
+        LongStream.concat(
+                LongStream.range(0, 200).map(i -> (i % 4 << 26) + 1000 + i / 2), random.longs(100))
+            .toArray();
+    Map<Long, Choice.Action> model = new HashMap<>();
+    List<Choices> steps = new ArrayList<>(List.of(Choices.NONE));
+    for (int step = 1; step <= 200; step++) {
+      List<Choice> batch = new ArrayList<>();
+      for (int i = random.nextInt(60); i > 0; i--) {
+        var action = random.nextInt(50) < step % 50 ? Choice.Action.GRANT : Choice.Action.WITHDRAW;
+        long key = keys[random.nextInt(keys.length)];
+        batch.add(new Choice(key, action, "ads"));
+        model.put(key, action);
+      }
+      steps.add(steps.get(step - 1).with(batch));
+      int base = Math.max(0, step - 1 - random.nextInt(5));
+      byte[] delta = steps.get(step).deltaFrom(steps.get(base));
+      Choices copy = steps.get(random.nextInt(base, step)).applyDelta(ByteBuffer.wrap(delta));
+      for (long key : keys) {
+        assertThat(copy.of(key, "ads").orElse(null)).isEqualTo(model.get(key));
+      }
+      assertThat(copy.roll("ads", true).candidates().count())
+          .isEqualTo(model.values().stream().filter(Choice.Action.GRANT::equals).count());
+    }
+  }
+
+  @Test
+  void theRulesSurviveEncodingAndSlipsAreNamed() {
+    Rules decoded = Policy.decode(policy.encode()).rules();
+    assertThat(decoded.consent().find("training")).contains(new Rule.Consent(true, 3600));
+    assertThat(decoded.subjectOf("table:eu/members_2")).contains(new Rule.Subject("id"));
+    Map.of(
+            "{ads: opt_out>{adz: opt_out", "unknown purpose 'adz'",
+            "opt_out>optout", "the nearest known is 'opt_out'",
+            "1h>soon", "'max_age' must be a time",
+            "members_log>membrs", "unknown store or source 'membrs'")
+        .forEach(
+            (edit, error) -> assertThatThrownBy(() -> edited(edit)).hasMessageContaining(error));
+  }
+
+  private Policy edited(String edit) {
+    int arrow = edit.indexOf('>');
+    return policy.next(TEXT.replace(edit.substring(0, arrow), edit.substring(arrow + 1)));
+  }
+
+  @Test
+  void everyOwnerApprovesWhatLoosensConsent() {
+    for (String edit :
+        List.of(
+            "ads: opt_out, >",
+            "opt_in>opt_out",
+            "1h>2h",
+            "who>none",
+            ", members_log: who>",
+            "[ads.targeting]}>[product]}")) {
+      assertThat(Approvals.required(policy, edited(edit)))
+          .as(edit)
+          .containsKeys("product", "privacy");
+    }
+    for (String edit : List.of("opt_out>opt_in", "1h>5m", "\"members*\": id, >")) {
+      assertThat(Approvals.required(policy, edited(edit))).as(edit).isEmpty();
+    }
+  }
+}
