@@ -8,6 +8,7 @@ import dev.pmesh.tidewell.workload.Event.Fault;
 import dev.pmesh.tidewell.workload.Flow;
 import dev.pmesh.tidewell.workload.Workload;
 import dev.pmesh.tidewell.workload.WorkloadException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -95,6 +96,11 @@ public final class Layout {
   /** For each fault of the timeline, the processes that it may hit. */
   public List<List<Spot>> victims() {
     return victims;
+  }
+
+  /** Where the first of several machines gathers the findings of the others. */
+  public InetSocketAddress gathering() {
+    return new InetSocketAddress(shape.hosts().get(0), shape.firstPort() + PORT_GAP);
   }
 
   public String hostName(Spot spot) {

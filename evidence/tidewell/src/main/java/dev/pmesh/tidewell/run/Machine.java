@@ -36,6 +36,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -218,10 +219,20 @@ final class Machine {
   }
 
   /** Other machines read this one's nodes to judge, so they stay up even if judging fails here. */
-  private Findings judge(List<Answer> answers, long drainedBy) throws IOException {
+  private Findings judge(List<Answer> answers, long drainedBy)
+      throws IOException, InterruptedException {
     say("judging the history");
     try {
-      return mode.judge(new Verdicts(workload, plan, folder, answers));
+      Findings own = mode.judge(new Verdicts(workload, plan, folder, answers));
+      if (site.alone()) {
+        return own;
+      }
+      var gathering =
+          new Gathering(layout.gathering(), cluster.folder().credentials(Role.OPERATOR));
+      BooleanSupplier inTime = () -> clock.micros() < drainedBy + RunClock.micros(site.linger());
+      return site.host() == 0
+          ? gathering.collect(own, plan.hosts() - 1, inTime)
+          : gathering.bring(own, inTime);
     } finally {
       if (plan.hosts() > 1) {
         say("staying up for the other machines");
