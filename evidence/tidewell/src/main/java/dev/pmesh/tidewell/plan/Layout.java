@@ -184,11 +184,11 @@ public final class Layout {
     return spot;
   }
 
-  /** The next host in turn. If the cluster's nodes need at most half, they keep theirs. */
+  /** The next host in turn. If the cluster's nodes need at most two thirds, they keep theirs. */
   private int nextHost() {
     int hosts = shape.hosts().size();
     int nodes = (int) spots.stream().takeWhile(spot -> spot.place() != null).count();
-    return 2 * nodes <= hosts
+    return 3 * nodes <= 2 * hosts
         ? nodes + (spots.size() - nodes) % (hosts - nodes)
         : spots.size() % hosts;
   }
