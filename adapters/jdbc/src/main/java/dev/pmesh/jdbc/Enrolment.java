@@ -38,7 +38,7 @@ public final class Enrolment {
   private static final Executor OWN_THREAD = task -> new Thread(task, "pmesh-enrol").start();
 
   /** Flyway's and Liquibase's own tables. Operators write them with no label, and no guard may. */
-  static final String MIGRATION_HISTORIES =
+  public static final String MIGRATION_HISTORIES =
       "('flyway_schema_history', 'databasechangelog', 'databasechangeloglock')";
 
   private static final String NEW_TABLES =

@@ -48,6 +48,7 @@ class StockBrokersTest {
       String admin = file("admin", stock.login("SASL_SSL", "SCRAM-SHA-512", "admin"));
       String app = file("app", stock.login("SASL_PLAINTEXT", "PLAIN", "app"));
       assertThat(pmesh(0, "kafka", "create", "events", admin)).contains("Partitions of events: 3");
+      assertThat(pmesh(0, "policy", "init", admin)).contains("\"topic:events\": {kind: topic");
       assertThat(pmesh(1, "kafka", "acls", app))
           .contains("needed: User:app may WRITE TOPIC events", "may not manage the ACLs");
       assertThat(pmesh(1, "doctor", admin, APP))
