@@ -11,6 +11,11 @@ While the roots cannot be reached that use is refused, and another stop saves it
 
 **Not taken.** Having `pmesh cert` keep former keys: other issuers would not, nor would a new machine's folder. A random key: a start with the same private key would need the roots too.
 
-**What is left.** A process that loads labelled sessions, never once reaches the roots, and stops, has only its own key to lock them with. If that is replaced too, no secret is left that the file's readers lack.
+**A process that never reached the roots** had only its own key to lock with, and lost the attributes if that was replaced too. It was thought that no secret was left which the file's readers lack.
+But locking needs none: each session is now saved with the public half of the service's key, and format 2 locks under that, by X25519. No session is used before its padlock is known.
+Only a session that an earlier release saved, and that no process has had since with a lease, is still locked under the process's own key.
 
-**Test.** `SavedSessionsTest.aKeyThatIsReplacedDuringSuchAStopLosesNothing`.
+Its test found a worse loss. The thread that loads labelled sessions keeps their label, so a stop on that thread with no lease could not even open the file, and every session was lost.
+Saving now runs apart from what the thread holds.
+
+**Test.** `SavedSessionsTest.aKeyThatIsReplacedDuringSuchAStopLosesNothing`, and the one after it.

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,14 +28,20 @@ import org.apache.catalina.util.CustomObjectInputStream;
  * The attributes that a server must save while it has no lease. Nothing may go to a file's readers
  * then, so they are encrypted under the service's {@link SessionKey}, with their labels.
  *
- * <p>Format 1: the byte 1, a nonce of 12 bytes, and a serialized map under AES-GCM.
+ * <p>Format 1: the byte 1, a nonce of 12 bytes, and a serialized map under AES-GCM. Format 2, which
+ * is the one written, has a new {@link Padlock} after the nonce. Its key is the one which that
+ * shares with the service's.
  */
 final class LockedAttributes {
   /** The attribute that stands for them in the file. */
   static final String NAME = "pmesh.locked";
 
-  private static final byte FORMAT = 1;
-  private static final int HEAD_BYTES = 13;
+  /** The attribute that has the service's padlock, in the file alone. */
+  static final String PADLOCK = "pmesh.padlock";
+
+  private static final byte FORMAT = 2;
+  private static final int NONCE_END = 13;
+  private static final int HEAD_BYTES = NONCE_END + Padlock.BYTES;
   private static final int TAG_BITS = 128;
   private static final SecureRandom NONCES = new SecureRandom();
 
@@ -48,17 +55,19 @@ final class LockedAttributes {
     OWNERS.add(service);
   }
 
-  static byte[] lock(Map<String, Object> attributes, byte[] key) throws IOException {
+  static byte[] lock(Map<String, Object> attributes, byte[] padlock) throws IOException {
     ByteArrayOutputStream clear = new ByteArrayOutputStream();
     try (ObjectOutputStream out = new ObjectOutputStream(clear)) {
       out.writeObject(new HashMap<>(attributes));
     }
-    byte[] head = new byte[HEAD_BYTES];
+    byte[] head = new byte[NONCE_END];
+    byte[] secret = new byte[Padlock.BYTES];
     NONCES.nextBytes(head);
+    NONCES.nextBytes(secret);
     head[0] = FORMAT;
     try {
-      return Bytes.concat(
-          head, cipher(Cipher.ENCRYPT_MODE, key, head).doFinal(clear.toByteArray()));
+      Cipher cipher = cipher(Cipher.ENCRYPT_MODE, Padlock.sharedKey(secret, padlock), head);
+      return Bytes.concat(head, Padlock.of(secret), cipher.doFinal(clear.toByteArray()));
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot encrypt a session's attributes", e);
     }
@@ -76,19 +85,27 @@ final class LockedAttributes {
   }
 
   private static byte[] decrypt(byte[] locked, byte[][] others) throws IOException {
-    if (locked.length < HEAD_BYTES || locked[0] != FORMAT) {
+    if (locked.length < HEAD_BYTES || locked[0] < 1 || locked[0] > FORMAT) {
       throw new IOException("they are damaged, or a later release saved them");
     }
     for (byte[] key :
         Stream.concat(Stream.of(others), OWNERS.stream().map(LockedAttributes::keyOf)).toList()) {
       try {
-        return cipher(Cipher.DECRYPT_MODE, key, locked)
-            .doFinal(locked, HEAD_BYTES, locked.length - HEAD_BYTES);
+        return decryptWith(key, locked);
       } catch (GeneralSecurityException notThisKey) {
         // They may be those of another service in this process.
       }
     }
     throw new IOException("they are damaged, or neither this service nor the roots have their key");
+  }
+
+  private static byte[] decryptWith(byte[] secret, byte[] locked) throws GeneralSecurityException {
+    int start = locked[0] == 1 ? NONCE_END : HEAD_BYTES;
+    byte[] key =
+        locked[0] == 1
+            ? secret
+            : Padlock.sharedKey(secret, Arrays.copyOfRange(locked, NONCE_END, start));
+    return cipher(Cipher.DECRYPT_MODE, key, locked).doFinal(locked, start, locked.length - start);
   }
 
   static byte[] keyOf(Credentials service) {
@@ -102,7 +119,7 @@ final class LockedAttributes {
     cipher.init(
         mode,
         new SecretKeySpec(key, "AES"),
-        new GCMParameterSpec(TAG_BITS, head, 1, HEAD_BYTES - 1));
+        new GCMParameterSpec(TAG_BITS, head, 1, NONCE_END - 1));
     return cipher;
   }
 }

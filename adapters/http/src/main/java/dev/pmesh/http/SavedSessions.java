@@ -3,6 +3,7 @@ package dev.pmesh.http;
 import static net.bytebuddy.matcher.ElementMatchers.named;
 
 import com.google.auto.service.AutoService;
+import com.google.common.collect.MapMaker;
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
@@ -20,6 +21,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import net.bytebuddy.asm.Advice;
@@ -44,6 +47,17 @@ public final class SavedSessions implements Weaving {
     weaver.advise(session, named("keys"), Names.class);
     weaver.advise(session, named("isAttributeDistributable"), Value.class);
     weaver.advise("org.apache.catalina.session.DataSourceStore", named("save"), Row.class);
+    weaver.advise("org.apache.catalina.session.StandardManager", named("unload"), Unload.class);
+  }
+
+  /**
+   * The file gets only sessions, so the label that the thread got by loading them must not count.
+   */
+  static final class Unload extends Event {
+    @Advice.OnMethodEnter(inline = false)
+    static Object enter() {
+      return (Runnable) Custody.NONE.resume(Custody.Tenure.CALLBACK)::close;
+    }
   }
 
   static final class Write extends Event {
@@ -96,6 +110,9 @@ public final class SavedSessions implements Weaving {
       Object session, ObjectOutputStream stream, SessionKey key, Map<Label, Boolean> verdicts) {
     private static final ThreadLocal<@Nullable Saving> CURRENT = new ThreadLocal<>();
 
+    /** By session: the one that it was saved with, for a process that never reaches the roots. */
+    private static final Map<Object, byte[]> PADLOCKS = new MapMaker().weakKeys().makeMap();
+
     static @Nullable Runnable begin(Object session, ObjectOutputStream stream) {
       SessionKey key = keyOf(session);
       if (key == null) {
@@ -107,6 +124,7 @@ public final class SavedSessions implements Weaving {
       boolean wasLocked = attributes.containsKey(LockedAttributes.NAME);
       return () -> {
         CURRENT.remove();
+        attributes.remove(LockedAttributes.PADLOCK);
         if (!wasLocked) {
           attributes.remove(LockedAttributes.NAME);
         }
@@ -164,7 +182,17 @@ public final class SavedSessions implements Weaving {
         admitted.removeAll(locked);
         admitted.add(LockedAttributes.NAME);
       }
+      byte[] padlock = padlock();
+      if (padlock != null && !admitted.contains(LockedAttributes.PADLOCK)) {
+        Sessions.attributes((StandardSession) session).put(LockedAttributes.PADLOCK, padlock);
+        admitted.add(LockedAttributes.PADLOCK);
+      }
       return admitted.toArray(String[]::new);
+    }
+
+    private byte @Nullable [] padlock() {
+      byte[] fetched = key.padlock();
+      return fetched != null ? fetched : PADLOCKS.get(session);
     }
 
     private void lock(List<String> names) throws IOException {
@@ -181,7 +209,10 @@ public final class SavedSessions implements Weaving {
             kept.put(name, value);
           }
         }
-        attributes.put(LockedAttributes.NAME, LockedAttributes.lock(kept, key.forLocking()));
+        byte[] padlock =
+            Objects.requireNonNullElseGet(
+                padlock(), () -> Padlock.of(LockedAttributes.keyOf(key.enforcer().credentials())));
+        attributes.put(LockedAttributes.NAME, LockedAttributes.lock(kept, padlock));
       } finally {
         leave.run();
       }
@@ -189,6 +220,10 @@ public final class SavedSessions implements Weaving {
 
     /** Tomcat loads sessions before it starts the filter, so only this process's keys are known. */
     static void unlockOnLoad(Object session) {
+      if (Sessions.attributes((StandardSession) session).remove(LockedAttributes.PADLOCK)
+          instanceof byte[] padlock) {
+        PADLOCKS.put(session, padlock);
+      }
       try {
         unlock((StandardSession) session);
       } catch (IOException | ClassNotFoundException e) {
@@ -213,6 +248,9 @@ public final class SavedSessions implements Weaving {
           LoggerFactory.getLogger(SavedSessions.class)
               .error("A session is used without the attributes that were saved with no lease", e);
         }
+      } else if (!PADLOCKS.containsKey(anySession) && of(anySession) == null) {
+        // A stop could not lock what the session is about to be given.
+        Optional.ofNullable(keyOf(anySession)).ifPresent(SessionKey::fetch);
       }
     }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class SessionKey {
   private final Enforcer enforcer;
   private volatile byte @Nullable [] kept;
+  private volatile byte @Nullable [] padlock;
 
   SessionKey(Enforcer enforcer) {
     this.enforcer = enforcer;
@@ -45,6 +46,7 @@ final class SessionKey {
         stored = registry.get(name);
       }
       key = stored.get();
+      padlock = Padlock.of(key);
       kept = key;
     }
     return key;
@@ -70,9 +72,8 @@ final class SessionKey {
     }
   }
 
-  /** Asks nobody. A process that has never reached the roots has only its own key. */
-  byte[] forLocking() {
-    byte[] key = kept;
-    return key != null ? key : LockedAttributes.keyOf(enforcer.credentials());
+  /** Asks nobody, and is null until the key has been fetched. */
+  byte @Nullable [] padlock() {
+    return padlock;
   }
 }

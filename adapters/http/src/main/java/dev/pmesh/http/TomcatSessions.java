@@ -147,6 +147,7 @@ public final class TomcatSessions implements Weaving {
         @Advice.Argument(0) String name,
         @Advice.Return boolean excluded) {
       return !name.equals(LockedAttributes.NAME)
+          && !name.equals(LockedAttributes.PADLOCK)
           && (excluded || Sessions.wouldLoseLabel(session, name));
     }
   }

@@ -167,10 +167,7 @@ class SavedSessionsTest {
     manager.setPathname(dir.resolve("matchmaking").toString());
     loseTheLease();
     context.stop();
-    Credentials credentials = web.credentials();
-    Object former = privateKey();
-    var unused = Authority.open(dir.resolve("ca")).issue(credentials.identity(), credentials.dir());
-    await().until(() -> !privateKey().equals(former));
+    replaceTheKey();
     if (startsCutOff) {
       context.start();
       HttpSession unopened = manager.findSession(id).getSession();
@@ -186,6 +183,39 @@ class SavedSessionsTest {
       assertThat(manager.findSession(id).getSession().getAttribute("faith")).isEqualTo("quaker");
       assertThat(scope.zone().label()).isEqualTo(mesh.label("religion"));
     }
+  }
+
+  @Test
+  void norDoesOneThatIsReplacedAfterARunThatNeverReachedTheRoots() throws Exception {
+    String id = session.getId();
+    manager.setPathname(dir.resolve("matchmaking").toString());
+    context.stop();
+    replaceTheKey();
+    loseTheLease();
+    try (Scope task = task()) {
+      context.start();
+      context.stop();
+      assertThat(dir.resolve("matchmaking")).content(ISO_8859_1).doesNotContain("quaker");
+    }
+    replaceTheKey();
+    mesh.restoreLeases();
+    assertThat(web.awaitLease(Duration.ofMinutes(1))).isTrue();
+    context.start();
+
+    try (Scope task = task();
+        Scope scope = web.enter("entry")) {
+      HttpSession loaded = manager.findSession(id).getSession();
+      assertThat(loaded.getAttribute("faith")).isEqualTo("quaker");
+      assertThat(scope.zone().label()).isEqualTo(mesh.label("religion"));
+      assertThat(Collections.list(loaded.getAttributeNames())).containsOnly("theme", "faith");
+    }
+  }
+
+  private void replaceTheKey() throws Exception {
+    Credentials credentials = web.credentials();
+    Object former = privateKey();
+    var unused = Authority.open(dir.resolve("ca")).issue(credentials.identity(), credentials.dir());
+    await().atMost(Duration.ofMinutes(1)).until(() -> !privateKey().equals(former));
   }
 
   private PrivateKey privateKey() {
