@@ -12,9 +12,8 @@ public final class Watchdog {
   static final ScheduledExecutorService THREAD =
       Executors.newSingleThreadScheduledExecutor(daemons("pmesh-timers"));
 
-  /** For the one loop that looks at open hand-overs. */
-  public static final Executor ROUNDS =
-      Executors.newSingleThreadExecutor(daemons("pmesh-hand-overs"));
+  /** For the loops that look at open hand-overs and running children. */
+  public static final Executor ROUNDS = Executors.newCachedThreadPool(daemons("pmesh-hand-overs"));
 
   /** An abort may wait for the write that it stops. */
   public static final Executor ABORTS = Executors.newCachedThreadPool(daemons("pmesh-abort-%d"));

@@ -6,6 +6,7 @@ import static net.bytebuddy.matcher.ElementMatchers.namedOneOf;
 import static net.bytebuddy.matcher.ElementMatchers.takesNoArguments;
 
 import com.google.auto.service.AutoService;
+import dev.pmesh.enforcer.Gate;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.Exits;
@@ -37,9 +38,10 @@ public final class ChildWeaving implements Weaving {
 
   static final class Start {
     @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.This ProcessBuilder builder) throws IOException {
+    static long enter(@Advice.This ProcessBuilder builder) throws IOException {
+      long version = version();
       if (builder.command().isEmpty()) {
-        return;
+        return version;
       }
       File input = builder.redirectInput().file();
       LocalExit exit = LocalExit.process(builder, null);
@@ -53,10 +55,14 @@ public final class ChildWeaving implements Weaving {
       } else {
         exit.countPublic();
       }
+      return version;
     }
 
     @Advice.OnMethodExit(inline = false)
-    static void exit(@Advice.This ProcessBuilder builder, @Advice.Return Process child)
+    static void exit(
+        @Advice.This ProcessBuilder builder,
+        @Advice.Return Process child,
+        @Advice.Enter long version)
         throws IOException {
       LocalExit exit = LocalExit.process(builder, child);
       Zone starter = Exits.uncheckedWriter();
@@ -64,6 +70,19 @@ public final class ChildWeaving implements Weaving {
         exit.give(starter.label());
       }
       guardInput(child, exit);
+      watch(exit, child, version);
+    }
+  }
+
+  private static long version() {
+    Gate gate = Exits.lastGate();
+    return gate == null ? 0 : gate.lastPolicy().version();
+  }
+
+  private static void watch(LocalExit exit, Process child, long checkedUnder) {
+    Gate gate = Exits.lastGate();
+    if (gate != null && exit.hasUnreadOutput()) {
+      RunningChildren.watch(gate, exit, child, checkedUnder);
     }
   }
 
@@ -75,23 +94,30 @@ public final class ChildWeaving implements Weaving {
 
   static final class Pipeline {
     @Advice.OnMethodEnter(inline = false)
-    static void enter(@Advice.Argument(0) List<ProcessBuilder> builders) throws IOException {
+    static long enter(@Advice.Argument(0) List<ProcessBuilder> builders) throws IOException {
+      long version = version();
       if (builders.stream().noneMatch(builder -> builder.command().isEmpty())) {
         for (LocalExit child : LocalExit.pipeline(builders, List.of())) {
           child.checkUnreadOutput();
         }
       }
+      return version;
     }
 
     @Advice.OnMethodExit(inline = false)
     static void exit(
-        @Advice.Argument(0) List<ProcessBuilder> builders, @Advice.Return List<Process> children)
+        @Advice.Argument(0) List<ProcessBuilder> builders,
+        @Advice.Return List<Process> children,
+        @Advice.Enter long version)
         throws IOException {
       if (children.isEmpty()) {
         return;
       }
       List<LocalExit> all = LocalExit.pipeline(builders, children);
       guardInput(children.get(0), all.get(0));
+      for (int i = 0; i < all.size() - 1; i++) {
+        watch(all.get(i), children.get(i), version);
+      }
       try {
         Label fed = Label.PUBLIC;
         for (LocalExit child : all) {

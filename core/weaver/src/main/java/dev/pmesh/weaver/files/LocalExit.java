@@ -163,16 +163,32 @@ public final class LocalExit extends PerVersion<Optional<String>, RuntimeExcepti
    * It may be sent more while it runs, so such output has all that the policy lets it be sent.
    */
   Label ofUnreadOutput() {
-    boolean unread = next != null || sharesTheLog || !outputs.isEmpty();
-    Gate gate = unread ? Exits.lastGate() : null;
+    Gate gate = hasUnreadOutput() ? Exits.lastGate() : null;
     String sink =
         gate == null
             ? null
             : under(gate.lastPolicy()).or(() -> Exits.observed(gate, name)).orElse(null);
     return gate == null || sink == null
         ? Label.PUBLIC
-        : gate.heldBy(gate.target(sink).asPeer())
-            .join(new Replies.Peer(List.of(name)).apply(gate.policy()));
+        : gate.heldBy(gate.target(sink).asPeer()).join(mayRemember(gate.policy()));
+  }
+
+  boolean hasUnreadOutput() {
+    return next != null || sharesTheLog || !outputs.isEmpty();
+  }
+
+  Label mayRemember(Policy policy) {
+    return new Replies.Peer(List.of(name)).apply(policy);
+  }
+
+  /** Labels where a child's output has gone, when it is too late for a check. */
+  void mayHaveGivenOut(Label label) throws IOException {
+    for (LocalExit each = this; each != null; each = each.next) {
+      each.give(label);
+      for (ChildOutput output : each.outputs) {
+        output.give(label);
+      }
+    }
   }
 
   /** Checks and labels all that {@linkplain #ofUnreadOutput such output} reaches. */

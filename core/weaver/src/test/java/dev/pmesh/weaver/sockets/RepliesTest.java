@@ -5,6 +5,7 @@ import static dev.pmesh.testkit.contract.GuardedProcess.STATELESS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import com.google.common.net.InetAddresses;
@@ -38,6 +39,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
@@ -47,6 +49,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -248,6 +251,32 @@ class RepliesTest {
     assertThatThrownBy(() -> app.inPublic(() -> start(way, file, "echo")))
         .hasMessageContainingAll("process:sh", "stateless: true")
         .hasCauseInstanceOf(BlockedException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"process:sleep, matchmaking", "process:other, matchmaking", "process:sleep, ads"})
+  void aRunningChildFollowsItsEntry(String listed, String fileUse, @TempDir Path dir)
+      throws Exception {
+    Path file = dir.resolve("output");
+    app = new GuardedProcess(listed, "matchmaking" + STATELESS, "file:" + file, fileUse);
+    Process child = new ProcessBuilder("sleep", "600").redirectOutput(file.toFile()).start();
+    try {
+      Callable<List<String>> categories =
+          () -> app.mesh.policy().categories(app.labelAfter(() -> Files.readAllBytes(file)));
+      assertThat(categories.call()).isEmpty();
+
+      app.mesh.apply(
+          GuardedProcess.policy("process:sleep", "matchmaking", "file:" + file, fileUse));
+
+      await().pollInSameThread().forever().until(categories, all -> all.contains("religion"));
+      if (fileUse.equals("ads")) {
+        child.toHandle().onExit().get();
+      } else {
+        assertThat(child.isAlive()).isTrue();
+      }
+    } finally {
+      child.destroyForcibly();
+    }
   }
 
   /** Gives the step that reads the script's output. */
