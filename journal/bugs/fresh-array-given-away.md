@@ -6,4 +6,4 @@
 
 **Fix.** What a method returns or gives away at any point is not followed through calls, and so has its barriers again. That costs an entry in the weak table for each such array, and was not timed. The test is `WeakTableTest.whatItsMakerGivesAwayStillDoes`.
 
-As before, a string, or an array that no barrier wrote, such as that of `getBytes`, has no label in such a place: see [unseen-places](unseen-places.md).
+As before, a string, or an array that no barrier wrote, such as that of `getBytes`, had no label in such a place: see [unseen-places](unseen-places.md).

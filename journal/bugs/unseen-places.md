@@ -10,6 +10,10 @@ The tests are in `ThroughFrameworksTest` and `VariablesTest`.
 | --- | --- |
 | An array that a framework finds in a collection or another array | To read it, code must cast it or ask reflection for its length. Frameworks get a barrier at those two steps, and no other. A barrier where the JDK's collections hand out items would have missed Guava's, and cost each iteration |
 | A collection that a framework fills | A container that is passed to a framework, or that reflection hands out of a woven object, is stamped by whoever writes to it. This replaces the names `...Into` and `...ForUpdating`. To stamp every container for any writer was measured earlier: one Spring event raised all later requests |
+| An array that a framework is passed | It is compared with a copy after the call. A barrier at each of the frameworks' stores would have missed `arraycopy` and `Unsafe`, and been in every parser's loop. If a framework's object keeps the array, a write to that object stamps it too |
+| An array that a framework finds and writes | A store in a method that casts, or by `Array.set`, stamps an array that woven code has shown |
+| A map's entry that a framework sets | Frameworks get a barrier at `Map.Entry.setValue`, which is rare in their own state |
+| gRPC's `Metadata`, and Kafka's and Netty's headers | They are listed as a framework's objects and not as plumbing. The test is in `WeakTableTest` |
 | A field behind any handle | Each accessor from a `Lookup` is wrapped, and a static `VarHandle` is asked for its field |
 | What a serialisable lambda captures | Its wrapper has the same interfaces, and the lambda's serial form |
 | A scope that a wrapper opens | A call to a class with a `Scope` in a field counts as one to the scope |
@@ -19,7 +23,9 @@ The tests are in `ThroughFrameworksTest` and `VariablesTest`.
 | Place | Why no rule closes it |
 | --- | --- |
 | A framework's own state behind a question or a second view; a tag that it computes; meters through JMX | It takes barriers inside frameworks. Those cost 1.9 times the CPU, and raised 400 of 400 public requests, since frameworks fill their caches in whichever request comes first |
-| A framework's write to an array or a map's entry, or to a collection that it got by iterating or a plain call | An array's store has no code to put a barrier in but the framework's, and an entry has no way back to its map. To mark every collection that woven code returns would give each a weak reference |
+| A framework's write to an array or collection that it got by iterating or a plain call | To mark every one that woven code returns would give each a weak reference |
+| Its write to a passed array on its own thread, or in a call that throws. A read that races with the call | The comparison comes when the call returns. To stamp before it would label every shared array that a framework only reads |
+| A client's pooled objects, such as Netty's buffers | A stamp would pass to the object's next user |
 | Native code and memory | No bytecode touches them |
 | A variable behind a constructor, an interface or several classes | A method is woven before its callees are known. To track all variables of all methods would put a call at each load and store |
 | An unbound serialisable method reference | Its serial form names its target, and its class checks that name as it reads it back, so it can have no bridge |

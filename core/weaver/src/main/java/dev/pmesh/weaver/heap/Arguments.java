@@ -62,10 +62,18 @@ final class Arguments {
 
   /** Whether a framework is given what may be one of the JDK's containers. */
   static boolean isShown(String owner, Type type) {
-    return !owner.startsWith("java/")
-        && Treatment.of(owner) == Treatment.OPAQUE
-        && type.getInternalName().startsWith("java/")
-        && isRead(owner, type);
+    return isAFramework(owner) && type.getInternalName().startsWith("java/") && isRead(owner, type);
+  }
+
+  static boolean isAFramework(String owner) {
+    return !owner.startsWith("java/") && Treatment.of(owner) == Treatment.OPAQUE;
+  }
+
+  /** Whether an offset and a length may follow the argument. */
+  static boolean isSliced(Type[] types, int index) {
+    return index + 2 < types.length
+        && types[index + 1].equals(Type.INT_TYPE)
+        && types[index + 2].equals(Type.INT_TYPE);
   }
 
   static boolean mayHoldArrays(Type type) {

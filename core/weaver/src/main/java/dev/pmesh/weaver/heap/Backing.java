@@ -2,13 +2,11 @@ package dev.pmesh.weaver.heap;
 
 import dev.pmesh.enforcer.Custody;
 import dev.pmesh.weaver.authors.Treatment;
+import dev.pmesh.weaver.runtime.Members;
 import dev.pmesh.weaver.runtime.PerClass;
 import java.io.OutputStream;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.nio.Buffer;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Enumeration;
 import java.util.HashMap;
@@ -73,6 +71,9 @@ final class Backing {
   private final long link;
   private final long[] shadows;
 
+  /** The fields in which a framework's object may keep an array that it was {@link Shown}. */
+  private final long[] arrays;
+
   /** The effect of any call that only reads such an object as a whole. */
   final Effect reading = new Reading();
 
@@ -114,6 +115,11 @@ final class Backing {
 
     Field field = container && !inert && !hashTable ? linkOf(base) : null;
     this.link = field == null ? NO_LINK : Memory.LINKED.offset(field);
+    this.arrays =
+        fieldsOf(ofJdk || inert ? Object.class : base).stream()
+            .filter(each -> each.getType().isArray())
+            .mapToLong(Memory.LINKED::offset)
+            .toArray();
   }
 
   static Backing of(Class<?> type) {
@@ -127,24 +133,23 @@ final class Backing {
 
   /** The outer object of an inner class, or else the first field that can hold contents. */
   private static @Nullable Field linkOf(Class<?> type) {
-    List<Field> links = new ArrayList<>();
-    try {
-      for (Class<?> each = type; each != null; each = each.getSuperclass()) {
-        Arrays.stream(each.getDeclaredFields())
-            .filter(Backing::leadsToContents)
-            .forEach(links::add);
-      }
-    } catch (NoClassDefFoundError namesAnAbsentClass) {
-      return null;
-    }
-    return links.stream()
+    return fieldsOf(type).stream()
+        .filter(Backing::leadsToContents)
         .min(Comparator.comparing(field -> !field.getName().startsWith("this$")))
         .orElse(null);
   }
 
+  private static List<Field> fieldsOf(Class<?> type) {
+    try {
+      return Members.instanceFields(type);
+    } catch (NoClassDefFoundError namesAnAbsentClass) {
+      return List.of();
+    }
+  }
+
   private static boolean leadsToContents(Field field) {
     Class<?> type = field.getType();
-    if (Modifier.isStatic(field.getModifiers()) || LEADS_AWAY.matcher(field.getName()).matches()) {
+    if (LEADS_AWAY.matcher(field.getName()).matches()) {
       return false;
     }
     return (holdsContents(type) && !Map.Entry.class.isAssignableFrom(type))
@@ -193,6 +198,12 @@ final class Backing {
       for (long shadow : backing.shadows) {
         Actor.take(Shadows.read(each, shadow));
       }
+      for (long field : backing.arrays) {
+        Object array = Memory.LINKED.reference(each, field);
+        if (array != null) {
+          Actor.take(Stamps.inTheTable(array));
+        }
+      }
       each = backing.next(each);
       if (each == null) {
         return;
@@ -215,6 +226,12 @@ final class Backing {
           Scratch.noteIfEmpty(each);
         }
         Stamps.write(each, site);
+        for (long field : backing.arrays) {
+          Object array = Memory.LINKED.reference(each, field);
+          if (array != null) {
+            Shown.written(array);
+          }
+        }
       }
       if (next == null) {
         return;

@@ -164,6 +164,9 @@ final class CallWeaver {
             Code.of(
                 Code.load(slots[i]),
                 Code.hook(types[i].getSort() == Type.ARRAY ? "readArray" : "readArgument")));
+        if (types[i].getSort() == Type.ARRAY && Arguments.isAFramework(call.owner)) {
+          code.add(lend(i));
+        }
       } else if (suppliesAStreamsResult(types[i])) {
         code.add(
             Code.of(
@@ -187,6 +190,17 @@ final class CallWeaver {
       code.add(Code.of(Code.op(DUP), Code.hook("readArgument")));
     }
     return code;
+  }
+
+  private InsnList lend(int index) {
+    int loan = slots[types.length] + 2 + index; // Past the receiver and its effect.
+    body.after(step, Body.leave(loan));
+    return Code.of(
+        Code.load(slots[index]),
+        Code.number(Arguments.isSliced(types, index) ? 1 : 0),
+        Code.site(siteOfArgument(index)),
+        Code.hook("lend"),
+        Code.store(loan));
   }
 
   private Site siteOfArgument(int index) {

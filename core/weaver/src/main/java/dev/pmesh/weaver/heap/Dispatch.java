@@ -135,6 +135,11 @@ final class Dispatch extends Hooks implements Memory {
   }
 
   @Override
+  protected Runnable onLend(Object array, boolean sliced, int site) {
+    return Loan.of(array, sliced, Site.numbered(site));
+  }
+
+  @Override
   protected void onShow(Object argument, int site) {
     Shown.show(argument, Site.numbered(site));
   }

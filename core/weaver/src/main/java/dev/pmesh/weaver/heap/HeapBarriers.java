@@ -77,6 +77,7 @@ public final class HeapBarriers implements Weaving {
     Actor.pass(Stamps.ofAll(holder));
     Actor.pass(Stamps.ofKey(holder, Treatment.of("unlisted")));
     Shown.written(holder);
+    Code.site(new Site(new Site.Position("", "", 0), "", ""));
 
     ArrayCasts.weave(
         requireNonNull(

@@ -213,6 +213,19 @@ public abstract class Hooks extends SlowPaths {
     }
   }
 
+  /** A framework is given the array. Gives what to {@link #leave} after the call. */
+  @OutOfLine
+  public static @Nullable Object lend(@Nullable Object array, boolean sliced, int site) {
+    return on && array != null ? slow.onLend(array, sliced, site) : null;
+  }
+
+  /** A framework stores into an array that it has found. */
+  public static void writeFound(@Nullable Object array) {
+    if (array != null && mayBeStamped(array)) {
+      writeSlowly(array);
+    }
+  }
+
   /** Reflection has got the value from a field or a method. */
   @OutOfLine
   public static void reflected(@Nullable Object value, Member source) {

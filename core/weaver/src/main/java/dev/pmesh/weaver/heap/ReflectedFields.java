@@ -55,9 +55,8 @@ final class ReflectedFields {
   static void handOut(Object value, Member source) {
     if (value.getClass().isArray()) {
       Actor.pass(Stamps.ofAll(value));
-    } else {
-      CONTENTS.get(source.getDeclaringClass()).ifPresent(site -> Shown.show(value, site));
     }
+    CONTENTS.get(source.getDeclaringClass()).ifPresent(site -> Shown.show(value, site));
   }
 
   static void write(Field field, @Nullable Object holder) {

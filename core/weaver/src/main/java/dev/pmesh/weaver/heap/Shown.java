@@ -3,9 +3,9 @@ package dev.pmesh.weaver.heap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A container of the JDK's that woven code has let a framework have, as an argument or through
- * reflection. From then on it is stamped by whoever writes to it. A framework's own containers are
- * not: one labelled request would raise all later ones through them.
+ * An array or a container of the JDK's that woven code has let a framework have, as an argument or
+ * through reflection. From then on it is stamped by whoever writes to it. A framework's own
+ * containers are not: one labelled request would raise all later ones through them.
  */
 final class Shown {
   /**
@@ -17,7 +17,7 @@ final class Shown {
 
   static void show(Object holder, Site site) {
     Backing backing = Backing.of(holder.getClass());
-    if (backing.isContainer()) {
+    if (backing.isContainer() || holder.getClass().isArray()) {
       Object contents = backing.innermost(holder);
       if (JdkWeaver.kindsOf(contents.getClass()) != 0) {
         Cells.of(contents).shownAt = site;

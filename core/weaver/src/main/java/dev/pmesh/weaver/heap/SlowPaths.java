@@ -30,6 +30,8 @@ abstract class SlowPaths extends RawObjects {
 
   protected abstract void onReadReflected(Field field, @Nullable Object holder);
 
+  protected abstract Runnable onLend(Object array, boolean sliced, int site);
+
   protected abstract void onShow(Object argument, int site);
 
   protected abstract void onReflected(Object value, Member source);

@@ -3,10 +3,15 @@ package dev.pmesh.weaver.heap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ForwardingMapEntry;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Sets;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.CodedOutputStream;
 import dev.pmesh.enforcer.Sealed;
 import java.io.Serializable;
 import java.lang.invoke.MethodHandle;
@@ -39,6 +44,12 @@ class ThroughFrameworksTest extends PlacesFixture {
     private final List<String> notes = new ArrayList<>(List.of(""));
     private final Map<String, List<String>> topics =
         new HashMap<>(Map.of("faith", new ArrayList<>(List.of(""))));
+
+    private final String[] lines = {""};
+
+    public String[] getLines() {
+      return lines;
+    }
 
     public List<String> getNotes() {
       return notes;
@@ -94,6 +105,50 @@ class ThroughFrameworksTest extends PlacesFixture {
         Card::new,
         (card, faith) -> new DirectFieldAccessor(card).setPropertyValue("topics[faith][0]", faith),
         JSON::writeValueAsString);
+  }
+
+  @Test
+  void anArrayThatAFrameworkIsGiven() throws Exception {
+    assertCarries(
+        () -> new int[] {1, 2, 3}, (all, faith) -> Ints.rotate(all, faith.length()), Ints::max);
+    for (int length : List.of(4, 1 << 20)) {
+      assertCarries(
+          () -> new byte[length],
+          (bytes, faith) -> HashCode.fromInt(faith.length()).writeBytesTo(bytes, 0, 4),
+          bytes -> Hashing.crc32().hashBytes(bytes));
+    }
+  }
+
+  @Test
+  void anArrayThatAFrameworkKeeps() throws Exception {
+    assertCarries(
+        () -> new int[1], (all, faith) -> Ints.asList(all).set(0, faith.length()), Ints::asList);
+    assertCarries(
+        () -> new byte[16],
+        (bytes, faith) -> CodedOutputStream.newInstance(bytes).writeStringNoTag(faith),
+        bytes -> bytes[0]);
+  }
+
+  @Test
+  void anArrayThatAFrameworkFinds() throws Exception {
+    assertCarries(
+        Card::new,
+        (card, faith) -> new BeanWrapperImpl(card).setPropertyValue("lines[0]", faith),
+        JSON::writeValueAsString);
+  }
+
+  @Test
+  void anEntryWhoseValueAFrameworkSets() throws Exception {
+    assertCarries(
+        () -> new HashMap<>(Map.of("ann", "")),
+        (all, faith) ->
+            new ForwardingMapEntry<String, String>() {
+              @Override
+              protected Map.Entry<String, String> delegate() {
+                return all.entrySet().iterator().next();
+              }
+            }.setValue(faith),
+        all -> all.get("ann"));
   }
 
   private static Object call(MethodHandle handle, Object... arguments) {

@@ -3,7 +3,7 @@ package dev.pmesh.weaver.heap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.pmesh.expected.ExpectedFailure;
+import io.grpc.Metadata;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -105,13 +105,17 @@ class WeakTableTest extends PlacesFixture {
 
   @Test
   void anArrayThatNoBarrierWroteInAClientsObject() throws Exception {
-    Headers headers = new RecordHeaders();
-    request(() -> headers.add("note", readReligion().getBytes(ISO_8859_1)));
-    request(
-        () -> {
-          assertThat(headers.lastHeader("note").value()[0]).isPositive();
-          ExpectedFailure.of("unseen-places", this::assertHoldsReligion);
-        });
+    assertCarries(
+        () -> new RecordHeaders().add("note", blank()),
+        (headers, faith) -> headers.add("note", faith.getBytes(ISO_8859_1)),
+        headers -> headers.lastHeader("note").value()[0]);
+    Metadata.Key<String> text = Metadata.Key.of("note", Metadata.ASCII_STRING_MARSHALLER);
+    Metadata.Key<byte[]> bytes = Metadata.Key.of("note-bin", Metadata.BINARY_BYTE_MARSHALLER);
+    assertCarries(Metadata::new, (all, faith) -> all.put(text, faith), all -> all.get(text));
+    assertCarries(
+        Metadata::new,
+        (all, faith) -> all.put(bytes, faith.getBytes(ISO_8859_1)),
+        all -> all.get(bytes));
   }
 
   private void keep(ByteBuffer buffer) {
