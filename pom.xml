@@ -26,6 +26,7 @@
     <module>servers/audit</module>
     <module>servers/console</module>
     <module>servers/query</module>
+    <module>servers/sidecar</module>
     <module>tools/cli</module>
     <module>tools/cluster</module>
     <module>tools/pki</module>
@@ -205,6 +206,11 @@
       <dependency>
         <groupId>dev.pmesh</groupId>
         <artifactId>pmesh-query</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.pmesh</groupId>
+        <artifactId>pmesh-sidecar</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -151,16 +151,9 @@ final class Backlog {
     if (own == null) {
       return reject(record, LabelReader.fault(record.raw));
     }
-    Topic.Rules rules = topic.under(policy);
-    Label label = rules.onRead(own);
+    Label label = topic.under(policy).onRead(own);
     record.label = label;
-    Denial denial = null;
-    if (rules.destination().check(label) != Verdict.ALLOW) {
-      denial = gate.tryScreen(label, topic.target, topic.qualified, record.reference());
-    }
-    if (denial == null && !admits(label)) {
-      denial = gate.tryScreen(label, gate.self(), topic.qualified, record.reference());
-    }
+    Denial denial = topic.tryScreen(gate, policy, label, record.raw);
     gathered |= denial != null;
     return denial;
   }

@@ -14,6 +14,7 @@ import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
 import dev.pmesh.policy.Verdict;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /** A topic, with what the policy says of it looked up once a version. */
@@ -65,6 +66,20 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
     return under(policy).survivesCompaction(label)
         ? gate.trySend(policy, zone, label, target)
         : gate.reject(zone, label, target, COMPACTED_RULE);
+  }
+
+  /** Screens the label under which a record is read, against the topic and this service. */
+  @CheckReturnValue
+  public @Nullable Denial tryScreen(
+      Gate gate, Policy policy, Label label, ConsumerRecord<byte[], byte[]> record) {
+    Denial denial = null;
+    if (under(policy).destination().check(label) != Verdict.ALLOW) {
+      denial = gate.tryScreen(label, target, qualified, LabelReader.reference(record));
+    }
+    if (denial == null && gate.self().under(policy).check(label) != Verdict.ALLOW) {
+      denial = gate.tryScreen(label, gate.self(), qualified, LabelReader.reference(record));
+    }
+    return denial;
   }
 
   @Override

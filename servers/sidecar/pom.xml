@@ -1,0 +1,65 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.pmesh</groupId>
+    <artifactId>pmesh-parent</artifactId>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>pmesh-sidecar</artifactId>
+  <description>The sidecar: the adapters in front of a program with no enforcer.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.pmesh</groupId>
+      <artifactId>pmesh-query</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.pmesh</groupId>
+      <artifactId>pmesh-grpc</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.pmesh</groupId>
+      <artifactId>pmesh-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.pmesh</groupId>
+      <artifactId>pmesh-kafka</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.tomcat.embed</groupId>
+      <artifactId>tomcat-embed-core</artifactId>
+      <version>11.0.29</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.httpcomponents.core5</groupId>
+      <artifactId>httpcore5</artifactId>
+      <version>5.4.4</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.pmesh</groupId>
+      <artifactId>pmesh-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.pmesh</groupId>
+      <artifactId>pmesh-local</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.pmesh</groupId>
+      <artifactId>pmesh-jdbc</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-streams</artifactId>
+      <version>${kafka.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

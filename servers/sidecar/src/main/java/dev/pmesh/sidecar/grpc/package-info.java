@@ -1,0 +1,2 @@
+/** gRPC between the program and the mesh, in both directions. */
+package dev.pmesh.sidecar.grpc;

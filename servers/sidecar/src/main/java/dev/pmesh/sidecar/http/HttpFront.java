@@ -1,0 +1,100 @@
+package dev.pmesh.sidecar.http;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.http.MeshFilter;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.sidecar.program.Owner;
+import dev.pmesh.sidecar.program.Program;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.catalina.LifecycleException;
+import org.apache.catalina.connector.Connector;
+import org.apache.catalina.startup.Tomcat;
+import org.apache.tomcat.util.net.SSLHostConfig;
+import org.apache.tomcat.util.net.SSLHostConfigCertificate;
+import org.apache.tomcat.util.net.SSLUtil;
+
+/** Where the mesh calls the program over HTTP: a Tomcat with the {@link MeshFilter}. */
+public final class HttpFront implements Closeable {
+
+  private final Tomcat tomcat = new Tomcat();
+  private final Connector connector = new Connector();
+  private final Path base = Files.createTempDirectory("pmesh-sidecar");
+
+  /** Listens on an address, for the program's server on a port of loopback. */
+  public HttpFront(
+      Enforcer enforcer, Program program, Owner owner, InetSocketAddress address, int port)
+      throws IOException {
+    tomcat.setBaseDir(base.toString());
+    tomcat.setSilent(true);
+    listen(address, enforcer.credentials());
+    Forwarder forwarder = new Forwarder(program, owner, port);
+    tomcat
+        .addContext("", null)
+        .addServletContainerInitializer(
+            (classes, context) -> {
+              new MeshFilter(enforcer).register(context);
+              context.addServlet("program", forwarder).addMapping("/*");
+            },
+            null);
+    try {
+      tomcat.start();
+    } catch (LifecycleException e) {
+      deleteBase();
+      throw new IOException("cannot listen on " + address, e);
+    }
+  }
+
+  private void listen(InetSocketAddress address, Credentials own) {
+    SSLHostConfig host = new SSLHostConfig();
+    host.setCertificateVerification("required");
+    var identity = new SSLHostConfigCertificate(host, SSLHostConfigCertificate.Type.UNDEFINED);
+    identity.setSslContext(
+        SSLUtil.createSSLContext(
+            own.sslContext(anyone -> true), own.keyManager(), own.trustManager()));
+    host.addCertificate(identity);
+    connector.addSslHostConfig(host);
+    connector.setSecure(true);
+    connector.setPort(address.getPort());
+    connector.setThrowOnFailure(true);
+    // The path is the program's to judge.
+    connector.setEncodedSolidusHandling("passthrough");
+    Map.of(
+            "address",
+            address.getHostString(),
+            "SSLEnabled",
+            "true",
+            "maxKeepAliveRequests",
+            "-1",
+            "minSpareThreads",
+            "2")
+        .forEach(connector::setProperty);
+    tomcat.setConnector(connector);
+  }
+
+  public int port() {
+    return connector.getLocalPort();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      tomcat.stop();
+      tomcat.destroy();
+    } catch (LifecycleException e) {
+      throw new IOException(e);
+    } finally {
+      deleteBase();
+    }
+  }
+
+  private void deleteBase() throws IOException {
+    MoreFiles.deleteRecursively(base, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+}

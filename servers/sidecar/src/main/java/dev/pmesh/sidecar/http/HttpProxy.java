@@ -1,0 +1,247 @@
+package dev.pmesh.sidecar.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Preconditions;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Enforcer;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.exits.Peer;
+import dev.pmesh.http.MeshHttpClient;
+import dev.pmesh.sidecar.program.Door;
+import dev.pmesh.sidecar.program.Line;
+import dev.pmesh.sidecar.program.Program;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.HttpHeaders;
+import org.apache.hc.core5.http.MessageConstraintException;
+import org.apache.hc.core5.http.Method;
+import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpServerConnection;
+import org.apache.hc.core5.http.message.BasicClassicHttpResponse;
+import org.apache.hc.core5.http.message.MessageSupport;
+import org.apache.hc.core5.http.protocol.HttpCoreContext;
+import org.jspecify.annotations.Nullable;
+
+/** What the program has as HTTP_PROXY. It makes each request through a {@link MeshHttpClient}. */
+public final class HttpProxy implements Door.Service {
+  private static final int MAX_WHOLE_BYTES = 1 << 20;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
+
+  private final Program program;
+  private final Map<String, List<URI>> services;
+  private final Supplier<HttpClient> client;
+  private final AtomicInteger turns = new AtomicInteger();
+  private final Door.@Nullable Service tunnel;
+
+  /**
+   * Connects to nothing yet.
+   *
+   * @param addresses the {@code host:port} of each service's instances
+   * @param tunnel serves a connection after its CONNECT, or is null to refuse that
+   */
+  public HttpProxy(
+      Enforcer enforcer,
+      Program program,
+      Map<String, List<String>> addresses,
+      Door.@Nullable Service tunnel) {
+    this.program = program;
+    this.tunnel = tunnel;
+    this.services =
+        Map.copyOf(
+            Maps.transformValues(
+                addresses, all -> all.stream().map(one -> URI.create("https://" + one)).toList()));
+    this.client =
+        Suppliers.memoize(
+            () -> {
+              MeshHttpClient.Routes routes = MeshHttpClient.newBuilder(enforcer);
+              services.forEach(
+                  (name, origins) -> routes.service(name, origins.toArray(URI[]::new)));
+              return routes
+                  .settings(
+                      builder ->
+                          builder
+                              .version(HttpClient.Version.HTTP_1_1)
+                              .connectTimeout(CONNECT_TIMEOUT))
+                  .build();
+            });
+  }
+
+  private static final class Connection extends DefaultBHttpServerConnection {
+    Connection(HttpLine line) throws IOException {
+      super("http", HttpLine.LIMITS);
+      bind(line);
+    }
+  }
+
+  @Override
+  public void serve(Line line) throws IOException {
+    HttpLine checked = new HttpLine(line);
+    Connection connection = new Connection(checked);
+    try {
+      for (boolean more = true; more; checked.endExchange()) {
+        ClassicHttpRequest request = connection.receiveRequestHeader();
+        if (request != null && Method.CONNECT.isSame(request.getMethod())) {
+          tunnel(line);
+          return;
+        }
+        more = request != null && exchange(request, connection, checked);
+      }
+    } catch (HttpException | IOException | IllegalArgumentException | FlowException failure) {
+      if (!checked.hasWritten()) {
+        explain(failure, line);
+      }
+    } catch (InterruptedException closing) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void tunnel(Line line) throws IOException {
+    if (tunnel == null) {
+      answer(
+          line, "501 Not Implemented", "CONNECT is for gRPC, and the sidecar has no --call-grpc");
+    } else {
+      line.write(UTF_8.encode("HTTP/1.1 200 OK\r\n\r\n"));
+      tunnel.serve(line);
+    }
+  }
+
+  /** Says whether the connection may take another request. */
+  private boolean exchange(ClassicHttpRequest request, Connection connection, HttpLine line)
+      throws HttpException, IOException, InterruptedException {
+    Header token = request.getFirstHeader(Program.TOKEN);
+    Peer peer = program.peer(token == null ? null : token.getValue());
+    Zone zone = Program.received(peer, "HTTP");
+    line.beginExchange(peer, zone);
+    try (Scope scope = zone.bind()) {
+      List<URI> instances = instances(request, zone);
+      if (request.containsHeader(HttpHeaders.EXPECT)) {
+        line.getSocket().getOutputStream().write("HTTP/1.1 100 Continue\r\n\r\n".getBytes(UTF_8));
+      }
+      connection.receiveRequestEntity(request);
+      HttpResponse<InputStream> answer = send(request, body(request, line), instances);
+      ClassicHttpResponse response = new BasicClassicHttpResponse(answer.statusCode());
+      Maps.filterKeys(answer.headers().map(), HttpLine::isPassedOn)
+          .forEach((name, values) -> values.forEach(value -> response.addHeader(name, value)));
+      long length = answer.headers().firstValueAsLong(HttpHeaders.CONTENT_LENGTH).orElse(-1);
+      try (InputStream body = answer.body()) {
+        boolean hasBody = MessageSupport.canResponseHaveBody(request.getMethod(), response);
+        if (hasBody) {
+          line.attach(response, body, length);
+        } else if (length >= 0) {
+          response.setHeader(HttpHeaders.CONTENT_LENGTH, length);
+        }
+        connection.sendResponseHeader(response);
+        if (hasBody) {
+          connection.sendResponseEntity(response);
+        }
+        connection.flush();
+      }
+      return DefaultConnectionReuseStrategy.INSTANCE.keepAlive(
+          request, response, HttpCoreContext.create());
+    } finally {
+      zone.end();
+    }
+  }
+
+  private List<URI> instances(ClassicHttpRequest request, Zone zone) {
+    Preconditions.checkArgument(request.getAuthority() != null);
+    String host = request.getAuthority().getHostName();
+    List<URI> instances = services.get(host);
+    if (instances == null) {
+      throw program.unknownDestination(host, zone);
+    }
+    return instances;
+  }
+
+  private static HttpRequest.BodyPublisher body(ClassicHttpRequest request, HttpLine line)
+      throws IOException {
+    HttpEntity entity = request.getEntity();
+    if (entity == null) {
+      return HttpRequest.BodyPublishers.noBody();
+    }
+    InputStream body = line.body(entity, "HTTP");
+    long length = entity.getContentLength();
+    if (length >= 0 && length <= MAX_WHOLE_BYTES) {
+      return HttpRequest.BodyPublishers.ofByteArray(body.readNBytes((int) length));
+    }
+    // A second attempt would send what is left of the body as if it were all.
+    AtomicReference<InputStream> once = new AtomicReference<>(body);
+    return HttpRequest.BodyPublishers.ofInputStream(() -> once.getAndSet(null));
+  }
+
+  /** Instances take turns, and one that takes no connection passes its turn on. */
+  private HttpResponse<InputStream> send(
+      ClassicHttpRequest request, HttpRequest.BodyPublisher body, List<URI> instances)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder copy = HttpRequest.newBuilder().method(request.getMethod(), body);
+    for (Header header : request.getHeaders()) {
+      if (HttpLine.isPassedOn(header.getName())) {
+        copy.header(header.getName(), header.getValue());
+      }
+    }
+    int first = turns.getAndIncrement();
+    for (int tried = 1; ; tried++) {
+      URI origin = instances.get(Math.floorMod(first + tried, instances.size()));
+      try {
+        return client
+            .get()
+            .send(
+                copy.uri(URI.create(origin + request.getRequestUri())).build(),
+                HttpResponse.BodyHandlers.ofInputStream());
+      } catch (ConnectException | HttpConnectTimeoutException e) {
+        if (tried == instances.size()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static void explain(Exception failure, Line line) throws IOException {
+    FlowException outcome = FlowException.behind(failure);
+    if (outcome != null) {
+      String head =
+          outcome instanceof BlockedException
+              ? "403 Forbidden\r\nPmesh-Blocked: "
+              : "503 Service Unavailable\r\nPmesh-Refused: ";
+      answer(line, head + Peer.token(outcome), String.valueOf(outcome.getMessage()));
+    } else if (failure instanceof IOException && !(failure instanceof MessageConstraintException)) {
+      answer(line, "502 Bad Gateway", "the call failed with " + failure.getClass().getSimpleName());
+    } else {
+      answer(line, "400 Bad Request", "the sidecar takes valid HTTP/1.1 for http://SERVICE/PATH");
+    }
+  }
+
+  /** Ends the connection with a text that depends on no data. */
+  private static void answer(Line line, String head, String text) throws IOException {
+    line.write(
+        UTF_8.encode(
+            "HTTP/1.1 %s\r\nContent-Type: text/plain\r\nContent-Length: %d\r\nConnection: close\r\n\r\n%s"
+                .formatted(head, text.getBytes(UTF_8).length, text)));
+    // Closing with a body unread would reset the connection, and the program would miss the answer.
+    line.socket().shutdownOutput();
+    line.socket().getInputStream().transferTo(OutputStream.nullOutputStream());
+  }
+}

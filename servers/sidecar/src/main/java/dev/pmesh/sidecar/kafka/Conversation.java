@@ -1,0 +1,208 @@
+package dev.pmesh.sidecar.kafka;
+
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.exits.Peer;
+import dev.pmesh.kafka.internal.label.LabelReader;
+import dev.pmesh.policy.Label;
+import dev.pmesh.sidecar.program.Door;
+import dev.pmesh.sidecar.program.Line;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.EndTxnResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connection of the program's with one broker. A request that is not listed here ends it. */
+final class Conversation {
+  private static final Logger log = LoggerFactory.getLogger(Conversation.class);
+
+  /** Keeps a client from asking again at once for what must wait. */
+  static final Duration PAUSE = Duration.ofMillis(250);
+
+  /** Later versions of Produce and Fetch give a topic's id, and a label is sealed to its name. */
+  private static final short LAST_WITH_NAMES = 12;
+
+  private static final Set<ApiKeys> REWRITTEN =
+      EnumSet.of(
+          ApiKeys.API_VERSIONS,
+          ApiKeys.METADATA,
+          ApiKeys.FIND_COORDINATOR,
+          ApiKeys.DESCRIBE_CLUSTER,
+          ApiKeys.PRODUCE,
+          ApiKeys.FETCH,
+          ApiKeys.INIT_PRODUCER_ID,
+          ApiKeys.END_TXN,
+          ApiKeys.OFFSET_COMMIT,
+          ApiKeys.TXN_OFFSET_COMMIT,
+          ApiKeys.OFFSET_FETCH);
+
+  /** These hold no record and no broker's address. The brokers' ACLs still judge them. */
+  private static final Set<ApiKeys> UNCHANGED =
+      EnumSet.of(
+          ApiKeys.LIST_OFFSETS,
+          ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+          ApiKeys.JOIN_GROUP,
+          ApiKeys.SYNC_GROUP,
+          ApiKeys.HEARTBEAT,
+          ApiKeys.LEAVE_GROUP,
+          ApiKeys.CONSUMER_GROUP_HEARTBEAT,
+          ApiKeys.ADD_PARTITIONS_TO_TXN,
+          ApiKeys.ADD_OFFSETS_TO_TXN,
+          ApiKeys.DESCRIBE_CONFIGS,
+          ApiKeys.CREATE_TOPICS,
+          ApiKeys.DELETE_RECORDS);
+
+  private final KafkaProxy proxy;
+  private final Line line;
+  private final BrokerLine broker;
+  private final LabelReader labels;
+  private final Peer program;
+
+  Conversation(KafkaProxy proxy, Line line, BrokerLine broker, LabelReader labels) {
+    this.proxy = proxy;
+    this.line = line;
+    this.broker = broker;
+    this.labels = labels;
+    this.program = proxy.program.peer();
+  }
+
+  /** A refusal ends the connection: clients then try again, and no later request gets ahead. */
+  void run() throws IOException {
+    var requests = new DataInputStream(new BufferedInputStream(line.socket().getInputStream()));
+    try {
+      while (true) {
+        ByteBuffer request = BrokerLine.read(requests);
+        RequestHeader header = RequestHeader.parse(request);
+        ApiKeys key = header.apiKey();
+        if (UNCHANGED.contains(key)
+            || (key == ApiKeys.API_VERSIONS && !header.isApiVersionSupported())) {
+          line.write(BrokerLine.framed(broker.ask(request)));
+        } else if (REWRITTEN.contains(key) && header.apiVersion() <= lastVersion(key)) {
+          serve(
+              header,
+              AbstractRequest.parseRequest(
+                      key, header.apiVersion(), new ByteBufferAccessor(request))
+                  .request
+                  .data());
+        } else {
+          log.warn(
+              "A sidecar does not pass on Kafka's {} in version {}", key.name, header.apiVersion());
+          return;
+        }
+      }
+    } catch (FlowException denied) {
+      log.warn("A Kafka request was {}", denied.getMessage());
+      Uninterruptibles.sleepUninterruptibly(PAUSE);
+    }
+  }
+
+  private static short lastVersion(ApiKeys key) {
+    return switch (key) {
+      case PRODUCE, FETCH -> LAST_WITH_NAMES;
+      default -> key.latestVersion(false);
+    };
+  }
+
+  private void serve(RequestHeader header, ApiMessage request) throws IOException {
+    if (request instanceof ProduceRequestData records) {
+      ProduceResponseData response = new Produce(proxy, records).send(header, broker);
+      if (records.acks() != 0) {
+        line.write(bytes(header, response));
+      }
+    } else if (request instanceof FetchRequestData wanted) {
+      Zone zone = newZone();
+      handOver(header, new Fetch(proxy, labels, zone).ask(header, wanted, broker), zone);
+    } else if (request instanceof OffsetFetchRequestData) {
+      var offsets = (OffsetFetchResponseData) broker.ask(header, request);
+      Zone zone = newZone();
+      new OffsetNotes(proxy).open(offsets, zone);
+      handOver(header, offsets, zone);
+    } else if (request instanceof EndTxnRequestData end
+        && !proxy.transactions.mayEnd(end, program)) {
+      line.write(
+          bytes(
+              header, new EndTxnResponseData().setErrorCode(Errors.TRANSACTION_ABORTABLE.code())));
+    } else {
+      new OffsetNotes(proxy).seal(request);
+      ApiMessage response = broker.ask(header, request);
+      if (request instanceof InitProducerIdRequestData start) {
+        proxy.transactions.started(start, (InitProducerIdResponseData) response);
+      }
+      disguise(response);
+      line.write(bytes(header, response));
+    }
+  }
+
+  private Zone newZone() {
+    return program.gate().open(Label.PUBLIC, "Kafka", null);
+  }
+
+  private void handOver(RequestHeader header, ApiMessage response, Zone zone) throws IOException {
+    line.handOver(program, zone, bytes(header, response));
+  }
+
+  /** Puts the sidecar in the brokers' place. */
+  private void disguise(ApiMessage response) throws IOException {
+    if (response instanceof ApiVersionsResponseData versions) {
+      versions
+          .apiKeys()
+          .removeIf(
+              api ->
+                  !ApiKeys.hasId(api.apiKey())
+                      || !Sets.union(REWRITTEN, UNCHANGED).contains(ApiKeys.forId(api.apiKey())));
+      for (var api : versions.apiKeys()) {
+        api.setMaxVersion(
+            (short) Math.min(api.maxVersion(), lastVersion(ApiKeys.forId(api.apiKey()))));
+      }
+    } else if (response instanceof MetadataResponseData metadata) {
+      for (var node : metadata.brokers()) {
+        node.setPort(proxy.portFor(node.host(), node.port())).setHost(Door.HOST);
+      }
+    } else if (response instanceof DescribeClusterResponseData cluster) {
+      for (var node : cluster.brokers()) {
+        node.setPort(proxy.portFor(node.host(), node.port())).setHost(Door.HOST);
+      }
+    } else if (response instanceof FindCoordinatorResponseData found) {
+      if (found.port() > 0) {
+        found.setPort(proxy.portFor(found.host(), found.port())).setHost(Door.HOST);
+      }
+      for (var node : found.coordinators()) {
+        node.setPort(proxy.portFor(node.host(), node.port())).setHost(Door.HOST);
+      }
+    }
+  }
+
+  private static ByteBuffer bytes(RequestHeader to, ApiMessage response) {
+    ResponseHeader header = to.toResponseHeader();
+    return BrokerLine.framed(
+        RequestUtils.serialize(header.data(), header.headerVersion(), response, to.apiVersion()));
+  }
+}

@@ -1,0 +1,269 @@
+package dev.pmesh.sidecar.kafka;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.RefusedException;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.kafka.BlockedRecord;
+import dev.pmesh.kafka.StoppedPartitionException;
+import dev.pmesh.kafka.internal.label.LabelReader;
+import dev.pmesh.kafka.internal.label.Topic;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MutableRecordBatch;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchMetadata;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One Fetch request. Its answer keeps the records that the program may have, less their labels. A
+ * forbidden one is left out once it is audited, and a partition ends before one that must wait.
+ */
+final class Fetch {
+  private static final Logger log = LoggerFactory.getLogger(Fetch.class);
+
+  /** Of an answer from the broker, and again of its records once they are unpacked. */
+  private static final int MAX_BYTES = 2 << 20;
+
+  private final KafkaProxy proxy;
+  private final Gate gate;
+  private final LabelReader labels;
+  private final Zone zone;
+  private Label joined = Label.PUBLIC;
+  private long bytes;
+
+  /** A record and its verdict. One that {@code stops} its partition is not passed over. */
+  private record Screened(
+      ConsumerRecord<byte[], byte[]> record, Label label, @Nullable Denial denial, boolean stops) {}
+
+  /** The screened records of a batch, which reach up to an offset. */
+  private record Part(RecordBatch batch, List<Screened> records, long lastOffset) {}
+
+  /** Takes a zone that is to get the label of the answer. */
+  Fetch(KafkaProxy proxy, LabelReader labels, Zone zone) {
+    this.proxy = proxy;
+    this.gate = zone.gate();
+    this.labels = labels;
+    this.zone = zone;
+  }
+
+  FetchResponseData ask(RequestHeader header, FetchRequestData request, BrokerLine broker)
+      throws IOException {
+    // In a session, a request leaves out the offsets that have not changed.
+    request
+        .setSessionId(FetchMetadata.INVALID_SESSION_ID)
+        .setSessionEpoch(FetchMetadata.FINAL_EPOCH);
+    request.setMaxBytes(Math.min(request.maxBytes(), MAX_BYTES));
+    // Otherwise stopped partitions at the front could use up each answer.
+    Collections.shuffle(request.topics());
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    for (FetchTopic topic : request.topics()) {
+      Collections.shuffle(topic.partitions());
+      topic
+          .partitions()
+          .forEach(
+              each ->
+                  offsets.put(
+                      new TopicPartition(topic.topic(), each.partition()), each.fetchOffset()));
+    }
+
+    var response = (FetchResponseData) broker.ask(header, request);
+    response.nodeEndpoints().clear();
+    labels.forget();
+    Map<PartitionData, List<Part>> screened = new IdentityHashMap<>();
+    try {
+      for (FetchableTopicResponse topic : response.responses()) {
+        for (PartitionData partition : topic.partitions()) {
+          partition.setCurrentLeader(new FetchResponseData.LeaderIdAndEpoch());
+          long from =
+              requireNonNull(
+                  offsets.get(new TopicPartition(topic.topic(), partition.partitionIndex())));
+          screened.put(partition, screen(proxy.guard.topic(topic.topic()), partition, from));
+        }
+      }
+    } finally {
+      if (bytes > 0) {
+        gate.flushBlocks();
+      }
+    }
+    screened.forEach((partition, parts) -> partition.setRecords(settle(parts)));
+    if (bytes > 0
+        && screened.keySet().stream().allMatch(each -> FetchResponse.recordsSize(each) == 0)) {
+      Uninterruptibles.sleepUninterruptibly(Conversation.PAUSE);
+    }
+    return response;
+  }
+
+  private List<Part> screen(Topic topic, PartitionData partition, long from) {
+    Policy policy = gate.policy();
+    List<AbortedTransaction> aborted =
+        new ArrayList<>(requireNonNullElse(partition.abortedTransactions(), List.of()));
+    List<Part> parts = new ArrayList<>();
+    for (RecordBatch batch : FetchResponse.recordsOrFail(partition).batches()) {
+      if (bytes > MAX_BYTES) {
+        break;
+      }
+      batch.ensureValid();
+      Predicate<AbortedTransaction> itsOwn =
+          each ->
+              each.producerId() == batch.producerId() && each.firstOffset() <= batch.lastOffset();
+      if (batch.isControlBatch()) {
+        aborted.removeIf(itsOwn);
+      }
+      Part part =
+          batch.isControlBatch() || (batch.isTransactional() && aborted.stream().anyMatch(itsOwn))
+              ? new Part(batch, List.of(), batch.lastOffset())
+              : screen(topic, partition.partitionIndex(), batch, from, policy);
+      if (part.lastOffset >= Math.max(from, batch.baseOffset())) {
+        parts.add(part);
+      }
+      if (part.lastOffset < batch.lastOffset() || part.records.stream().anyMatch(Screened::stops)) {
+        break;
+      }
+    }
+    return parts;
+  }
+
+  private Part screen(Topic topic, int partition, RecordBatch batch, long from, Policy policy) {
+    List<Screened> records = new ArrayList<>();
+    for (Record raw : batch) {
+      if (raw.offset() < from) {
+        continue;
+      }
+      bytes += raw.sizeInBytes();
+      Screened next = judge(topic, unpack(topic, partition, batch, raw), policy);
+      if (next.denial == null && !fits(next.label, policy)) {
+        return new Part(batch, records, raw.offset() - 1);
+      }
+      records.add(next);
+      if (next.stops) {
+        return new Part(batch, records, raw.offset());
+      }
+    }
+    return new Part(batch, records, batch.lastOffset());
+  }
+
+  /** An answer ends early where one more label would make a forbidden combination. */
+  private boolean fits(Label label, Policy policy) {
+    if (!joined.covers(label)) {
+      if (!gate.self().under(policy).letsThrough(joined.join(label))) {
+        return false;
+      }
+      joined = joined.join(label);
+    }
+    return true;
+  }
+
+  private static ConsumerRecord<byte[], byte[]> unpack(
+      Topic topic, int partition, RecordBatch batch, Record raw) {
+    return new ConsumerRecord<>(
+        topic.name,
+        partition,
+        raw.offset(),
+        raw.timestamp(),
+        batch.timestampType(),
+        raw.keySize(),
+        raw.valueSize(),
+        Utils.toNullableArray(raw.key()),
+        Utils.toNullableArray(raw.value()),
+        new RecordHeaders(raw.headers()),
+        Optional.empty());
+  }
+
+  private Screened judge(Topic topic, ConsumerRecord<byte[], byte[]> record, Policy policy) {
+    Label own = labels.read(topic, record, policy);
+    own = own != null ? own : labels.observe(topic, record);
+    if (own == null) {
+      boolean stops = !labels.skips(record);
+      boolean audited = stops && proxy.stops.contains(LabelReader.reference(record));
+      return new Screened(
+          record,
+          Label.PUBLIC,
+          audited ? null : labels.reject(record, LabelReader.fault(record), !stops),
+          stops);
+    }
+    Label label = topic.under(policy).onRead(own);
+    return new Screened(record, label, topic.tryScreen(gate, policy, label, record), false);
+  }
+
+  /** Nothing after a blocked record is shown before that block is durable. */
+  private MemoryRecords settle(List<Part> parts) {
+    ByteBufferOutputStream out =
+        new ByteBufferOutputStream(parts.stream().mapToInt(part -> part.batch.sizeInBytes()).sum());
+    for (Part part : parts) {
+      if (part.batch.isControlBatch()) {
+        ((MutableRecordBatch) part.batch).writeTo(out);
+      } else if (!settle(part, out)) {
+        break;
+      }
+    }
+    return MemoryRecords.readableRecords(out.buffer().flip());
+  }
+
+  /** Says whether the partition may go on. */
+  private boolean settle(Part part, ByteBufferOutputStream out) {
+    List<ConsumerRecord<byte[], byte[]>> kept = new ArrayList<>();
+    for (int i = 0; i < part.records.size(); i++) {
+      Screened each = part.records.get(i);
+      FlowException outcome = each.denial == null ? null : each.denial.await();
+      if (each.stops || outcome instanceof RefusedException) {
+        report(each, outcome);
+        if (i > 0) {
+          out.write(Batches.thinned(part.batch, kept, each.record.offset() - 1));
+        }
+        return false;
+      }
+      if (outcome == null) {
+        zone.join(each.label, each.record.topic());
+        kept.add(each.record);
+      }
+    }
+    out.write(Batches.thinned(part.batch, kept, part.lastOffset));
+    return true;
+  }
+
+  private void report(Screened waiting, @Nullable FlowException outcome) {
+    if (outcome instanceof BlockedException) {
+      proxy.stops.add(LabelReader.reference(waiting.record));
+      BlockedRecord blocked =
+          LabelReader.awaitBlock(waiting.record, requireNonNull(waiting.denial));
+      log.error(
+          "{}",
+          new StoppedPartitionException(LabelReader.fault(waiting.record), blocked).getMessage());
+    } else if (outcome != null) {
+      log.warn("{} was {}", LabelReader.reference(waiting.record), outcome.getMessage());
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package dev.pmesh.sidecar.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import com.google.common.math.IntMath;
+import dev.pmesh.enforcer.BlockedException;
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.kafka.internal.label.LabelHeader;
+import dev.pmesh.kafka.internal.label.Topic;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.sidecar.program.Program;
+import java.io.IOException;
+import java.math.RoundingMode;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.ProduceResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+/** One Produce request: checks and labels its records, and answers for those that are blocked. */
+final class Produce {
+  /** What brokers take as one batch by default, and so what clients fill a batch up to. */
+  private static final int BATCH_BYTES = 1_000_000;
+
+  /** A guess that is the same for a batch's retry, which brokers must get in the same pieces. */
+  private static final long LABEL_BYTES = 64;
+
+  private final KafkaProxy proxy;
+  private final Gate gate;
+  private final ProduceRequestData request;
+  private final Map<String, Zone> zonesByToken = new HashMap<>();
+  private final Map<TopicPartition, Lane> lanes = new LinkedHashMap<>();
+
+  /** A partition's batch, in the pieces that are still to go, and the answer so far. */
+  private static final class Lane {
+    final Deque<MemoryRecords> pieces = new ArrayDeque<>();
+    @Nullable PartitionProduceResponse answer;
+    long stored;
+
+    void answered(PartitionProduceResponse piece) {
+      MemoryRecords sent = pieces.remove();
+      if (answer == null || piece.errorCode() != Errors.NONE.code()) {
+        answer = piece;
+      } else if (piece.baseOffset() != answer.baseOffset() + stored) {
+        answer.setBaseOffset(ProduceResponse.INVALID_OFFSET); // Another producer came in between.
+      }
+      stored += requireNonNull(sent.firstBatch().countOrNull());
+      if (piece.errorCode() != Errors.NONE.code()) {
+        pieces.clear();
+      }
+    }
+
+    void fail(int partition, Errors error, RuntimeException cause) {
+      pieces.clear();
+      answer =
+          new PartitionProduceResponse()
+              .setIndex(partition)
+              .setBaseOffset(ProduceResponse.INVALID_OFFSET)
+              .setErrorCode(error.code())
+              .setErrorMessage(cause.getMessage());
+    }
+  }
+
+  Produce(KafkaProxy proxy, ProduceRequestData request) {
+    this.proxy = proxy;
+    this.gate = proxy.guard.gate();
+    this.request = request;
+    for (TopicProduceData topic : request.topicData()) {
+      for (PartitionProduceData partition : topic.partitionData()) {
+        Lane lane = new Lane();
+        lanes.put(new TopicPartition(topic.name(), partition.index()), lane);
+        try {
+          for (RecordBatch batch : ((MemoryRecords) partition.records()).batches()) {
+            label(proxy.guard.topic(topic.name()), batch, lane);
+          }
+        } catch (BlockedException blocked) {
+          lane.fail(partition.index(), Errors.POLICY_VIOLATION, blocked);
+        } catch (InvalidRecordException | CorruptRecordException invalid) {
+          lane.fail(partition.index(), Errors.forException(invalid), invalid);
+        }
+      }
+    }
+  }
+
+  /** Labels make a full batch too large for the brokers, so that one is split. */
+  private void label(Topic topic, RecordBatch batch, Lane lane) {
+    batch.ensureValid();
+    List<Record> records = ImmutableList.copyOf(batch);
+    int pieces = 1 + (int) ((batch.sizeInBytes() + LABEL_BYTES * records.size()) / BATCH_BYTES);
+    for (List<Record> piece :
+        Lists.partition(records, IntMath.divide(records.size(), pieces, RoundingMode.UP))) {
+      MemoryRecordsBuilder labelled =
+          Batches.like(
+              batch,
+              batch.sizeInBytes() / pieces,
+              Compression.of(batch.compressionType()).build(),
+              piece.get(0).sequence());
+      for (Record record : piece) {
+        append(topic, record, labelled);
+      }
+      lane.pieces.add(labelled.build());
+    }
+  }
+
+  private void append(Topic topic, Record record, MemoryRecordsBuilder to) {
+    RecordHeaders headers = new RecordHeaders(record.headers());
+    if (headers.lastHeader(LabelHeader.NAME) != null) {
+      throw new InvalidRecordException(
+          "the header " + LabelHeader.NAME + " is the sidecar's to write");
+    }
+    Header token = headers.lastHeader(Program.TOKEN);
+    headers.remove(Program.TOKEN);
+    Zone zone =
+        zonesByToken.computeIfAbsent(
+            token == null || token.value() == null ? "" : new String(token.value(), UTF_8),
+            first -> Program.received(proxy.program.peer(first), topic.name));
+    Policy policy = gate.policy();
+    Label label = zone.label();
+    Denial.requireNone(topic.tryWrite(gate, policy, zone, label));
+    proxy.transactions.wrote(request.transactionalId(), topic, label);
+    byte[] key = Utils.toNullableArray(record.key());
+    byte[] value = Utils.toNullableArray(record.value());
+    LabelHeader.add(headers, key, value, topic, label, policy);
+    to.append(record.timestamp(), key, value, headers.toArray());
+  }
+
+  /** The answer names no broker's address, so a client asks for that when a leader has moved. */
+  ProduceResponseData send(RequestHeader header, BrokerLine broker) throws IOException {
+    for (ProduceRequestData round = nextPieces();
+        !round.topicData().isEmpty();
+        round = nextPieces()) {
+      if (request.acks() == 0) {
+        broker.tell(header, round);
+        lanes.values().forEach(lane -> lane.pieces.poll());
+        continue;
+      }
+      for (TopicProduceResponse topic :
+          ((ProduceResponseData) broker.ask(header, round)).responses()) {
+        for (PartitionProduceResponse piece : topic.partitionResponses()) {
+          requireNonNull(lanes.get(new TopicPartition(topic.name(), piece.index())))
+              .answered(piece);
+        }
+      }
+    }
+    Map<String, TopicProduceResponse> topics = new LinkedHashMap<>();
+    lanes.forEach(
+        (partition, lane) ->
+            topics
+                .computeIfAbsent(
+                    partition.topic(), name -> new TopicProduceResponse().setName(name))
+                .partitionResponses()
+                .add(
+                    requireNonNull(lane.answer)
+                        .setCurrentLeader(new ProduceResponseData.LeaderIdAndEpoch())));
+    ProduceResponseData response = new ProduceResponseData();
+    response.responses().addAll(topics.values());
+    return response;
+  }
+
+  private ProduceRequestData nextPieces() {
+    Map<String, TopicProduceData> topics = new LinkedHashMap<>();
+    lanes.forEach(
+        (partition, lane) -> {
+          if (!lane.pieces.isEmpty()) {
+            topics
+                .computeIfAbsent(partition.topic(), name -> new TopicProduceData().setName(name))
+                .partitionData()
+                .add(
+                    new PartitionProduceData()
+                        .setIndex(partition.partition())
+                        .setRecords(lane.pieces.peek()));
+          }
+        });
+    var round =
+        new ProduceRequestData()
+            .setTransactionalId(request.transactionalId())
+            .setAcks(request.acks())
+            .setTimeoutMs(request.timeoutMs());
+    round.topicData().addAll(topics.values());
+    return round;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.pmesh.sidecar.program;
+
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.exits.HandOver;
+import dev.pmesh.exits.Peer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A connection with the program. */
+public final class Line {
+  private static final Logger log = LoggerFactory.getLogger(Line.class);
+
+  private final Socket socket;
+
+  Line(Socket socket) throws IOException {
+    this.socket = socket;
+    socket.setTcpNoDelay(true);
+  }
+
+  /** Connects to a port of loopback, if the owner listens there. */
+  public static Line to(int port, Owner owner) throws IOException {
+    InetSocketAddress address = Door.loopback(port);
+    Socket socket = new Socket(address.getAddress(), port);
+    try {
+      owner.requireListening(address);
+      return new Line(socket);
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    }
+  }
+
+  /** For reading, and for writing what has no label. */
+  public Socket socket() {
+    return socket;
+  }
+
+  /**
+   * Writes bytes that have a zone's label.
+   *
+   * @throws FlowException if the program may not have them
+   */
+  public void handOver(Peer program, Zone zone, ByteBuffer bytes) throws IOException {
+    HandOver handOver = program.handOver(zone, zone.label(), stuck -> cut());
+    try (handOver) {
+      handOver.require();
+      write(bytes);
+    } catch (IOException e) {
+      handOver.require();
+      throw e;
+    }
+  }
+
+  /** Writes bytes that depend on no member's data. */
+  public void write(ByteBuffer bytes) throws IOException {
+    socket
+        .getOutputStream()
+        .write(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
+  }
+
+  public void cut() {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      log.debug("Closing a connection failed", e);
+    }
+  }
+}

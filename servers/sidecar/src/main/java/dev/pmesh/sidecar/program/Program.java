@@ -1,0 +1,160 @@
+package dev.pmesh.sidecar.program;
+
+import com.google.common.base.Preconditions;
+import com.google.common.primitives.Longs;
+import dev.pmesh.enforcer.Denial;
+import dev.pmesh.enforcer.FlowException;
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.enforcer.Zone;
+import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.exits.Peer;
+import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Kind;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.protocol.internal.link.PeerMarks;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sidecar's rule. The program is a peer with no enforcer under its service's name: it gets only
+ * what that service's purposes allow, and the roots keep the label of all that it has got.
+ *
+ * <p>They keep none for a stateless service. Its label is what this run has got, or with a
+ * request's token, what that request has got and all that came with no token.
+ */
+public final class Program {
+  /** The header in which a stateless program passes a request's token on. */
+  public static final String TOKEN = "pmesh-token";
+
+  private final Gate gate;
+  private final Held all = new Held();
+  private final Held withNoToken = new Held();
+  private final Peer.Memory whole = new View(all, withNoToken, all);
+  private final Map<String, Peer> requests = new ConcurrentHashMap<>();
+
+  private static final class Held {
+    private volatile Label label = Label.PUBLIC;
+
+    void add(Label more) {
+      if (!label.covers(more)) {
+        synchronized (this) {
+          label = label.join(more);
+        }
+      }
+    }
+  }
+
+  /**
+   * A part of the program's work, which keeps what it gets in {@code own} and also sees {@code
+   * seen}.
+   */
+  private record View(Held all, Held own, Held seen) implements Peer.Memory {
+    @Override
+    public void add(Label label) {
+      all.add(label);
+      own.add(label);
+    }
+
+    @Override
+    public Label label() {
+      return own.label.join(seen.label);
+    }
+  }
+
+  /** One request to the program. Its token stands for it until it is closed. */
+  public final class Request implements AutoCloseable {
+    private final @Nullable String token;
+    private final Peer peer;
+
+    private Request(@Nullable String token, Peer peer) {
+      this.token = token;
+      this.peer = peer;
+    }
+
+    /** Null unless the service is stateless. */
+    public @Nullable String token() {
+      return token;
+    }
+
+    public Peer peer() {
+      return peer;
+    }
+
+    @Override
+    public void close() {
+      if (token != null) {
+        requests.remove(token);
+      }
+    }
+  }
+
+  /**
+   * The program of the gate's service.
+   *
+   * @throws IllegalArgumentException if the policy gives that service no purposes
+   */
+  public Program(Gate gate) {
+    this.gate = gate;
+    Policy policy = gate.policy();
+    Destination service = gate.self().under(policy);
+    Preconditions.checkArgument(
+        service.kind() == Kind.SERVICE && !service.carrier(),
+        "a sidecar cannot see its program's files and logs, so the policy must give %s as {kind: service, purposes: [...]}, and not as a carrier",
+        service.name());
+    if (!service.stateless()) {
+      gate.raiseFloor(policy.lackedBy(service.name(), firstVersion(policy, service.name())));
+    }
+  }
+
+  /** A restart does not end the copies that a source's new category has missed. Emptying does. */
+  private long firstVersion(Policy policy, String service) {
+    String key = "sidecars/" + PeerMarks.SENT.key(policy, service);
+    Registry registry = gate.registry();
+    registry.compareAndSet(key, null, Longs.toByteArray(policy.version()));
+    return Longs.fromByteArray(registry.get(key).orElseThrow());
+  }
+
+  /** Blocks a call to a name that the sidecar was not given, and waits for the audit. */
+  public FlowException unknownDestination(String name, Zone zone) {
+    return gate.reject(gate.self().name(), name, "unknown destination", zone.id()).await();
+  }
+
+  public Gate gate() {
+    return gate;
+  }
+
+  /** The program as a whole. */
+  public Peer peer() {
+    return Peer.program(gate, whole);
+  }
+
+  /** The request that a token stands for, or else the program as a whole. */
+  public Peer peer(@Nullable String token) {
+    Peer request = token == null ? null : requests.get(token);
+    return request == null ? peer() : request;
+  }
+
+  public Request newRequest() {
+    if (!gate.self().under(gate.lastPolicy()).stateless()) {
+      return new Request(null, peer());
+    }
+    String token = UUID.randomUUID().toString();
+    Peer peer = Peer.program(gate, new View(all, new Held(), withNoToken));
+    requests.put(token, peer);
+    return new Request(token, peer);
+  }
+
+  /**
+   * A zone with the label of what has come from the program by now.
+   *
+   * @throws FlowException if the service may no longer hold that
+   */
+  public static Zone received(Peer from, String reference) {
+    Zone zone = from.gate().open(Label.PUBLIC, from.name(), null);
+    Denial.requireNone(from.receive(zone, reference, () -> null));
+    return zone;
+  }
+}

@@ -1,0 +1,2 @@
+/** Which connections are the program's, and what label it has. */
+package dev.pmesh.sidecar.program;
