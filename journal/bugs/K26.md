@@ -25,5 +25,4 @@ Asking the guards at each roll call would help only while one runs, and would ha
 A new source [must now name something](../source-names.md) that enrolment has registered, and enrolment registers the renaming first. That holds for a table with an entry of its own too, which at first was excused, since that was how a new table was introduced.
 `SourceSlipsTest` shows it on a database, and `SourceNamesTest.aListedTableNeedsEnrolmentTooOrElseTheSourceUnderItsOldName` failed before.
 
-A table that is still to come needs `absent: true`. If that word was wrong and it is a renamed one, the next enrolment fails until the old name has the source too.
-The roots cannot know of a table that takes over a name which they know already, until a guard uses it or it is enrolled.
+A table that is still to come needs `absent: true`. If that word was wrong, or a table takes over a name that the roots know already, [the search is owed](renaming-outruns-search.md) from when a guard uses it or it is enrolled.

@@ -27,7 +27,8 @@ Among three copies, a restarted primary is read only after a guard's first token
 A primary that restarts shows every commit that was still waiting. With no keeper, the first token of its new run waited for nobody, so guards served those rows while the standby was away.
 
 **Fix.** Before a new run of the marked server is taken over, one commit must be confirmed, which confirms all before it. Until then statements fail with 53000, or are refused if it crashed. A server with no synchronous standby confirms at once.
-A promoted standby and a restored server do not wait: what they have is all that there is. Nor does `pmesh sql vouch`, since the standby may have diverged: the operator then accepts the rows as they are.
+A promoted standby and a restored server do not wait: what they have is all that there is. Nor does `pmesh sql vouch --rolled-back`, since the standby may have diverged, and the operator has declared commits lost.
+At first no vouch waited. But one that says that nothing was rolled back has no such excuse, and now fails like a statement.
 
 **Cost.** Nothing on a request's path. With two servers, a primary that restarts while its standby is away cannot be read until that is back, or is taken out of `synchronous_standby_names`.
 

@@ -15,3 +15,10 @@ The position lies just before the commit's record, so a snapshot from between th
 A guard needs up to 3 s to tell the roots, and copies that are back sooner serve other guards until it has, and they next verify the server.
 
 **Test.** `LastSecondTest.aWriterTellsAPowerCutFromARollbackToTheLastSecond`.
+
+## Looked at once more
+
+No further fix was found. Two ideas were weighed on paper.
+
+- *Counts at the roots before each acknowledgement,* shared by all commits of a few milliseconds. That is exact for one store. But writes would stop with the roots, which reserves exist to prevent, and a whole site still passes.
+- *A sign of a power cut,* such as a new boot id. Machines that are put back to their snapshots start anew too.

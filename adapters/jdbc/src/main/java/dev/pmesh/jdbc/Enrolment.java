@@ -7,6 +7,7 @@ import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Control;
 import dev.pmesh.jdbc.internal.store.HighWater;
 import dev.pmesh.jdbc.internal.store.Installation;
+import dev.pmesh.jdbc.internal.store.OwedSearches;
 import dev.pmesh.jdbc.internal.store.Queries;
 import dev.pmesh.jdbc.internal.store.Queries.Work;
 import dev.pmesh.jdbc.internal.store.Renamings;
@@ -219,8 +220,13 @@ public final class Enrolment {
       Installation found = Installation.read(access);
       Scripts.catchUp(operator);
       // First: once a name is known it can get a source, whose copies are under the former names.
-      new Renamings(registry, found.name()).registerAll(access);
+      var searches = new OwedSearches(new Control(registry, () -> policy), found.name());
+      searches.registerAll(access);
       new SourceNames(operator).register(registry, policy);
+      List<String> owed = searches.problems();
+      if (!owed.isEmpty()) {
+        throw new IllegalArgumentException(String.join("\n", owed));
+      }
     }
   }
 

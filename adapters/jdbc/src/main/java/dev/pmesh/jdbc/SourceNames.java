@@ -24,29 +24,16 @@ final class SourceNames {
   private static final String NAMES = Queries.resource(SourceNames.class, "names.sql");
 
   private final Stock stock;
-  private final Map<String, String> renamed = new HashMap<>();
 
-  private record Row(
-      String table, String formerTable, @Nullable String column, @Nullable String formerColumn) {}
+  private record Row(String table, @Nullable String column) {}
 
   SourceNames(Connection operator) throws SQLException {
     Qualifier database = Qualifier.database(Installation.read(Access.on(operator)).name());
     Map<String, Set<String>> stores = new HashMap<>();
-    for (Row row :
-        Queries.list(
-            operator,
-            NAMES,
-            r -> new Row(r.getString(1), r.getString(2), r.getString(3), r.getString(4)))) {
-      Set<String> columns = stores.computeIfAbsent(row.formerTable, table -> new HashSet<>());
-      String former = row.formerTable;
-      String present = row.table;
-      if (row.formerColumn != null) {
-        columns.add(row.formerColumn);
-        former += "." + row.formerColumn;
-        present += "." + row.column;
-      }
-      if (!former.equals(present)) {
-        renamed.put(former, present);
+    for (Row row : Queries.list(operator, NAMES, r -> new Row(r.getString(1), r.getString(2)))) {
+      Set<String> columns = stores.computeIfAbsent(row.table, table -> new HashSet<>());
+      if (row.column != null) {
+        columns.add(row.column);
       }
     }
     stock = new Stock(database, stores);
@@ -54,7 +41,7 @@ final class SourceNames {
 
   /** Tells the roots, unless a source has {@link #problems}. */
   void register(Registry registry, Policy policy) {
-    new StoreNames(registry, stock).admit(policy, renamed);
+    new StoreNames(registry, stock).admit(policy);
   }
 
   /** Only the registry knows the names of other stores, and of columns that were dropped. */

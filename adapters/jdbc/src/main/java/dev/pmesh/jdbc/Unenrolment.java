@@ -5,7 +5,7 @@ import dev.pmesh.jdbc.internal.store.Access;
 import dev.pmesh.jdbc.internal.store.Control;
 import dev.pmesh.jdbc.internal.store.HighWater;
 import dev.pmesh.jdbc.internal.store.Installation;
-import dev.pmesh.jdbc.internal.store.Renamings;
+import dev.pmesh.jdbc.internal.store.OwedSearches;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.audit.AuditEvent;
@@ -74,8 +74,9 @@ public final class Unenrolment {
     if (!label.covers(approvedLabel(tables))) {
       throw new SQLException("a label rose meanwhile: run the command again", "40001");
     }
-    new HighWater(new Control(registry, () -> policy), found.name()).registerAll(access);
-    new Renamings(registry, found.name()).registerAll(access);
+    Control control = new Control(registry, () -> policy);
+    new HighWater(control, found.name()).registerAll(access);
+    new OwedSearches(control, found.name()).registerAll(access);
     for (String rights : access.run(Enrolment.OPEN_SCHEMAS)) {
       access.run("SELECT pmesh.share(?, false)", rights);
     }

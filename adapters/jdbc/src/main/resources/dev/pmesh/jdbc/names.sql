@@ -7,8 +7,8 @@ WITH stores (name, names, columns) AS (
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace LEFT JOIN pmesh.tables t ON rel = c.oid,
     LATERAL (SELECT CASE WHEN t.id IS NULL THEN pmesh.passport(c.oid) END) waiting (passport)
   WHERE relkind IN ('r', 'p', 'v', 'm', 'f') AND nspname !~ '^(pg_|information_schema$|pmesh$)')
-SELECT name, former_name, col, former_col
+SELECT former_name, former_col
 FROM stores, LATERAL (SELECT name UNION SELECT unnest(names)) of_table (former_name), LATERAL (
-  SELECT NULL, NULL UNION SELECT key, former #>> '{}'
+  SELECT NULL UNION SELECT former #>> '{}'
   FROM jsonb_each(columns), jsonb_array_elements(value || to_jsonb(key)) former
-  WHERE jsonb_typeof(former) = 'string') of_column (col, former_col)
+  WHERE jsonb_typeof(former) = 'string') of_column (former_col)

@@ -66,6 +66,8 @@ class AbsentStandbyTest extends Recovery {
     assertThat(site.admin(read)).containsExactly("7");
 
     OnDatabase.assertFails("53000", () -> site.ask("matcher", read));
+    OnDatabase.assertFails("53000", site::vouch);
+    OnDatabase.assertFails("53000", () -> site.ask("matcher", read));
 
     server.start(b);
     assertThat(site.ask("matcher", read).rows()).containsExactly("7");

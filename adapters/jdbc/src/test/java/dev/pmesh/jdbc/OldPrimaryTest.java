@@ -131,6 +131,9 @@ class OldPrimaryTest {
     onA.kill();
     server.start(a);
     assertThat(check().problems()).singleElement().asString().contains("pmesh sql vouch");
+    assertThatThrownBy(site::vouch).hasMessageContaining("Start the standby");
+    server.start(b);
+    site.admin("SELECT pg_logical_emit_message(true, '', '')");
     site.vouch();
     assertThat(check().problems()).isEmpty();
   }

@@ -345,6 +345,7 @@ class RestoredTablesTest extends OnDatabase {
   void aTableThatIsRebuiltUnderAnotherNameKeepsItsColumnsFormerNames(boolean enrolledFirst)
       throws Exception {
     site.admin("ALTER TABLE members RENAME faith TO belief");
+    site.mesh.apply(SOURCES + "  t_new: [profile]\n");
     site.admin("CREATE TABLE t_new (LIKE members INCLUDING INDEXES)");
     if (enrolledFirst) {
       site.create("SELECT");
@@ -480,6 +481,7 @@ class RestoredTablesTest extends OnDatabase {
       String renaming, String table, String column) throws Exception {
     dump();
     site.admin("ALTER TABLE members " + renaming);
+    site.ask("ads", "SELECT id FROM \"" + table + "\" WHERE id = 1");
     site.mesh.apply(SOURCES + "  members.name: []\n  %s.%s: [religion]\n".formatted(table, column));
     assertBlocked(() -> site.ask("ads", "SELECT %s FROM \"%s\"".formatted(column, table)));
     site.admin("DROP SCHEMA pmesh CASCADE; DROP TABLE notes, ads_picks, t_open, \"" + table + '"');
@@ -492,6 +494,7 @@ class RestoredTablesTest extends OnDatabase {
   void soDoesATableThatIsEnrolledAfterTheLossOfTheSchema() throws Exception {
     dump("-tmembers");
     site.admin("ALTER TABLE members RENAME name TO creed");
+    enrolWithTheControlPlane();
     site.mesh.apply(SOURCES + "  members.name: []\n  members.creed: [religion]\n");
     enrolWithTheControlPlane();
     site.admin("DROP SCHEMA pmesh CASCADE; DROP TABLE members");

@@ -37,7 +37,7 @@ class SourceNamesTest {
   static void start(@TempDir Path dir) {
     plane = new Plane(dir, 3, Duration.ofSeconds(3));
     plane.admin.apply(text);
-    enrol("main", Map.of("t_members", Set.of("faith", "church"), "t_old", Set.of("id")), Map.of());
+    enrol("main", Map.of("t_members", Set.of("faith", "church"), "t_old", Set.of("id")));
   }
 
   @AfterAll
@@ -58,7 +58,7 @@ class SourceNamesTest {
   @Test
   void aNewNameGetsItsSourceOnlyOnceEnrolmentHasToldOfIt() {
     assertThatThrownBy(() -> apply("t_new")).hasMessageContaining("pmesh sql enrol");
-    enrol("main", Map.of("t_old", Set.of("id"), "t_new", Set.of("id")), Map.of("t_old", "t_new"));
+    enrol("main", Map.of("t_old", Set.of("id"), "t_new", Set.of("id")));
     apply("t_new");
   }
 
@@ -70,16 +70,14 @@ class SourceNamesTest {
   }
 
   @Test
-  void aListedTableNeedsEnrolmentTooOrElseTheSourceUnderItsOldName() {
-    enrol("main", Map.of("t_beliefs", Set.of("id")), Map.of());
+  void aListedTableNeedsEnrolmentTooUnlessItIsSaidToBeAbsent() {
+    enrol("main", Map.of("t_beliefs", Set.of("id")));
     assertThatThrownBy(() -> apply("creeds")).hasMessageContaining("pmesh sql enrol");
     text += "  creeds: {categories: [religion], absent: true}\n";
     plane.admin.apply(text);
     Map<String, Set<String>> tables = Map.of("t_beliefs", Set.of("id"), "creeds", Set.of("id"));
-    assertThatThrownBy(() -> enrol("main", tables, Map.of("t_beliefs", "creeds")))
-        .hasMessageContaining("Give t_beliefs the source religion too");
+    enrol("main", tables);
     apply("t_beliefs");
-    enrol("main", tables, Map.of("t_beliefs", "creeds"));
   }
 
   @Test
@@ -88,10 +86,10 @@ class SourceNamesTest {
     for (int i = 0; i < 25_000; i++) {
       tables.put("t_" + i, Set.of("id", "member", "created_at", "value_" + i));
     }
-    enrol("shard0", tables, Map.of());
+    enrol("shard0", tables);
     long pages = pages();
-    enrol("shard1", tables, Map.of());
-    enrol("shard1", tables, Map.of());
+    enrol("shard1", tables);
+    enrol("shard1", tables);
     assertThat(pages()).isEqualTo(pages).isGreaterThan(5);
 
     assertThatThrownBy(() -> apply("table:main/t_9.value_9")).hasMessageContaining("names nothing");
@@ -111,11 +109,10 @@ class SourceNamesTest {
     text = next;
   }
 
-  private static void enrol(
-      String database, Map<String, Set<String>> tables, Map<String, String> renamed) {
+  private static void enrol(String database, Map<String, Set<String>> tables) {
     new StoreNames(
             new RemoteRegistry(plane.admin.registry()),
             new Stock(Qualifier.database(database), tables))
-        .admit(plane.admin.policy(), renamed);
+        .admit(plane.admin.policy());
   }
 }

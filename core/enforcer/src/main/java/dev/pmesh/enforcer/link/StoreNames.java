@@ -53,31 +53,18 @@ public final class StoreNames {
   /**
    * Registers the names, unless the policy's sources have problems with them.
    *
-   * @param renamed the present name of each table and column that has had another, by that one
    * @throws IllegalArgumentException with the problems and their cure
    */
-  public void admit(Policy policy, Map<String, String> renamed) {
+  public void admit(Policy policy) {
     List<String> problems = slips(policy);
     if (!problems.isEmpty()) {
       throw new IllegalArgumentException(String.join("\n", problems) + "\n" + StraySources.CURE);
     }
-    Stock known = known();
-    renamed.forEach((former, now) -> requireSearched(policy, known, former, now));
-    add(known);
+    add(known());
   }
 
-  /** The roots looked for earlier copies only under the names that they knew. */
-  private void requireSearched(Policy policy, Stock known, String former, String now) {
-    Label had = policy.source(found.where(), former).orElse(Label.PUBLIC);
-    Label has = policy.source(found.where(), now).orElse(Label.PUBLIC);
-    if (known.has(former) && !known.has(now) && !had.covers(has)) {
-      throw new IllegalArgumentException(
-          "%s got its source while the roots knew it as %s. Give %2$s the source %s too, so that they look for its earlier copies."
-              .formatted(now, former, policy.describe(has)));
-    }
-  }
-
-  private Stock known() {
+  /** All that the roots have been told of that database, or of the brokers. */
+  public Stock known() {
     Map<String, Set<String>> known = new HashMap<>();
     for (Stock page : inventory.stocks()) {
       if (page.where().equals(found.where())) {

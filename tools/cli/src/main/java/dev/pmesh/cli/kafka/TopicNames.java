@@ -8,7 +8,6 @@ import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.tls.Role;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 
 /** Tells the roots which topics exist. */
 public final class TopicNames {
@@ -17,7 +16,7 @@ public final class TopicNames {
   /** Throws if a source of the policy names nothing, and looks like a slip for one of these. */
   static void admit(ControlOptions control, Collection<String> topics) {
     try (AdminClient client = control.client(control.credentials(Role.ADMIN))) {
-      of(client, topics).admit(client.policy(), Map.of());
+      of(client, topics).admit(client.policy());
     }
   }
 

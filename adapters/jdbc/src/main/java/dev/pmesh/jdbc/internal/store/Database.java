@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.sql.SQLTransientConnectionException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,7 +48,7 @@ public final class Database implements AutoCloseable {
   private final ChoiceLabels choices = new ChoiceLabels();
   private final Stall stall = new Stall();
   private final ServerClock clock = new ServerClock();
-  private final Set<Renamings.Alias> registeredAliases = ConcurrentHashMap.newKeySet();
+  private final Map<Naming, List<OwedSearches.Owed>> renamed = new ConcurrentHashMap<>();
   private final Set<String> registeredViews = ConcurrentHashMap.newKeySet();
   private final Set<PGConnection> checked =
       Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
@@ -372,12 +373,7 @@ public final class Database implements AutoCloseable {
     String database = found.name();
     return new Schema(
         found,
-        alias -> {
-          if (!registeredAliases.contains(alias)) {
-            new Renamings(control.registry(), database).register(alias);
-            registeredAliases.add(alias);
-          }
-        },
+        table -> renamed.computeIfAbsent(table, new OwedSearches(control, database)::meet),
         view -> {
           if (!registeredViews.contains(view)) {
             control.registry().raise(Traces.view(view), Label.PUBLIC);

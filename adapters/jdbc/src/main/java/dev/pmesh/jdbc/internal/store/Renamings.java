@@ -24,11 +24,17 @@ import java.util.stream.Stream;
 public record Renamings(Registry registry, String database) {
   private static final String ALL =
       """
-      SELECT key, '', unnest(names) FROM pmesh.tables WHERE cardinality(names) > 1
-      UNION SELECT t.key, c.key, name #>> '{}'
-      FROM pmesh.tables t, jsonb_each(columns) c, jsonb_array_elements(c.value) name
-      WHERE jsonb_typeof(name) = 'string' AND jsonb_path_exists(c.value,
-        '$[*] ? (@.type() == "string" && @ != $own)', jsonb_build_object('own', c.key))""";
+      SELECT t.key, coalesce(pmesh.name_of(rel), names[1]),
+        ARRAY(SELECT jsonb_object_keys(columns)), aliases
+      FROM pmesh.tables t, LATERAL (
+        SELECT array_agg(alias) FROM (
+          SELECT ARRAY['', unnest(names)] WHERE cardinality(names) > 1
+          UNION ALL SELECT ARRAY[c.key, name #>> '{}']
+          FROM jsonb_each(columns) c, jsonb_array_elements(c.value) name
+          WHERE jsonb_typeof(name) = 'string' AND jsonb_path_exists(c.value,
+            '$[*] ? (@.type() == "string" && @ != $own)', jsonb_build_object('own', c.key))
+        ) found (alias)) renamed (aliases)
+      WHERE aliases IS NOT NULL""";
 
   /**
    * One of several names.
@@ -41,13 +47,18 @@ public record Renamings(Registry registry, String database) {
       return column.isEmpty() ? name : firstName(table);
     }
 
-    private String encode() {
+    /** How the encodings of a table's aliases begin. */
+    static String prefixOf(String table) {
+      return URLEncoder.encode(table, UTF_8) + "/";
+    }
+
+    String encode() {
       return Stream.of(table, column, name)
           .map(part -> URLEncoder.encode(part, UTF_8))
           .collect(Collectors.joining("/"));
     }
 
-    private static Alias decode(String text) {
+    static Alias decode(String text) {
       List<String> parts =
           Splitter.on('/').splitToStream(text).map(part -> URLDecoder.decode(part, UTF_8)).toList();
       return new Alias(parts.get(0), parts.get(1), parts.get(2));
@@ -59,26 +70,32 @@ public record Renamings(Registry registry, String database) {
     registry.raise(prefix() + alias.encode(), Label.PUBLIC);
   }
 
-  /** Gives the control plane all that the database knows. */
-  public void registerAll(Access access) throws SQLException {
-    List<Alias> known = registered();
-    access
-        .list(ALL, row -> new Alias(row.getString(1), row.getString(2), row.getString(3)))
-        .stream()
-        .filter(alias -> !known.contains(alias))
-        .forEach(this::register);
+  /** The tables of a database that were renamed, or whose columns were. */
+  static List<Naming> in(Access access) throws SQLException {
+    return access.list(
+        ALL,
+        row -> {
+          String key = row.getString(1);
+          return new Naming(
+              key,
+              row.getString(2),
+              Table.strings(row.getArray(3)),
+              Table.pairs(row.getArray(4)).stream()
+                  .map(pair -> new Alias(key, pair.get(0), pair.get(1)))
+                  .toList());
+        });
   }
 
   /**
    * Gives the database all that the control plane knows, for tables that it has or enrols later.
    */
   public void recall(Access access) throws SQLException {
-    send(access, registered());
+    send(access, registered(""));
   }
 
   /** The same for the tables that have had one of some names. */
   public void recall(Access access, Set<String> names) throws SQLException {
-    List<Alias> all = registered();
+    List<Alias> all = registered("");
     Set<String> tables =
         all.stream()
             .filter(alias -> names.contains(alias.tableName()))
@@ -90,7 +107,7 @@ public record Renamings(Registry registry, String database) {
   /** Labels by table key, and again under each other name that those tables have had. */
   Map<String, Label> underAllNames(Map<String, Label> labels) {
     Map<String, Label> all = new TreeMap<>(labels);
-    for (Alias alias : registered()) {
+    for (Alias alias : registered("")) {
       Label label = labels.get(alias.table());
       if (label != null && alias.column().isEmpty()) {
         all.merge(alias.name(), label, Label::join);
@@ -118,8 +135,8 @@ public record Renamings(Registry registry, String database) {
     return aliases.stream().map(part).toArray(String[]::new);
   }
 
-  private List<Alias> registered() {
-    return registry.labels(prefix()).keySet().stream()
+  List<Alias> registered(String under) {
+    return registry.labels(prefix() + under).keySet().stream()
         .map(key -> Alias.decode(key.substring(prefix().length())))
         .toList();
   }

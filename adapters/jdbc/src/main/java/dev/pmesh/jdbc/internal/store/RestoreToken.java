@@ -177,7 +177,7 @@ public final class RestoreToken {
       }
       inTransaction(access, own -> own.run(END_RAISES));
       new HighWater(control, database).registerAll(access);
-      new Renamings(registry, database).registerAll(access);
+      new OwedSearches(control, database).registerAll(access);
       boolean lost = rolledBack || (!begun.isBlank() && found.wentBackSince(begun, access));
       Token token = begin(access, lost ? Commits.MAY_BE_LOST : Commits.COMPLETE);
       long now = Long.parseLong(access.run(NOW).get(0));
@@ -189,7 +189,7 @@ public final class RestoreToken {
       }
       Takeovers.announce(registry, database);
     }
-    hearWriters(access, settle(access, true).run());
+    hearWriters(access, settle(access, rolledBack).run());
     // The standby may be down or have diverged. If it takes over, the token shows what it missed.
     if (rolledBack && !record(access, begin(access, Commits.MAY_BE_LOST))) {
       throw contended();
@@ -218,7 +218,7 @@ public final class RestoreToken {
   }
 
   @CanIgnoreReturnValue
-  private Mark settle(Access access, boolean vouched) throws SQLException {
+  private Mark settle(Access access, boolean rolledBack) throws SQLException {
     boolean claimed = false;
     for (int i = 0; i < TRIES; i++) {
       Mark last = read();
@@ -233,7 +233,7 @@ public final class RestoreToken {
       } else if (last.claim().isEmpty() && place.isStill(last)) {
         return last;
       } else if (last.claim().isEmpty() && (place.isAlone(last) || place.hasDisplaced(last))) {
-        takeOver(access, last, place.commitsSince(last), vouched);
+        takeOver(access, last, place.commitsSince(last), rolledBack);
       } else if (last.claim().equals(place.run())) {
         claimed = true;
         long announced = Takeovers.of(registry).announceOnce(database, last.token().value());
@@ -244,7 +244,7 @@ public final class RestoreToken {
           if (!(Place.isKept(place.server()) && place.sharesOrigin(last.server()))) {
             Takeovers.of(registry).requireHeard(database);
           }
-          takeOver(access, last, commits, vouched);
+          takeOver(access, last, commits, rolledBack);
         }
       } else if (last.claim().isEmpty() || !claimed || staysFor(ABANDONED, last)) {
         // Another run's claim is mostly that of a dead one. If it displaces ours, it is alive.
@@ -262,7 +262,7 @@ public final class RestoreToken {
     return crashed && witness.get().confirms(access, last) ? Commits.COMPLETE : commits;
   }
 
-  private void takeOver(Access access, Mark last, Commits commits, boolean vouched)
+  private void takeOver(Access access, Mark last, Commits commits, boolean rolledBack)
       throws SQLException {
     if (!Objects.equals(last, read())) {
       return;
@@ -272,7 +272,7 @@ public final class RestoreToken {
     }
     Token token = begin(access, commits);
     Place place = Place.read(access, last);
-    if (!vouched && commits != Commits.MAY_BE_LOST && place.isCalled(last.server())) {
+    if (!rolledBack && commits != Commits.MAY_BE_LOST && place.isCalled(last.server())) {
       Stall.requireConfirmed(access, commits == Commits.IN_DOUBT);
     }
     replace(last, Mark.of(token, place, last.isBlank() ? List.of() : last.formerAfter(place)));

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A database's tables between two changes of its schema, on one run of one server. Statements carry
@@ -42,20 +43,23 @@ public final class Schema {
   private final Dependencies dependencies;
   private final Purity purity;
   private final Fingerprints fingerprints;
-  private final Consumer<Renamings.Alias> onAlias;
+  private final Function<Naming, List<OwedSearches.Owed>> onRenamed;
   private final Consumer<String> onView;
   private final Cache<List<String>, Table> tables =
       CacheBuilder.newBuilder().maximumSize(MAX_TABLES).build();
 
   /** For an operator's tools. */
   public Schema(Installation found) {
-    this(found, alias -> {}, view -> {});
+    this(found, table -> List.of(), view -> {});
   }
 
   /** The last two hear of a renamed table's names, and of a view's, before a statement uses it. */
-  Schema(Installation found, Consumer<Renamings.Alias> onAlias, Consumer<String> onView) {
+  Schema(
+      Installation found,
+      Function<Naming, List<OwedSearches.Owed>> onRenamed,
+      Consumer<String> onView) {
     this.onView = onView;
-    this.onAlias = onAlias;
+    this.onRenamed = onRenamed;
     this.stamp = found.stamp();
     this.database = found.name();
     this.fingerprints = new Fingerprints(found.code());
@@ -140,7 +144,7 @@ public final class Schema {
     found.forEach(fingerprints::add);
     dependencies.resolve(access, found.stream().filter(table -> !table.isPlain()).toList());
     for (Table table : found) {
-      table.aliases().forEach(onAlias);
+      table.introduce(onRenamed);
       if (table.relation().definition() != null) {
         onView.accept(table.name());
       }

@@ -75,7 +75,8 @@ final class Stall {
     if (confirms(restarted)) {
       return;
     }
-    String cause = "the primary has restarted, and no standby confirms its last commits: see ";
+    String cause =
+        "the primary has restarted, and no standby confirms its last commits. Start the standby, or take it out of synchronous_standby_names, and see ";
     if (crashed) {
       throw new RefusedException(RefusedException.Reason.IN_DOUBT, cause + "'pmesh sql vouch'");
     }

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +35,10 @@ public final class Table {
   /** That of the error about a column with a type from an extension. */
   public static final String EXTENDED = "42000";
 
-  // These two are completed by resolve, before the table is shared.
+  // These three are completed before the table is shared.
   private Relation relation;
   private Dependencies.Reach reach = Dependencies.Reach.NONE;
+  private List<OwedSearches.Owed> owed = List.of();
 
   private final Qualifier database;
   private final Fingerprints.Print print;
@@ -300,6 +302,7 @@ public final class Table {
    *     it
    */
   public Label source(Policy policy, Collection<String> columns) throws SQLException {
+    requireSearched(policy, columns);
     List<Label> labels = new ArrayList<>();
     for (String column : columns) {
       // Its operators are out of reach, and a cast to a built-in type would quietly stand in.
@@ -321,6 +324,18 @@ public final class Table {
           .forEach(name -> policy.source(database, name).ifPresent(labels::add));
     }
     return Label.joinAll(labels);
+  }
+
+  private void requireSearched(Policy policy, Collection<String> columns) throws SQLException {
+    for (OwedSearches.Owed search : owed) {
+      // Also if it is of the whole table, or of a column that has lost that name too.
+      if (columns.contains(search.column()) || !relation.columnNames().contains(search.column())) {
+        Optional<String> problem = search.problem(policy);
+        if (problem.isPresent()) {
+          throw new SQLException(problem.get(), UNCLASSIFIED);
+        }
+      }
+    }
   }
 
   /** Why a column is refused that was filled with no event trigger looking on. */
@@ -362,8 +377,8 @@ public final class Table {
     return renamings;
   }
 
-  /** All names of it and its columns, where they have had several. */
-  List<Renamings.Alias> aliases() {
+  /** Tells of its names if anything was renamed, and learns which searches that has left owed. */
+  void introduce(Function<Naming, List<OwedSearches.Owed>> roots) {
     List<Renamings.Alias> all = new ArrayList<>();
     if (names.size() > 1) {
       names.forEach(name -> all.add(new Renamings.Alias(key, "", name)));
@@ -371,7 +386,9 @@ public final class Table {
     formerNames.stream()
         .filter(pair -> formerNamesOf(pair.get(0)).anyMatch(name -> !name.equals(pair.get(0))))
         .forEach(pair -> all.add(new Renamings.Alias(key, pair.get(0), pair.get(1))));
-    return all;
+    if (!all.isEmpty()) {
+      owed = roots.apply(new Naming(key, displayName, relation.columnNames(), all));
+    }
   }
 
   private Stream<String> formerNamesOf(String column) {
@@ -388,11 +405,11 @@ public final class Table {
         .toList();
   }
 
-  private static List<String> strings(Array array) throws SQLException {
+  static List<String> strings(Array array) throws SQLException {
     return List.copyOf(Arrays.stream((String[]) array.getArray()).map(String::intern).toList());
   }
 
-  private static List<List<String>> pairs(Array array) throws SQLException {
+  static List<List<String>> pairs(Array array) throws SQLException {
     return array.getArray() instanceof String[][] pairs
         ? Arrays.stream(pairs).map(List::of).toList()
         : List.of();
