@@ -155,6 +155,11 @@ final class ScriptedControl implements AutoCloseable {
     }
 
     @Override
+    public void choose(List<Choice> choices) {
+      ScriptedControl.this.choose(choices).join();
+    }
+
+    @Override
     public void close() {
       synchronized (ScriptedControl.this) {
         holders.remove(holder);

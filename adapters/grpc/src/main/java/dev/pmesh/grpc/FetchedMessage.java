@@ -38,7 +38,7 @@ final class FetchedMessage implements Supplier<@Nullable Label> {
 
   boolean needsAnotherCheck() {
     Policy now = held(gate);
-    return now == null || checkedUnder == null || now.version() != checkedUnder.version();
+    return now == null || checkedUnder == null || now.edition() != checkedUnder.edition();
   }
 
   private static @Nullable Policy held(Gate gate) {

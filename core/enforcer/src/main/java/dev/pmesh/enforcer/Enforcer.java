@@ -6,6 +6,7 @@ import dev.pmesh.enforcer.internal.carry.Errand;
 import dev.pmesh.enforcer.internal.carry.JavaAgent;
 import dev.pmesh.enforcer.link.WardenLink;
 import dev.pmesh.enforcer.spi.ControlLink;
+import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
@@ -174,7 +175,10 @@ public final class Enforcer implements AutoCloseable {
     return enter(route, Label.PUBLIC);
   }
 
-  /** As above, for a request known to hold more than its route's label. */
+  /**
+   * As above, for a request known to hold more than its route's label, or to be {@linkplain
+   * Consents#of one member's}.
+   */
   public Scope enter(String route, Label extra) {
     try {
       gate.zoneless().leave();
@@ -191,7 +195,7 @@ public final class Enforcer implements AutoCloseable {
   private Zone open(String route, Label extra) {
     Policy policy = gate.policy();
     Routes.Route known = routes.find(policy, route);
-    Label label = known.source().orElseGet(() -> unsourced(route)).join(extra);
+    Label label = Consent.covering(known.source().orElseGet(() -> unsourced(route)), extra);
     Denial.requireNone(gate.tryCheck(policy, label, gate.self(), known.name(), ""));
     return gate.open(label, route, null);
   }
@@ -231,6 +235,11 @@ public final class Enforcer implements AutoCloseable {
     CompletableFuture<Zone> lowered = new Declassification(gate, zone, zone.label(), name).run();
     // A dependent's send may wait for the audit, so it must not run on the audit's thread.
     return anyObserves.under(gate.lastPolicy()) ? lowered.thenApplyAsync(same -> same) : lowered;
+  }
+
+  /** Members' choices of purposes. */
+  public Consents consent() {
+    return new Consents(gate, link);
   }
 
   /** The checks that adapters use. */

@@ -20,7 +20,11 @@ final class Routes extends PerVersion<Map<String, Routes.Route>, RuntimeExceptio
     Route route = known.get(name);
     if (route == null) {
       route =
-          new Route(policy.source(Qualifier.ROUTE, name), policy.shorten(Qualifier.ROUTE, name));
+          new Route(
+              policy
+                  .source(Qualifier.ROUTE, name)
+                  .map(source -> policy.consent().ofSource(Qualifier.ROUTE.name(name), source)),
+              policy.shorten(Qualifier.ROUTE, name));
       if (known.size() < MAX_KNOWN) {
         known.put(name, route);
       }

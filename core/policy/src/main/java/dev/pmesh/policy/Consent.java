@@ -99,6 +99,12 @@ public final class Consent {
     return subject(name).filter(NONE::equals).isPresent() ? source.about(Subjects.NOBODY) : source;
   }
 
+  /** Joins a source's label to that of data from there. If the data has subjects, they stand. */
+  public static Label covering(Label source, Label data) {
+    Label both = data.join(source);
+    return data.subjects == null ? both : both.about(data.subjects);
+  }
+
   /** One member, whose data is read now. */
   public Subjects of(long member) {
     return screened(new long[] {member});

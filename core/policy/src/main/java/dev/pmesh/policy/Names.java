@@ -45,6 +45,13 @@ public final class Names {
     return deny.stream().anyMatch(entry -> within(purpose, entry) || within(entry, purpose));
   }
 
+  /** Whether an entry's name, which may be a prefix with a star, stands for another name. */
+  public static boolean standsFor(String entry, String name) {
+    return entry.endsWith(STAR)
+        ? entry.length() > 1 && name.startsWith(entry.substring(0, entry.length() - 1))
+        : entry.equals(name);
+  }
+
   /** Whether it stands for an id that a restore set aside. No file can declare such a name. */
   public static boolean isSetAside(String name) {
     return name.startsWith(STAR);

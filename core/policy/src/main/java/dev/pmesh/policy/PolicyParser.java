@@ -200,17 +200,11 @@ final class PolicyParser {
     if (Rules.entryFor(destinations, name).isEmpty()
         && Stream.concat(destinations.names().stream(), sources.names().stream())
             .map(Qualifier::bare)
-            .noneMatch(known -> standsFor(bare, known))) {
+            .noneMatch(known -> Names.standsFor(bare, known))) {
       throw value.error(Names.unknown("store or source", name, destinations.names()));
     }
     return new Rule.Subject(
         anyName(value.isWord() ? value : value.fields("member").required("member")));
-  }
-
-  private static boolean standsFor(String name, String other) {
-    return name.endsWith(Names.STAR)
-        ? name.length() > 1 && other.startsWith(name.substring(0, name.length() - 1))
-        : name.equals(other);
   }
 
   private Rule.Release declassifier(String name, Yaml value) {

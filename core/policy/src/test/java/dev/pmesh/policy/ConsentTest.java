@@ -230,7 +230,7 @@ class ConsentTest {
           .as(edit)
           .containsKeys("product", "privacy");
     }
-    for (String edit : List.of("opt_out>opt_in", "1h>5m", "\"members*\": id, >")) {
+    for (String edit : List.of("opt_out>opt_in", "1h>5m")) {
       assertThat(Approvals.required(policy, edited(edit))).as(edit).isEmpty();
     }
   }

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 
 /** Judges, stores and answers writers' batches. One that is refused leaves the others alone. */
 final class Intake {
+  private static final Set<Kind> ROOT_KINDS = Set.of(Kind.WAIVER, Kind.CONSENT);
   private static final Set<Kind> ADMIN_KINDS = Set.of(Kind.DECISION, Kind.CORRECTION);
 
   private final String warden;
@@ -76,9 +77,9 @@ final class Intake {
                 .setWriter(service ? caller.name() : caller.toString())
                 .setReceivedMillis(System.currentTimeMillis())
                 .build());
-    Set<Kind> own = caller.role() == Role.CONTROL ? Set.of(Kind.WAIVER) : ADMIN_KINDS;
+    Set<Kind> own = caller.role() == Role.CONTROL ? ROOT_KINDS : ADMIN_KINDS;
     if (service
-        ? checked.kinds().contains(Kind.WAIVER)
+        ? ROOT_KINDS.stream().anyMatch(checked.kinds()::contains)
         : checked.batch().hasTally() || !own.containsAll(checked.kinds())) {
       throw Status.PERMISSION_DENIED
           .withDescription(caller + " may record only its own decisions")

@@ -1,7 +1,5 @@
 package dev.pmesh.audit;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import com.google.common.collect.Lists;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.HolderClock;
@@ -20,25 +18,41 @@ import dev.pmesh.protocol.tls.Credentials;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Writes a root's own few records, and waits for them. Enforcers have a writer made for storms. */
-public final class RootAuditWriter {
+public final class RootAuditWriter implements AutoCloseable {
   private static final int EVENTS_A_BATCH = 1_000;
-  private static final int CALL_SECONDS = 10;
 
-  private RootAuditWriter() {}
+  private final WardenChannels channels;
+  private final Duration patience;
+  private final long secret = RandomIds.draw();
+  private final long incarnation;
+
+  /** Those whose last call failed. They and their cells are asked last. */
+  private final Set<Member> failed = new HashSet<>();
+
+  private long sequence;
+
+  /** Connects on first use, and gives each warden so long to answer. */
+  public RootAuditWriter(Credentials credentials, Duration patience) {
+    this.channels = new WardenChannels(credentials);
+    this.patience = patience;
+    this.incarnation = AuditId.incarnationOf(credentials.identity().name(), secret);
+  }
 
   /**
    * Stores the events on two wardens of some cell, and gives the id of the first.
    *
    * @throws IOException if no cell did, though some records may be there
    */
-  public static AuditId record(Credentials credentials, List<Cell> cells, List<AuditEvent> events)
-      throws IOException {
-    long secret = RandomIds.draw();
-    long incarnation = AuditId.incarnationOf(credentials.identity().name(), secret);
+  public synchronized AuditId record(List<Cell> cells, List<AuditEvent> events) throws IOException {
+    AuditId first = new AuditId(incarnation, sequence);
     List<AppendRequest> requests = new ArrayList<>();
     for (List<AuditEvent> some : Lists.partition(events, EVENTS_A_BATCH)) {
       EventEncoder encoder = new EventEncoder();
@@ -46,31 +60,42 @@ public final class RootAuditWriter {
       Batch.Builder batch =
           Batch.newBuilder()
               .setIncarnation(incarnation)
-              .setFirstSequence((long) requests.size() * EVENTS_A_BATCH)
+              .setFirstSequence(sequence)
               .setCount(some.size())
               .setTimeMillis(System.currentTimeMillis())
               .setEvents(encoder.finish());
       requests.add(AppendRequest.newBuilder().setSecret(secret).setBatch(batch).build());
+      sequence += some.size();
     }
-    try (WardenChannels channels = new WardenChannels(credentials)) {
-      for (Cell cell : cells) {
-        if (storesTwice(channels, cell, requests)) {
-          return new AuditId(incarnation, 0);
-        }
+    for (Cell cell : cells.stream().sorted(Comparator.comparing(this::hasFailed)).toList()) {
+      if (storesTwice(cell, requests)) {
+        return first;
       }
     }
     throw new IOException("no cell has two wardens that take audit records; see 'pmesh status'");
   }
 
+  private boolean hasFailed(Cell cell) {
+    return cell.wardens().stream().filter(failed::contains).count() > 1;
+  }
+
+  @Override
+  public void close() {
+    channels.close();
+  }
+
   /** A copy from too long ago may be lost and forgotten, so a second round asks for it again. */
-  private static boolean storesTwice(WardenChannels channels, Cell cell, List<AppendRequest> all) {
+  private boolean storesTwice(Cell cell, List<AppendRequest> all) {
     List<Member> willing = new ArrayList<>(cell.wardens());
+    willing.sort(Comparator.comparing(failed::contains));
     Member first = null;
     long firstAsked = 0;
     for (int round = 0; round < 2; round++) {
       for (Member warden : List.copyOf(willing)) {
         long asked = HolderClock.nanos();
-        if (!stores(channels, warden, all)) {
+        failed.remove(warden);
+        if (!stores(warden, all)) {
+          failed.add(warden);
           willing.remove(warden);
         } else if (first != null
             && !first.equals(warden)
@@ -85,11 +110,9 @@ public final class RootAuditWriter {
     return false;
   }
 
-  private static boolean stores(WardenChannels channels, Member warden, List<AppendRequest> all) {
+  private boolean stores(Member warden, List<AppendRequest> all) {
     var call =
-        AuditGrpc.newBlockingV2Stub(channels.to(warden))
-            .withDeadlineAfter(CALL_SECONDS, SECONDS)
-            .append();
+        AuditGrpc.newBlockingV2Stub(channels.to(warden)).withDeadlineAfter(patience).append();
     try {
       for (AppendRequest request : all) {
         AppendReply reply =

@@ -14,6 +14,11 @@ final class Policies {
   static final String LOOSE = allowing("matchmaking, ads");
   static final String TIGHT = allowing("matchmaking");
 
+  static final String CONSENTING = LOOSE + "consent: {ads: opt_out}\n";
+
+  /** Whose religion is sent. */
+  static final String MEMBER = "7";
+
   enum Outcome {
     ALLOWED,
     BLOCKED,
@@ -25,7 +30,7 @@ final class Policies {
   static Outcome send(Enforcer enforcer, String destination) {
     // As a task of its own, so that the caller's thread may go on to write the nodes' files.
     try (Scope task = Custody.current().resume(Custody.Tenure.CALLBACK);
-        Scope request = enforcer.enter("profile")) {
+        Scope request = enforcer.enter("profile", enforcer.consent().of(MEMBER))) {
       enforcer.gate().send(enforcer.gate().target(destination));
       return Outcome.ALLOWED;
     } catch (BlockedException e) {

@@ -2,12 +2,16 @@ package dev.pmesh.enforcer.link;
 
 import com.google.common.base.Preconditions;
 import com.google.common.net.HostAndPort;
+import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.spi.ControlLink;
 import dev.pmesh.enforcer.spi.Leaseholder;
 import dev.pmesh.enforcer.spi.Registry;
+import dev.pmesh.policy.Choice;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.Cell;
 import dev.pmesh.protocol.HolderClock;
+import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.admin.ConsentClient;
 import dev.pmesh.protocol.internal.lease.Drift;
 import dev.pmesh.protocol.internal.lease.HeldReserve;
 import dev.pmesh.protocol.internal.lease.Holder;
@@ -23,6 +27,9 @@ import dev.pmesh.protocol.internal.will.Wills;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.PolicyUpdate;
+import io.grpc.Context;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -39,6 +46,8 @@ public final class WardenLink implements ControlLink {
   /** Outlasts an election among the roots. See journal/peer-memory.md before you change it. */
   private static final Duration PEER_NOTICE = Duration.ofSeconds(2);
 
+  private static final Duration CONSENT_PATIENCE = Duration.ofSeconds(20);
+
   private final long incarnation = RandomIds.draw();
   private final LeaseThread thread = new LeaseThread();
   private final WardenChoice choice = new WardenChoice(incarnation);
@@ -52,6 +61,8 @@ public final class WardenLink implements ControlLink {
   private final Discovery discovery;
   private final WardenLines lines;
   private @Nullable Leaseholder enforcer;
+  private final ConsentClient consent;
+  private volatile List<String> roots = List.of();
   private long revision;
   private boolean running = true;
 
@@ -69,6 +80,9 @@ public final class WardenLink implements ControlLink {
     var client = new RegistryClient(new Failover(leaseChannels, choice::addresses));
     var forLists = new RegistryClient(new Failover(channels, choice::addresses));
     registry = new RemoteRegistry(client, forLists, holder.reserve());
+    consent =
+        new ConsentClient(
+            new Failover(channels, () -> roots), CONSENT_PATIENCE, AdminClient.FOR_FENCES);
     wills = new Wills(client::file);
     var origin = new LeaseLine.Origin(holder, thread, leaseChannels, LeaseLine.Level.WARDEN);
     discovery = new Discovery(thread, leaseChannels, seeds, this::learn, this::isInUse);
@@ -144,6 +158,19 @@ public final class WardenLink implements ControlLink {
   }
 
   @Override
+  public void choose(List<Choice> choices) {
+    try {
+      // A choice goes on when the request that brought it is cancelled.
+      Context.ROOT.run(() -> consent.apply(choices));
+    } catch (StatusRuntimeException e) {
+      String why = String.valueOf(e.getStatus().getDescription());
+      throw e.getStatus().getCode() == Status.Code.INVALID_ARGUMENT
+          ? new IllegalArgumentException(why, e)
+          : new RefusedException(RefusedException.Reason.NO_CONTROL, why);
+    }
+  }
+
+  @Override
   public void close() {
     wills.close();
     channels.close();
@@ -166,6 +193,7 @@ public final class WardenLink implements ControlLink {
   private void learn(Directory directory) {
     if (directory.getRevision() > revision) {
       revision = directory.getRevision();
+      roots = Directories.addresses(Directories.roots(directory));
       choice.update(Directories.activeCells(directory));
       // Later, because the holder may be in the middle of a call to its grantors.
       thread.execute(lines::fill);
@@ -175,6 +203,7 @@ public final class WardenLink implements ControlLink {
   private final class Relay implements Holder.User {
     private PolicyUpdate shadowed = PolicyUpdate.getDefaultInstance();
     private boolean testate;
+    private long rules;
 
     @Override
     public void hold(Policy policy, long deadlineNanos) {
@@ -195,7 +224,10 @@ public final class WardenLink implements ControlLink {
         thread.after(span, () -> drained.complete(null));
       }
       var unused = drained.thenRunAsync(() -> holder.drained(version), thread);
-      Wills.lookNow();
+      if (rules != holder.policy().version()) {
+        rules = holder.policy().version();
+        Wills.lookNow();
+      }
       updateShadow();
     }
 

@@ -1,5 +1,6 @@
 package dev.pmesh.enforcer.spi;
 
+import dev.pmesh.policy.Choice;
 import dev.pmesh.protocol.Cell;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +24,11 @@ public interface ControlLink extends AutoCloseable {
    */
   default Duration peerNotice() {
     return Duration.ZERO;
+  }
+
+  /** Commits members' choices, and blocks until they are fenced. */
+  default void choose(List<Choice> choices) {
+    throw new UnsupportedOperationException("this link cannot change consent");
   }
 
   /** Hands the grants back. The holder has drained and lets nothing more pass. */

@@ -300,6 +300,12 @@ public final class AdminClient implements AutoCloseable {
     return call(Duration.ofMinutes(5), admin -> join(admin.backup(NOTHING)));
   }
 
+  /** Members' choices. */
+  public ConsentClient consent() {
+    roots.preferQuickest(this::learnRoots);
+    return new ConsentClient(roots, patience, forFences);
+  }
+
   public RegistryClient registry() {
     return new RegistryClient(nodes);
   }

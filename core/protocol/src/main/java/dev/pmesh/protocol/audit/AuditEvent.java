@@ -143,7 +143,9 @@ public record AuditEvent(
      * A destination that only observes let through what would be blocked or could not be traced.
      * The record stands for all such transfers of its process in the next minute.
      */
-    OBSERVED
+    OBSERVED,
+    /** A member's choice, which a root recorded for the source. Its reference is its stamp. */
+    CONSENT
   }
 
   /** A read or call, named by {@code origin}, through which {@code label} joined a zone. */

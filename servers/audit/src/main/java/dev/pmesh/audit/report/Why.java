@@ -107,6 +107,7 @@ public record Why(
       case DECISION -> "an admin decided: " + event.rule();
       case CORRECTION -> "a stored label was corrected";
       case WAIVER -> event.source() + " let earlier copies keep their labels: " + event.rule();
+      case CONSENT -> event.source() + " recorded a member's choice: " + event.rule();
       case OBSERVED -> "it could not be traced (" + event.rule() + ")";
       case BLOCK -> {
         if (event.label() == null) {

@@ -2,6 +2,7 @@ package dev.pmesh.control.ledger;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.pmesh.policy.Policy;
@@ -101,9 +102,25 @@ public record History(List<NewVersion> versions) {
     }
   }
 
-  History with(NewVersion version) {
+  /** The first edition that has a version, which must exist. */
+  public long edition(long version) {
+    return Math.max(version, version(version).getEdition());
+  }
+
+  /** The version that an edition has. */
+  public long versionAt(long edition) {
+    for (NewVersion version : Lists.reverse(versions)) {
+      if (Math.max(version.getInfo().getVersion(), version.getEdition()) <= edition) {
+        return version.getInfo().getVersion();
+      }
+    }
+    return 0;
+  }
+
+  History with(NewVersion version, long edition) {
     List<NewVersion> all = new ArrayList<>(versions);
-    all.add(version);
+    boolean same = edition == version.getInfo().getVersion();
+    all.add(same ? version : version.toBuilder().setEdition(edition).build());
     long bytes = 0;
     for (int i = all.size() - 1; i >= 0 && !all.get(i).getGzippedYaml().isEmpty(); i--) {
       bytes += all.get(i).getGzippedYaml().size();

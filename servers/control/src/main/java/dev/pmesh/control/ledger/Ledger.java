@@ -67,6 +67,7 @@ public final class Ledger {
   private final long epoch;
   private final Records records;
   private final Reserves reserves;
+  private final Ballots ballots;
   private final Set<Approval> approvals;
   private final Map<Long, Outcome> done = new LinkedHashMap<>();
   private History history;
@@ -95,6 +96,7 @@ public final class Ledger {
             state.getDirectory(),
             state.getLongestTermMillis(),
             state.getSuspended());
+    ballots = new Ballots(state.getConsent(), view.policy);
   }
 
   public static Command.Builder command() {
@@ -110,6 +112,21 @@ public final class Ledger {
     return view;
   }
 
+  /** The view's policy with the members' choices, as holders get it. */
+  public synchronized Policy inForce() {
+    return ballots.inForce();
+  }
+
+  /** No choice with this stamp or a lower one can be committed any more. */
+  public synchronized long consentHorizon() {
+    return ballots.horizon();
+  }
+
+  /** When choices were last committed, or zero. */
+  public synchronized long consentMillis() {
+    return ballots.millis();
+  }
+
   /** What a root that has been a member for so long should commit. Mostly, the empty command. */
   public Command.Builder upkeep(Duration served) {
     View now = view;
@@ -122,12 +139,12 @@ public final class Ledger {
 
   /** No reserve allows anything older than this version. */
   public synchronized long reservesClear() {
-    return reserves.clear(view.policy.version());
+    return reserves.clear(inForce().edition());
   }
 
   /** The reserves that hold up the fence of the current version. */
   public synchronized List<LeaseInfo> laggingReserves() {
-    return reserves.below(view.policy.version());
+    return reserves.below(inForce().edition());
   }
 
   /** For a {@link Timekeeper}. Empty if there is no reserve to age. */
@@ -232,6 +249,7 @@ public final class Ledger {
     done.forEach((id, outcome) -> state.addDoneBuilder().setId(id).setOutcome(outcome));
     records.save(state);
     reserves.save(state);
+    ballots.save(state);
     return state.build();
   }
 
@@ -267,6 +285,7 @@ public final class Ledger {
             publish(
                 view.directory.toBuilder().setRollCall(view.directory.getRevision() + 1).build());
         case FILING -> outcome.getRegistryBuilder().setReceipt(file(command.getFiling()));
+        case CHOICES -> outcome.setEdition(ballots.cast(command.getChoices(), view.suspended));
         case TICK -> reserves.age(command.getTick());
         case ANNOUNCE -> outcome.getRegistryBuilder().setAnnouncement(announce());
         case OUTLASTED -> forgetLongerTerms(command.getOutlasted());
@@ -295,7 +314,7 @@ public final class Ledger {
       records.assumeSent(next);
       Memory.noteResume(directory, next);
     }
-    history = history.with(version);
+    history = history.with(version, ballots.publish(next));
     approvals.clear();
     view = new View(view.lineage, next, view.directory, view.longestTermMillis, false);
     publish(directory.build());
@@ -314,7 +333,7 @@ public final class Ledger {
           .withDescription("these holders belong to another control plane")
           .asRuntimeException();
     }
-    return reserves.file(filing, view.policy.version(), view.directory);
+    return reserves.file(filing, inForce().edition(), view.directory);
   }
 
   private long announce() {
@@ -324,7 +343,7 @@ public final class Ledger {
 
   /** Whatever a holder has was committed before this command, unless commits have been lost. */
   private void suspendIfBehind(long witnessed, long millis, long lostTerm) {
-    if (witnessed > view.policy.version() && !view.suspended) {
+    if (witnessed > inForce().edition() && !view.suspended) {
       Directory.Builder directory = view.directory.toBuilder();
       long next = directory.getRevision() + 1;
       // By the sender's clock, so that all roots get the same. Commands of 0.1.0 lack it.

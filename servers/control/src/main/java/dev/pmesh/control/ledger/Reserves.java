@@ -46,7 +46,10 @@ final class Reserves {
     clear = 0;
   }
 
-  /** Only a holder that is up to date is renewed, so that none can keep a fence waiting. */
+  /**
+   * Only a holder that is up to date is renewed, or one on record that has just got further, so
+   * that none can keep a fence waiting. Editions may follow each other faster than reports arrive.
+   */
   Receipt file(Filing filing, long version, Directory directory) {
     long millis = directory.getReserveMillis();
     for (long holder : filing.getDepartedList()) {
@@ -56,11 +59,17 @@ final class Reserves {
         entries.put(holder, lasting(gone, millis));
       }
     }
+    Receipt.Builder receipt = Receipt.newBuilder();
     for (Filing.Report report : filing.getReportsList()) {
       ReserveEntry.Builder entry = entries.get(report.getHolder());
+      boolean catchingUp =
+          entry != null && entry.getFloor() < report.getDrained() && report.getDrained() < version;
       if (report.hasName()
-          && report.getDrained() == version
+          && (report.getDrained() == version || catchingUp)
           && report.getHeard() == directory.getAnnouncement()) {
+        if (catchingUp) {
+          receipt.addCatchingUp(report.getHolder());
+        }
         entry = entry == null ? ReserveEntry.newBuilder().setHolder(report.getHolder()) : entry;
         entry.setName(report.getName()).setFollows(entry.getFollows() | report.getFollows());
         entries.put(report.getHolder(), lasting(entry, millis));
@@ -70,7 +79,7 @@ final class Reserves {
         entry.setHeard(Math.max(entry.getHeard(), report.getHeard()));
       }
     }
-    return Receipt.newBuilder()
+    return receipt
         .setVersion(version)
         .setAnnouncement(directory.getAnnouncement())
         .setDurationNanos(TimeUnit.MILLISECONDS.toNanos(millis))

@@ -20,6 +20,7 @@ import dev.pmesh.protocol.wire.Directory;
 import dev.pmesh.protocol.wire.EarlierCopies;
 import dev.pmesh.protocol.wire.FenceProgress;
 import dev.pmesh.protocol.wire.FenceRequest;
+import dev.pmesh.protocol.wire.GrantorStatus;
 import dev.pmesh.protocol.wire.NodeStatus;
 import dev.pmesh.protocol.wire.ObservedReport;
 import dev.pmesh.protocol.wire.ObservedRequest;
@@ -33,7 +34,10 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
 
 /** The admin API, as any root serves it. {@link Access} has checked the caller's role. */
 final class AdminService extends AdminGrpc.AdminImplBase {
@@ -66,7 +70,9 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         out,
         () -> {
           Ledger ledger = having(version);
-          var fenced = new FenceWatch(version, ledger, survey, channels).follow(out::onNext);
+          var fenced =
+              new FenceWatch(ledger.history().edition(version), ledger, survey, channels)
+                  .follow(out::onNext);
           if (fenced.isPresent()) {
             boolean settled = copies.settle(ledger, version);
             out.onNext(fenced.get().setFenced(settled).setCheckingCopies(!settled).build());
@@ -147,7 +153,39 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     long fenced =
         Rosters.fenced(directory.getRoster(), nodes.stream().map(NodeStatus::getRoot).toList());
     status.setUnsettled(isUnsettled(status.getVersion(), nodes));
-    return status.setFenced(Math.min(fenced, status.getVersion())).addAllNodes(nodes).build();
+    LongUnaryOperator version = versions();
+    for (NodeStatus node : nodes) {
+      NodeStatus.Builder shown = status.addNodesBuilder().mergeFrom(node);
+      if (node.hasAsRoot()) {
+        showVersions(shown.getAsRootBuilder(), version);
+      }
+      if (node.hasAsWarden()) {
+        showVersions(shown.getAsWardenBuilder(), version);
+      }
+    }
+    return status.setFenced(Math.min(version.applyAsLong(fenced), status.getVersion())).build();
+  }
+
+  /** Turns the editions that leases count by into versions. Lost ones stay as they are. */
+  private LongUnaryOperator versions() {
+    Ledger ledger = consensus.local().orElse(null);
+    return ledger == null || ledger.view().suspended() || ledger.consentMillis() == 0
+        ? LongUnaryOperator.identity()
+        : ledger.history()::versionAt;
+  }
+
+  private static void showVersions(GrantorStatus.Builder grantor, LongUnaryOperator version) {
+    Map<Long, Long> holders = new HashMap<>();
+    grantor
+        .getHoldersMap()
+        .forEach((held, n) -> holders.merge(version.applyAsLong(held), n, Long::sum));
+    grantor
+        .setVersion(version.applyAsLong(grantor.getVersion()))
+        .setClear(version.applyAsLong(grantor.getClear()))
+        .clearHolders()
+        .putAllHolders(holders)
+        .getLaggingBuilderList()
+        .forEach(lease -> lease.setFloor(version.applyAsLong(lease.getFloor())));
   }
 
   /** This root may not have heard yet of what another has settled, so a leader is asked. */

@@ -54,6 +54,12 @@ final class Consensus {
     return self.ledger().orElseThrow(Consensus::notMember);
   }
 
+  /** A ledger that has an edition if any has, without asking the leader if this root's has. */
+  Ledger having(long edition) throws IOException {
+    Ledger ledger = local().orElseThrow(Consensus::notMember);
+    return ledger.inForce().edition() < edition ? read() : ledger;
+  }
+
   /** Commits a command that is safe to apply twice, and throws if the ledger rejects it. */
   Outcome write(Command.Builder command) throws IOException {
     return accepted(submit(member().replica().orElseThrow(Consensus::notMember), command.build()));

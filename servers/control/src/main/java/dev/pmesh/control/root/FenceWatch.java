@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
-/** Follows one version's fence for a second at most. It keeps no state, so any root can do it. */
+/** Follows one edition's fence for a second at most. It keeps no state, so any root can do it. */
 final class FenceWatch {
   private static final Duration SPELL = Duration.ofSeconds(1);
   private static final Duration RETRY = Duration.ofMillis(50);
@@ -31,15 +31,16 @@ final class FenceWatch {
   /** Most fences are over by then, and are spared the survey. */
   private static final Duration BEFORE_SURVEY = Duration.ofMillis(300);
 
-  private final long version;
+  private final long edition;
   private final Ledger ledger;
   private final Survey survey;
   private final Semaphore news = new Semaphore(0);
   private final Peers roots;
+  private long reached;
 
-  /** The ledger must have applied the version. */
-  FenceWatch(long version, Ledger ledger, Survey survey, Channels channels) {
-    this.version = version;
+  /** The ledger must have applied the edition. */
+  FenceWatch(long edition, Ledger ledger, Survey survey, Channels channels) {
+    this.edition = edition;
     this.ledger = ledger;
     this.survey = survey;
     this.roots = new Peers(channels, Directories.roots(ledger.view().directory()), news::release);
@@ -54,9 +55,11 @@ final class FenceWatch {
     CompletableFuture<List<NodeStatus>> nodes = null;
     boolean told = false;
     for (long waited = 0; waited < SPELL.toNanos(); waited = System.nanoTime() - start) {
+      long applied = ledger.inForce().edition();
       Directory directory = ledger.view().directory();
       List<RootReport> reports = roots.reports();
-      if (Rosters.fenced(directory.getRoster(), reports) >= version) {
+      reached = Math.min(applied, Rosters.fenced(directory.getRoster(), reports));
+      if (reached >= edition) {
         return Optional.of(progress(directory, reports));
       }
       if (nodes == null && waited > BEFORE_SURVEY.toNanos()) {
@@ -65,7 +68,7 @@ final class FenceWatch {
         told = true;
         out.accept(blame(progress(directory, reports), nodes.join()));
       }
-      roots.probe(ProbeRequest.newBuilder().setClear(version).build());
+      roots.probe(ProbeRequest.newBuilder().setClear(edition).build());
       var unused = Uninterruptibles.tryAcquireUninterruptibly(news, RETRY);
     }
     List<Seat> seats = ledger.view().directory().getRoster().getSeatsList();
@@ -74,16 +77,22 @@ final class FenceWatch {
       throw Status.UNAVAILABLE
           .withDescription(
               "version %d is committed, but not yet fenced as far as this root knows: it hears from no majority"
-                  .formatted(version))
+                  .formatted(ledger.history().versionAt(edition)))
           .asRuntimeException();
     }
     return Optional.empty();
   }
 
+  /** The newest edition that it has seen fenced. */
+  long reached() {
+    return reached;
+  }
+
   private FenceProgress.Builder progress(Directory directory, List<RootReport> reports) {
-    FenceProgress.Builder progress = FenceProgress.newBuilder().setVersion(version);
+    FenceProgress.Builder progress =
+        FenceProgress.newBuilder().setVersion(ledger.history().versionAt(edition));
     for (Seat seat : directory.getRoster().getSeatsList()) {
-      if (reports.stream().anyMatch(r -> r.getSeat().equals(seat) && r.getClear() >= version)) {
+      if (reports.stream().anyMatch(r -> r.getSeat().equals(seat) && r.getClear() >= edition)) {
         progress.addClearRoots(seat.getName());
       } else {
         progress.addWaitingRoots(seat.getName());
@@ -114,8 +123,11 @@ final class FenceWatch {
   private void name(
       FenceProgress.Builder progress, NodeStatus grantor, List<LeaseInfo> leases, Set<Long> named) {
     for (LeaseInfo lease : leases) {
-      if (lease.getFloor() < version && named.add(lease.getIncarnation())) {
-        progress.addWaitingFor(lease.toBuilder().setGrantor(grantor.getNode().getName()));
+      if (lease.getFloor() < edition && named.add(lease.getIncarnation())) {
+        progress.addWaitingFor(
+            lease.toBuilder()
+                .setFloor(ledger.history().versionAt(lease.getFloor()))
+                .setGrantor(grantor.getNode().getName()));
       }
     }
   }

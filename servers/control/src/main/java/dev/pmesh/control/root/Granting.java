@@ -5,6 +5,7 @@ import dev.pmesh.control.ledger.Ledger;
 import dev.pmesh.control.ledger.Seeds;
 import dev.pmesh.control.raft.Replica;
 import dev.pmesh.control.rpc.LeaseEndpoint;
+import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.internal.lease.Root;
 import dev.pmesh.protocol.internal.link.LeaseThread;
 import dev.pmesh.protocol.wire.Roster;
@@ -85,15 +86,16 @@ final class Granting {
     }
     Ledger ledger = replica.ledger().orElseThrow();
     Ledger.View view = ledger.view();
+    Policy inForce = ledger.inForce();
     root.reservesClear(ledger.reservesClear());
-    if (serving && view.equals(published)) {
+    if (serving && view.equals(published) && inForce.edition() <= root.version()) {
       return;
     }
     if (view.suspended() && (published == null || !published.suspended())) {
       LOG.error(
           "No leases are given, since {} (the roots have version {}, and holders have had {})",
           Seeds.suspended().getStatus().getDescription(),
-          view.policy().version(),
+          inForce.edition(),
           root.witnessed());
     }
     published = view;
@@ -101,7 +103,7 @@ final class Granting {
       serving = false;
       root.suspend(view.lineage(), view.directory());
     } else {
-      root.applied(view.lineage(), view.policy(), view.directory());
+      root.applied(view.lineage(), inForce, view.directory());
       if (!serving) {
         serving = true;
         // Also before the first policy: empty roots may stand where others granted until just now.

@@ -32,6 +32,7 @@ import dev.pmesh.protocol.wire.WaiveRequest;
 import dev.pmesh.protocol.wire.Waiver;
 import io.grpc.Status;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,10 +46,12 @@ final class PolicyDesk {
   private final PolicyCompiler compiler;
   private final CopyDesk copies;
   private final Credentials credentials;
+  private final ConsentRecovery recovery;
   private final PreviewRoom previews = new PreviewRoom();
 
   PolicyDesk(
       Consensus consensus, PolicyCompiler compiler, CopyDesk copies, Credentials credentials) {
+    this.recovery = new ConsentRecovery(consensus, credentials);
     this.copies = copies;
     this.credentials = credentials;
     this.compiler = compiler;
@@ -103,8 +106,10 @@ final class PolicyDesk {
         .setComment(request.getComment())
         .addAllApprovedBy(approvers)
         .addAllWaivers(ledger.waivers(digest));
+    List<String> recovered = view.suspended() ? recovery.recover(ledger, next) : List.of();
     Outcome outcome = write(Ledger.command().setId(request.getId()).setVersion(version));
     var reply = outcome.getCommit().toBuilder().addAllNotes(CopyDesk.notes(next, outdated));
+    reply.addAllNotes(recovered);
     List<String> observing = next.rules().observing();
     if (!observing.isEmpty()) {
       reply.addNotes("These only observe, and block nothing: " + CopyDesk.listed(observing));
@@ -192,7 +197,10 @@ final class PolicyDesk {
     Proposal proposal = Proposal.of(request.getChange(), current, ledger.history(), compiler);
     Waiver wanted = Waiving.of(request, owner, copies.preview(ledger, proposal));
     List<Cell> cells = Directories.activeCells(ledger.view().directory());
-    AuditId id = RootAuditWriter.record(credentials, cells, Waiving.records(wanted, proposal));
+    AuditId id;
+    try (var audit = new RootAuditWriter(credentials, Duration.ofSeconds(10))) {
+      id = audit.record(cells, Waiving.records(wanted, proposal));
+    }
     Waiver waiver = wanted.toBuilder().setAuditId(id.toString()).build();
     write(
         Ledger.command()

@@ -84,6 +84,13 @@ record RollCall(Consensus consensus, Credentials credentials) {
     }
   }
 
+  /** All counts up to this moment. */
+  FlowReport flows(AuditReader audit) throws IOException {
+    consensus.write(Ledger.command().setRollCall(Empty.getDefaultInstance()));
+    awaitAnswers(audit, consensus.read().view().directory().getRollCall());
+    return audit.flows(Instant.EPOCH, END);
+  }
+
   /** Finds the corrections, by the index of their declassifiers, and the adoptions of topics. */
   private static List<Search> uncounted(Ledger ledger) {
     Set<String> declassifiers = new TreeSet<>();

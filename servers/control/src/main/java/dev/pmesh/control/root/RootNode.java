@@ -72,6 +72,8 @@ public final class RootNode implements Closeable {
   private final Pulse pulse;
   private final CopyDesk copies;
   private final PolicyDesk desk;
+  private final ConsentDesk choices;
+  private final MemberReports members;
   private Future<?> rollbackCheck = CompletableFuture.completedFuture(null);
   private long seatedAt;
   private boolean toldOfEmptyRoots;
@@ -98,6 +100,8 @@ public final class RootNode implements Closeable {
     pulse = new Pulse(() -> current, consensus);
     copies = new CopyDesk(consensus, new RollCall(consensus, credentials));
     desk = new PolicyDesk(consensus, compiler, copies, credentials);
+    choices = new ConsentDesk(consensus, credentials);
+    members = new MemberReports(consensus, credentials);
   }
 
   public void start() {
@@ -106,6 +110,7 @@ public final class RootNode implements Closeable {
   }
 
   public List<BindableService> services() {
+    Survey survey = new Survey(channels, config.roots());
     return List.of(
         new ConsensusService(
             () -> current,
@@ -115,7 +120,9 @@ public final class RootNode implements Closeable {
               unsettle();
             },
             config.roots().stream().map(Member::name).collect(Collectors.toSet())),
-        new AdminService(consensus, desk, copies, new Survey(channels, config.roots()), channels),
+        new AdminService(consensus, desk, copies, survey, channels),
+        new ConsentService(
+            consensus, choices, new ConsentFence(consensus, survey, channels), members),
         new WitnessService(consensus, config.longestTerm()),
         new RegistryService(consensus::registry));
   }
@@ -159,6 +166,7 @@ public final class RootNode implements Closeable {
   public void close() throws IOException {
     halt();
     copies.close();
+    choices.close();
     granting.endpoint().close();
   }
 
@@ -298,13 +306,14 @@ public final class RootNode implements Closeable {
   private void checkForRollback() {
     long revision = granting.witnessedRevision();
     long version = granting.witnessed();
+    boolean later = current.ledger().filter(own -> own.inForce().edition() < version).isPresent();
     Ledger.View view = current.ledger().map(Ledger::view).orElse(null);
     if (view == null || view.suspended() || !rollbackCheck.isDone()) {
       return;
     }
-    if (view.policy().version() < version && current.foundedWithin(ROLLBACK_WATCH)) {
+    if (later && current.foundedWithin(ROLLBACK_WATCH)) {
       submit(Suspension.below(version, 0, config.longestTerm()));
-    } else if (view.isOutbid(revision, version)) {
+    } else if (!later && view.isOutbid(revision, 0)) {
       submit(Ledger.command().setWitnessedRevision(revision));
     }
   }

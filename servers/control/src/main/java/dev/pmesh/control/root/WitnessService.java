@@ -53,7 +53,7 @@ final class WitnessService extends WitnessGrpc.WitnessImplBase {
     if (wentBack && !view.suspended()) {
       LOG.error("The disk of {} shows that the roots have lost commits", disk.getDisk());
       consensus.write(
-          Suspension.below(view.policy().version() + 1, disk.getRestored(), longestTerm));
+          Suspension.below(ledger.inForce().edition() + 1, disk.getRestored(), longestTerm));
       // A new version may have come first. The disk keeps its proof, and asks again.
       throw new IOException("the roots have gone back in time");
     }

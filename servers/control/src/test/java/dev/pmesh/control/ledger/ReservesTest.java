@@ -51,6 +51,16 @@ class ReservesTest {
   }
 
   @Test
+  void aHolderThatIsAlwaysOneEditionBehindIsRenewed() {
+    ask(1, 1);
+    age(9);
+    ask(2, 3);
+    age(9);
+
+    assertThat(reserves.clear(3)).isEqualTo(2);
+  }
+
+  @Test
   void aLateRequestUndoesNeitherAReportNorADeparture() {
     ask(1, 1);
     assertThat(reserves.clear(2)).isEqualTo(1);

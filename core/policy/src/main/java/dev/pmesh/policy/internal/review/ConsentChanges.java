@@ -50,9 +50,11 @@ final class ConsentChanges {
     }
   }
 
-  /** Its members are unknown from now on, unless a wider entry stands for it. */
+  /** A wider entry may stand for it now, and its public data is nobody's. */
   private void droppedSubject(String name, Rule.Subject old) {
-    is.subjectOf(name).filter(now -> !now.equals(old)).ifPresent(now -> givenSubject(name, now));
+    if (is.subjects().find(name).isEmpty()) {
+      found.add("the member of " + name + " is no longer taken to be " + old.by());
+    }
   }
 
   private void destination(Regions.Region region) {

@@ -121,15 +121,16 @@ public final class Clerk {
       departed.addAll(gone);
       urgent = true;
     } else {
-      clients.forEach(client -> deliver(client, receipt));
+      Set<Long> catchingUp = Set.copyOf(receipt.getCatchingUpList());
+      clients.forEach(client -> deliver(client, receipt, catchingUp));
     }
     onIdle.run();
   }
 
-  private static void deliver(Client client, Receipt receipt) {
+  private static void deliver(Client client, Receipt receipt, Set<Long> catchingUp) {
     LeaseRequest asked = client.filed;
     if (asked.hasReserveNanos()
-        && asked.getDrained() == receipt.getVersion()
+        && (asked.getDrained() == receipt.getVersion() || catchingUp.contains(asked.getHolder()))
         && asked.getHeard() == receipt.getAnnouncement()) {
       client.out.accept(
           Reserve.newBuilder()

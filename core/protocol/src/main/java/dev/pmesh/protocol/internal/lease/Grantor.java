@@ -164,7 +164,7 @@ public abstract class Grantor {
   /** Makes a committed version the floor of new grants, and pushes it to all holders. */
   final void install(Policy policy) {
     long previous = version();
-    if (policy.version() > previous) {
+    if (policy.edition() > previous) {
       shelf.add(policy);
       // Holders fetch a first policy, each from just one of its grantors.
       if (previous > 0) {

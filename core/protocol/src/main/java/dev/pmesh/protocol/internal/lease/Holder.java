@@ -114,14 +114,14 @@ public final class Holder {
         broadcast(request().build());
       }
     }
-    if (Math.max(grant.getFloor(), notice.getUpdate().getVersion()) > policy.version()) {
+    if (Math.max(grant.getFloor(), notice.getUpdate().getVersion()) > policy.edition()) {
       fetchFrom(grantor);
     }
   }
 
   /** Gives the user the latest deadline that it can have. Call it several times in each slice. */
   public void extend() {
-    if (policy.version() > 0 && !released) {
+    if (policy.edition() > 0 && !released) {
       user.hold(policy, deadline(policy));
     }
   }
@@ -177,7 +177,7 @@ public final class Holder {
   private long deadline(Policy of) {
     long now = clock.getAsLong();
     boolean wasDrawnOn = reserve.isDrawnOn();
-    long span = reserve.stretch(holdings.remaining(of.version(), now), now);
+    long span = reserve.stretch(holdings.remaining(of.edition(), now), now);
     if (reserve.isDrawnOn() && !wasDrawnOn) {
       LOG.warn("No warden grants a lease. Allowed work goes on until the reserve runs out.");
     }
@@ -197,13 +197,11 @@ public final class Holder {
   }
 
   private boolean install(PolicyUpdate update) {
-    if (update.getVersion() <= policy.version()
-        || (update.hasBase() && update.getBase() != policy.version())) {
+    if (!PolicyShelf.fits(update, policy)) {
       return false;
     }
     try {
-      byte[] content = update.getContent().toByteArray();
-      Policy next = update.hasBase() ? policy.applyDelta(content) : Policy.decode(content);
+      Policy next = PolicyShelf.apply(update, policy);
       user.hold(next, deadline(next));
       policy = next;
     } catch (RuntimeException e) {
@@ -214,7 +212,7 @@ public final class Holder {
     }
     fetch = Fetch.DELTA;
     nextFetch = clock.getAsLong();
-    user.drain(policy.version());
+    user.drain(policy.edition());
     return true;
   }
 
@@ -238,9 +236,9 @@ public final class Holder {
     }
     return request
         .setHolder(incarnation)
-        .setHeld(policy.version())
+        .setHeld(policy.edition())
         .setDrained(drained)
-        .setWitnessed(Math.max(witnessed, policy.version()))
+        .setWitnessed(Math.max(witnessed, policy.edition()))
         .setWitnessedRevision(witnessedRevision)
         .setLineage(lineage)
         .setDirectoryRevision(directory.getRevision());

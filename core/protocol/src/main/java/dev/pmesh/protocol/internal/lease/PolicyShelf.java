@@ -1,6 +1,7 @@
 package dev.pmesh.protocol.internal.lease;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.protocol.wire.PolicyUpdate;
 import java.util.HashMap;
@@ -8,44 +9,83 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** A grantor's last few versions, so that each update is encoded once for all its holders. */
+/** A grantor's last few editions, so that each update is encoded once for all its holders. */
 final class PolicyShelf {
-  private static final int KEPT = 4;
+  private static final int VERSIONS_KEPT = 5;
+  private static final int EDITIONS_KEPT = 64;
   private static final long NO_BASE = -1;
 
-  private final NavigableMap<Long, Policy> older = new TreeMap<>();
+  private final NavigableMap<Long, Policy> kept = new TreeMap<>();
   private final Map<Long, PolicyUpdate> updates = new HashMap<>();
   private Policy newest = Policy.EMPTY;
 
   long version() {
-    return newest.version();
+    return newest.edition();
   }
 
   void add(Policy policy) {
-    if (newest.version() > 0) {
-      older.put(newest.version(), newest);
-    }
-    if (older.size() > KEPT) {
-      older.pollFirstEntry();
+    kept.put(policy.edition(), policy);
+    while (kept.size() > EDITIONS_KEPT
+        || kept.values().stream().mapToLong(Policy::version).distinct().count() > VERSIONS_KEPT) {
+      kept.pollFirstEntry();
     }
     newest = policy;
     updates.clear();
   }
 
-  /** A delta if the version is still here, and otherwise the whole policy. */
-  PolicyUpdate from(long version) {
-    return updates.computeIfAbsent(older.containsKey(version) ? version : NO_BASE, this::encode);
+  /**
+   * A delta if the edition is still here, or lies between two of one version, since a grantor need
+   * not have had each. Otherwise the whole policy.
+   */
+  PolicyUpdate from(long edition) {
+    Map.Entry<Long, Policy> below = kept.floorEntry(edition);
+    Map.Entry<Long, Policy> above = kept.ceilingEntry(edition);
+    if (below == null
+        || above == null
+        || below.getValue().version() != above.getValue().version()) {
+      return whole();
+    }
+    return updates.computeIfAbsent(edition, base -> encode(below.getValue()).setBase(base).build());
   }
 
   PolicyUpdate whole() {
-    return from(NO_BASE);
+    return updates.computeIfAbsent(NO_BASE, none -> encode(Policy.EMPTY).build());
   }
 
-  private PolicyUpdate encode(long base) {
-    PolicyUpdate.Builder update = PolicyUpdate.newBuilder().setVersion(newest.version());
-    Policy from = older.get(base);
-    return from == null
-        ? update.setContent(ByteString.copyFrom(newest.encode())).build()
-        : update.setBase(base).setContent(ByteString.copyFrom(newest.deltaFrom(from))).build();
+  private PolicyUpdate.Builder encode(Policy from) {
+    PolicyUpdate.Builder update = PolicyUpdate.newBuilder().setVersion(newest.edition());
+    if (newest.version() != from.version()) {
+      update.setContent(ByteString.copyFrom(newest.deltaFrom(from)));
+    }
+    if (newest.choices() != from.choices()) {
+      update.setChoices(
+          UnsafeByteOperations.unsafeWrap(newest.choices().deltaFrom(from.choices())));
+    }
+    return update;
+  }
+
+  /**
+   * Whether an update leads on from a policy. Mere choices do so from any edition since their base.
+   */
+  static boolean fits(PolicyUpdate update, Policy held) {
+    long edition = held.edition();
+    return update.getVersion() > edition
+        && (!update.hasBase()
+            || update.getBase() == edition
+            || (update.getBase() < edition && update.getContent().isEmpty()));
+  }
+
+  /** The edition that an update which {@link #fits} leads to. */
+  static Policy apply(PolicyUpdate update, Policy held) {
+    Policy base = update.hasBase() ? held : Policy.EMPTY;
+    Policy rules =
+        update.hasBase() && update.getContent().isEmpty()
+            ? held
+            : base.applyDelta(update.getContent().toByteArray());
+    // What was compiled from the version held must go on following the choices.
+    return (rules.version() == held.version() ? held : rules)
+        .inForce(
+            update.getVersion(),
+            base.choices().applyDelta(update.getChoices().asReadOnlyByteBuffer()));
   }
 }

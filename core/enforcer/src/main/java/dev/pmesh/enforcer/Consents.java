@@ -1,0 +1,59 @@
+package dev.pmesh.enforcer;
+
+import dev.pmesh.enforcer.spi.ControlLink;
+import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Consent;
+import dev.pmesh.policy.Label;
+import dev.pmesh.policy.Members;
+import java.util.List;
+
+/**
+ * Members' choices, as a service sees and changes them. A member is given by her id: a number, a
+ * UUID or a text.
+ *
+ * <p>A change returns once it is durable, audited, and obeyed by every enforcer. It throws {@link
+ * IllegalArgumentException} for a purpose that the policy's {@code consent} lacks, and a {@link
+ * RefusedException} if it is not known to hold yet. It is then safe to repeat.
+ */
+public final class Consents {
+  private final Gate gate;
+  private final ControlLink link;
+
+  Consents(Gate gate, ControlLink link) {
+    this.gate = gate;
+    this.link = link;
+  }
+
+  public void withdraw(Object member, String purpose) {
+    change(List.of(Choice.withdraw(member.toString(), purpose)));
+  }
+
+  public void grant(Object member, String purpose) {
+    change(List.of(Choice.grant(member.toString(), purpose)));
+  }
+
+  /** Makes many choices in their order, with one wait. */
+  public void change(List<Choice> choices) {
+    link.choose(choices);
+  }
+
+  /** Whether the member's choices let her data go to a purpose now. It is no check. */
+  public boolean allows(Object member, String purpose) {
+    var policy = gate.policy();
+    if (policy.rules().purposes().find(purpose).isEmpty()) {
+      throw new IllegalArgumentException("the policy has no purpose '" + purpose + "'");
+    }
+    return policy
+        .consent()
+        .screenFor(List.of(purpose))
+        .admits(Members.checkedKey(member.toString()));
+  }
+
+  /** The label that says whose request it is, for {@link Enforcer#enter(String, Label)}. */
+  public Label of(Object member) {
+    Consent consent = gate.policy().consent();
+    return consent.isUsed()
+        ? Label.PUBLIC.about(consent.of(Members.checkedKey(member.toString())))
+        : Label.PUBLIC;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.pmesh.protocol.internal.link;
+
+import dev.pmesh.policy.Choice;
+import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.wire.StampedChoice;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+
+/** A member's choice in messages, and in the audit. */
+public final class StampedChoices {
+  /** The most in one request, and so in one edition. */
+  public static final int LARGEST_BATCH = 20_000;
+
+  /**
+   * The order in which one member's choices take effect, whenever they arrive. So a repeated or
+   * late one undoes nothing, and the audit's records give the same result as the roots' log.
+   */
+  public static final Comparator<StampedChoice> ORDER =
+      Comparator.comparingLong(StampedChoice::getStamp).thenComparing(StampedChoice::getAction);
+
+  private static final String MEMBER = "member:";
+
+  private StampedChoices() {}
+
+  public static StampedChoice of(Choice choice, long stamp) {
+    return StampedChoice.newBuilder()
+        .setMember(choice.member())
+        .setAction(StampedChoice.Action.valueOf(choice.action().name()))
+        .setPurpose(choice.purpose())
+        .setStamp(stamp)
+        .build();
+  }
+
+  /** What {@link #event} recorded. */
+  public static StampedChoice of(AuditEvent event) {
+    String[] words = event.rule().split(" ", 2);
+    return StampedChoice.newBuilder()
+        .setMember(Long.parseUnsignedLong(event.destination().substring(MEMBER.length())))
+        .setAction(StampedChoice.Action.valueOf(words[0].toUpperCase(Locale.ROOT)))
+        .setPurpose(words.length > 1 ? words[1] : "")
+        .setStamp(Long.parseLong(event.reference()))
+        .build();
+  }
+
+  /**
+   * The choice without its stamp.
+   *
+   * @throws IllegalArgumentException if it has no action
+   */
+  public static Choice plain(StampedChoice stamped) {
+    var action = Choice.Action.valueOf(stamped.getAction().name());
+    return new Choice(stamped.getMember(), action, stamped.getPurpose());
+  }
+
+  /** The destination of a member's records, by which the audit indexes them. */
+  public static String destination(long member) {
+    return MEMBER + Long.toUnsignedString(member);
+  }
+
+  public static AuditEvent event(StampedChoice stamped, String by, long version) {
+    return new AuditEvent(
+        AuditEvent.Kind.CONSENT,
+        null,
+        by,
+        destination(stamped.getMember()),
+        (plain(stamped).action() + " " + stamped.getPurpose()).strip(),
+        version,
+        String.valueOf(stamped.getStamp()),
+        List.of(),
+        1);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.pmesh.control.root;
+
+import com.google.protobuf.Empty;
+import dev.pmesh.control.rpc.Access;
+import dev.pmesh.control.rpc.Replies;
+import dev.pmesh.protocol.wire.ChoiceBatch;
+import dev.pmesh.protocol.wire.ConsentsGrpc;
+import dev.pmesh.protocol.wire.Edition;
+import dev.pmesh.protocol.wire.FenceProgress;
+import dev.pmesh.protocol.wire.MemberQuery;
+import dev.pmesh.protocol.wire.MemberReport;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+
+/** Members' choices, as any root serves them. {@link Access} has checked the caller's role. */
+final class ConsentService extends ConsentsGrpc.ConsentsImplBase {
+  private final SharedRead reads;
+  private final ConsentDesk desk;
+  private final ConsentFence fence;
+  private final MemberReports reports;
+
+  ConsentService(Consensus consensus, ConsentDesk desk, ConsentFence fence, MemberReports reports) {
+    this.reads = new SharedRead(consensus::read, Duration.ofMillis(50));
+    this.desk = desk;
+    this.fence = fence;
+    this.reports = reports;
+  }
+
+  @Override
+  public void stamp(Empty request, StreamObserver<Edition> out) {
+    Replies.one(out, () -> edition(reads.get().inForce().edition()));
+  }
+
+  @Override
+  public void change(ChoiceBatch batch, StreamObserver<Edition> out) {
+    Replies.one(
+        out, () -> edition(desk.change(batch.getChoicesList(), Access.caller().toString())));
+  }
+
+  @Override
+  public void fence(Edition edition, StreamObserver<FenceProgress> out) {
+    Replies.one(out, () -> fence.await(edition.getNumber()));
+  }
+
+  @Override
+  public void show(MemberQuery query, StreamObserver<MemberReport> out) {
+    Replies.one(out, () -> reports.of(query));
+  }
+
+  private static Edition edition(long number) {
+    return Edition.newBuilder().setNumber(number).build();
+  }
+}

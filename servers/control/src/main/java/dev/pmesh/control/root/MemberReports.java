@@ -1,0 +1,133 @@
+package dev.pmesh.control.root;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.graph.Traverser;
+import dev.pmesh.audit.query.AuditReader;
+import dev.pmesh.audit.query.AuditRecord;
+import dev.pmesh.audit.query.Completeness;
+import dev.pmesh.audit.query.FlowReport;
+import dev.pmesh.audit.query.Search;
+import dev.pmesh.control.ledger.Ledger;
+import dev.pmesh.control.ledger.Seeds;
+import dev.pmesh.policy.Consent;
+import dev.pmesh.policy.Destination;
+import dev.pmesh.policy.Names;
+import dev.pmesh.policy.Policy;
+import dev.pmesh.policy.Qualifier;
+import dev.pmesh.protocol.audit.AuditEvent;
+import dev.pmesh.protocol.internal.link.Directories;
+import dev.pmesh.protocol.internal.link.StampedChoices;
+import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.wire.MemberQuery;
+import dev.pmesh.protocol.wire.MemberReport;
+import dev.pmesh.protocol.wire.StampedChoice;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Gathers what the roots and the audit know of one member. */
+record MemberReports(Consensus consensus, Credentials credentials) {
+
+  MemberReport of(MemberQuery query) throws IOException {
+    Ledger ledger = consensus.read();
+    if (ledger.view().suspended()) {
+      throw Seeds.suspended();
+    }
+    Policy policy = ledger.inForce();
+    long member = query.getMember();
+    var report = MemberReport.newBuilder().setErased(policy.choices().isErased(member));
+    for (String purpose : policy.rules().consent().names()) {
+      report
+          .addStandingsBuilder()
+          .setPurpose(purpose)
+          .setAllowed(policy.consent().screenFor(List.of(purpose)).admits(member))
+          .setChosen(policy.choices().of(member, purpose).isPresent());
+    }
+    policy
+        .rules()
+        .subjects()
+        .forEach(
+            (store, subject) -> {
+              if (!subject.by().equals(Consent.NONE)) {
+                report.putStores(store, subject.by());
+              }
+            });
+    var cells = Directories.auditCells(ledger.view().directory());
+    try (var audit = new AuditReader(credentials, () -> cells)) {
+      addHistory(report, audit, member);
+      if (query.getDestinations()) {
+        addDestinations(report, new RollCall(consensus, credentials).flows(audit), policy, member);
+      }
+    } catch (StatusRuntimeException e) {
+      report.addGaps(String.valueOf(e.getStatus().getDescription()));
+    }
+    return report.build();
+  }
+
+  /** A change that had to be tried again has several records. */
+  private static void addHistory(MemberReport.Builder report, AuditReader audit, long member) {
+    Map<StampedChoice, AuditRecord> first = new LinkedHashMap<>();
+    Completeness answer =
+        audit.search(
+            Search.ALL
+                .kind(AuditEvent.Kind.CONSENT)
+                .destination(StampedChoices.destination(member)),
+            found -> {
+              first.putIfAbsent(StampedChoices.of(found.event()), found);
+              return true;
+            });
+    first.entrySet().stream()
+        .sorted(Map.Entry.comparingByKey(StampedChoices.ORDER))
+        .forEach(
+            step ->
+                report
+                    .addHistoryBuilder()
+                    .setChoice(step.getKey())
+                    .setMillis(step.getValue().time().toEpochMilli())
+                    .setBy(step.getValue().event().source())
+                    .setAuditId(step.getValue().id().toString()));
+    if (!answer.complete()) {
+      report.addGaps("the history is " + answer);
+    }
+  }
+
+  /** Counts name no member, so this follows all that has left the stores which may hold hers. */
+  private static void addDestinations(
+      MemberReport.Builder report, FlowReport counts, Policy policy, long member) {
+    SetMultimap<String, String> onward = HashMultimap.create();
+    counts.total().flows().stream()
+        .filter(flow -> flow.outcome().tookPlace())
+        .forEach(flow -> onward.put(Qualifier.bare(flow.source()), flow.destination()));
+    List<String> next =
+        onward.keySet().stream()
+            .filter(
+                from ->
+                    report.getStoresMap().keySet().stream()
+                        .anyMatch(store -> Names.standsFor(Qualifier.bare(store), from)))
+            .flatMap(from -> onward.get(from).stream())
+            .toList();
+    Set<String> reached = new TreeSet<>();
+    Traverser.<String>forGraph(name -> onward.get(Qualifier.bare(name)))
+        .breadthFirst(next)
+        .forEach(reached::add);
+    for (String name : reached) {
+      Destination to = policy.destination(name);
+      report
+          .addDestinationsBuilder()
+          .setName(name)
+          .addAllPurposes(to.purposes())
+          .setAllowed(policy.consent().screen(List.of(to)).admits(member));
+    }
+    if (!counts.completeness().complete()
+        || !counts.gaps().isEmpty()
+        || counts.total().uncounted() > 0) {
+      report.addGaps(
+          "some flows were not counted, so there may be more destinations; see 'pmesh flows'");
+    }
+  }
+}
