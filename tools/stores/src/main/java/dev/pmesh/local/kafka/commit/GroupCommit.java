@@ -3,14 +3,10 @@ package dev.pmesh.local.kafka.commit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.internals.Topic;
-import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.requests.FetchRequest;
-import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.storage.internals.log.LogSegments;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,22 +64,9 @@ public final class GroupCommit implements AutoCloseable {
     return tail;
   }
 
-  /**
-   * For the hooks. A follower's fetch acknowledges all that it has, so that must be durable first.
-   * It then goes out at once, and a busy follower has its leader hold it until the next beat.
-   */
-  public static void beforeFetch(FetchRequest.Builder fetch, boolean lastHadRecords) {
-    Journal journal = Objects.requireNonNull(current).journal;
-    journal.awaitAll();
-    int millis = journal.pace.millisToNextBeat(System.currentTimeMillis());
-    if (lastHadRecords && millis > 0) {
-      HeldFetch.hold(fetch, millis);
-    }
-  }
-
   /** For the hooks. */
-  public static boolean hasRecords(Map<TopicPartition, FetchResponseData.PartitionData> fetched) {
-    return fetched.values().stream().anyMatch(one -> FetchResponse.recordsSize(one) > 0);
+  public static Rounds newRounds() {
+    return new Rounds(Objects.requireNonNull(current).journal);
   }
 
   /** How long appends have been waiting for the disk's present sync. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Journal implements Closeable {
   final Pace pace = new Pace(System.getProperty(Pace.FIXED));
+  private final Waits waits = new Waits();
   private final JournalFiles files;
   private final Consumer<Throwable> onFailure;
   private final Thread writer = new Thread(this::writeGroups, "journal-write");
@@ -117,10 +118,13 @@ final class Journal implements Closeable {
         long now = System.currentTimeMillis();
         pace.appended(group.entries(), now);
         long next = System.nanoTime() + MILLISECONDS.toNanos(pace.millisToUnaskedSync(now));
-        writingSince = System.nanoTime();
+        long began = System.nanoTime();
+        writingSince = began;
         files.write(group);
         writingSince = null;
         markDurable();
+        Waits.SYNCS.add(began, System.nanoTime());
+        waits.logIfDue(began);
         group = exchange(group, next);
       }
       files.close();

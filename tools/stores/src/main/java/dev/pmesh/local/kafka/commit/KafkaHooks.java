@@ -40,7 +40,7 @@ final class KafkaHooks {
 
   private static final String LOGS = "org.apache.kafka.storage.internals.log.";
   private static final String TAIL = "tail";
-  private static final String HAD_RECORDS = "hadRecords";
+  private static final String ROUNDS = "rounds";
   private static boolean installed;
 
   private KafkaHooks() {}
@@ -64,6 +64,7 @@ final class KafkaHooks {
 
   private static void defineAll(KafkaClasses kafka) {
     EpochFiles.define(kafka);
+    Waits.install(kafka);
     kafka.define(
         LogSegments.class,
         kafka
@@ -95,7 +96,8 @@ final class KafkaHooks {
         BlockingSend.class,
         kafka
             .edit("kafka.server.RemoteLeaderEndPoint")
-            .defineField(HAD_RECORDS, boolean.class, Visibility.PRIVATE)
+            .defineField(ROUNDS, Rounds.class, Visibility.PRIVATE)
+            .visit(Advice.to(Follow.class).on(isConstructor()))
             .visit(Advice.to(Fetch.class).on(named("fetch"))));
   }
 
@@ -158,19 +160,25 @@ final class KafkaHooks {
   }
 
   @SuppressWarnings("UnusedVariable") // As in Open.
+  private static final class Follow {
+    @Advice.OnMethodExit
+    static void exit(@Advice.FieldValue(value = ROUNDS, readOnly = false) Rounds rounds) {
+      rounds = GroupCommit.newRounds();
+    }
+  }
+
   private static final class Fetch {
     @Advice.OnMethodEnter
     static void enter(
-        @Advice.Argument(0) FetchRequest.Builder fetch,
-        @Advice.FieldValue(HAD_RECORDS) boolean hadRecords) {
-      GroupCommit.beforeFetch(fetch, hadRecords);
+        @Advice.Argument(0) FetchRequest.Builder fetch, @Advice.FieldValue(ROUNDS) Rounds rounds) {
+      rounds.beforeFetch(fetch);
     }
 
     @Advice.OnMethodExit
     static void exit(
         @Advice.Return Map<TopicPartition, FetchResponseData.PartitionData> fetched,
-        @Advice.FieldValue(value = HAD_RECORDS, readOnly = false) boolean hadRecords) {
-      hadRecords = GroupCommit.hasRecords(fetched);
+        @Advice.FieldValue(ROUNDS) Rounds rounds) {
+      rounds.afterFetch(fetched);
     }
   }
 }
