@@ -2,8 +2,20 @@
 
 **Found by** reading, and again by an independent tester (a model). It came with [reserves](../reserves.md).
 
-**What can happen.** All roots are founded anew on empty disks, under the same authority. A service that is cut off keeps its reserve, and uses the old policy for up to 90 s after the new plane's first is acknowledged.
+**How it showed.** All roots are founded anew on empty disks, under the same authority. A service that is cut off keeps its reserve, and uses the old policy for up to 90 s after the new plane's first is acknowledged.
 
-**Cause.** Empty disks cannot tell a first start from a second. Waiting out a reserve would cost every new cluster 90 s. A restore from a backup does wait: `LostReservesTest`.
+**Cause.** Empty disks cannot tell a first start from a second, and the roots took each for the first.
 
-**Open.** No test shows it.
+**Fix.** A founding that no disk vouches for waits as a restore does, unless every founder proves that it is the first of its name. The authority gives that proof once for each name, as a file
+beside the credentials, and the root deletes it before it serves. It is void once the authority is an hour old. So a trial starts at once, and a site that is set up at leisure waits 90 s, once.
+
+| Not taken | Why |
+| --- | --- |
+| Always wait | 90 s for each demo and test. |
+| A flag that says "this is the first start" | It stays in the unit file that also starts the second. |
+| Go by the authority's age alone | Wrong for every rebuild in that hour. |
+| No reserve longer than the plane's age | Sound, but a first start would wait as long as its authority has existed, and a young cluster would ride out no outage. |
+
+**What is left.** In an authority's first hour, unspent proofs for all roots can be had from copies of their folders, or from a copy of the authority that was made before it issued them.
+
+**Test.** `LostReservesTest.aNewControlPlaneWaitsOutTheReserveOfAnEnforcerThatNeverHearsOfIt`.

@@ -10,7 +10,7 @@
 
 **Not taken.** Waiting only once a holder of another control plane has been seen would be free, but misses one that is cut off or frozen.
 
-**What is left.** A new control plane waits its own term. Waiting for `--longest-lease-ms` would make every first start take a minute, so give it the old one's `--lease-ms` or more.
+**What was left.** A new control plane waited only its own term, until [new-plane-old-reserves](new-plane-old-reserves.md).
 
 **Cost.** The first policy of a cluster is acknowledged a term after its roots start, 5 s by default. Services get leases meanwhile.
 

@@ -69,6 +69,10 @@ abstract class FenceFaults {
 
     await().atMost(Plane.LONG).until(() -> !sender.alive());
     assertThat(sender.logTail()).contains("BLOCKED");
+    assertSentOnlyBefore(acknowledged, sender);
+  }
+
+  static void assertSentOnlyBefore(long acknowledged, Child sender) throws IOException {
     assertThat(Files.readAllLines(sender.launch().log()))
         .filteredOn(line -> line.startsWith("attempt ALLOWED"))
         .isNotEmpty()

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.pmesh.control.Policies.Outcome;
+import dev.pmesh.control.raft.StateFile;
 import dev.pmesh.enforcer.Enforcer;
 import dev.pmesh.enforcer.spi.Registry;
 import dev.pmesh.local.Child;
 import dev.pmesh.protocol.HolderClock;
+import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,8 +39,44 @@ class LostReservesTest extends Restores {
   }
 
   @Test
-  void anEnforcerThatCanReachANewControlPlaneStopsBeforeItsFirstPolicy() throws Exception {
-    try (Plane plane = new Plane(dir, 3)) {
+  void aNewControlPlaneWaitsOutTheReserveOfAnEnforcerThatNeverHearsOfIt() throws Exception {
+    try (Plane plane = new Plane(dir, 3, FenceFaults.SHORT_TERM, Duration.ofSeconds(25))) {
+      assertThat(StateFile.decode(plane.admin.backup(), "a backup").getReservesList())
+          .as("what the very first start waits for")
+          .isEmpty();
+      plane.admin.apply(LOOSE);
+      Child sender = FenceFaults.senderWithReserve(plane);
+      sender.pause();
+
+      loseDisks(plane);
+      for (String root : plane.roots) {
+        Plane.wipe(plane.credentialsDir(Role.CONTROL, root));
+        plane.relocate(root);
+      }
+      plane.roots.forEach(plane::start);
+      plane.client(Role.ADMIN, "admin").apply(TIGHT);
+      long acknowledged = System.nanoTime();
+
+      sender.resume();
+      // The first few would also come before it has drawn on a reserve that is still good.
+      await()
+          .atMost(Plane.LONG)
+          .failFast(() -> assertThat(sender.alive() ? 0 : sender.exitCode()).isZero())
+          .until(
+              () ->
+                  Files.readAllLines(sender.launch().log()).stream()
+                          .filter(line -> line.contains("REFUSED"))
+                          .count()
+                      > 2_000);
+      sender.kill();
+      FenceFaults.assertSentOnlyBefore(acknowledged, sender);
+      assertThat(verdict(plane.enforcer("gateway"), "ranker")).isEqualTo(Outcome.ALLOWED);
+    }
+  }
+
+  @Test
+  void anEnforcerThatCanReachANewControlPlaneGivesUpItsReserve() throws Exception {
+    try (Plane plane = new Plane(dir, 3, NodeConfig.DEFAULT_TERM, FenceFaults.ENDLESS)) {
       plane.admin.apply(LOOSE);
       Enforcer old = plane.enforcer("gateway");
       Registry registry = old.gate().registry();
@@ -49,9 +88,9 @@ class LostReservesTest extends Restores {
       plane.roots.forEach(plane::start);
       plane.awaitWhole();
 
-      plane.admin.apply(TIGHT);
+      plane.admin.commit(TIGHT);
 
-      assertThat(Policies.send(old, "ads")).isEqualTo(Outcome.REFUSED);
+      await().atMost(Plane.LONG).until(() -> Policies.send(old, "ads") == Outcome.REFUSED);
       assertThat(verdict(plane.enforcer("gateway"), "ranker")).isEqualTo(Outcome.ALLOWED);
     }
   }

@@ -2,12 +2,16 @@ package dev.pmesh.pki;
 
 import com.google.common.net.InetAddresses;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.FirstUse;
 import dev.pmesh.protocol.tls.Identity;
+import dev.pmesh.protocol.tls.Role;
 import io.grpc.util.CertificateUtils;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -31,12 +35,16 @@ import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
@@ -45,15 +53,22 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 public final class Authority {
   private static final Duration AUTHORITY_LIFE = Duration.ofDays(3650);
   private static final Duration CERTIFICATE_LIFE = Duration.ofDays(365);
+
+  /** So that a machine whose clock is behind accepts a new certificate. */
+  private static final Duration BACKDATED = Duration.ofDays(2);
+
   private static final String CERT_FILE = "ca.pem";
   private static final String KEY_FILE = "ca-key.pem";
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  private final Path folder;
   private final X509Certificate certificate;
   private final PrivateKey key;
   private final Duration certificateLife;
 
-  private Authority(X509Certificate certificate, PrivateKey key, Duration certificateLife) {
+  private Authority(
+      Path folder, X509Certificate certificate, PrivateKey key, Duration certificateLife) {
+    this.folder = folder;
     this.certificateLife = certificateLife;
     this.certificate = certificate;
     this.key = key;
@@ -97,6 +112,7 @@ public final class Authority {
       try (InputStream cert = Files.newInputStream(certFile);
           InputStream key = Files.newInputStream(keyFile)) {
         return new Authority(
+            dir,
             CertificateUtils.getX509Certificates(cert)[0],
             CertificateUtils.getPrivateKey(key),
             CERTIFICATE_LIFE);
@@ -110,7 +126,7 @@ public final class Authority {
 
   /** The same authority, whose certificates last this long and not a year. */
   public Authority issuingFor(Duration life) {
-    return new Authority(certificate, key, life);
+    return new Authority(folder, certificate, key, life);
   }
 
   /**
@@ -193,11 +209,38 @@ public final class Authority {
     X509v3CertificateBuilder draft =
         draft(issuer, subject, pair.getPublic(), certificateLife)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+            .addExtension(
+                Extension.extendedKeyUsage,
+                false,
+                new ExtendedKeyUsage(
+                    new KeyPurposeId[] {
+                      KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth
+                    }))
+            .addExtension(Extension.authorityKeyIdentifier, false, keyIdentifier())
             .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
     if (!isTrustedBy(dir.resolve("ca.pem"))) {
       PemFiles.writeCertificate(dir.resolve("ca.pem"), certificate.getEncoded());
     }
     PemFiles.writePair(dir, pair.getPrivate(), sign(draft, key));
+    if (identity.role() == Role.CONTROL && isFirstFor(identity)) {
+      new FirstUse(dir).certify(certificate.getNotBefore().toInstant().plus(BACKDATED));
+    }
+  }
+
+  /**
+   * Without the authority's serial number, which a new certificate for the same key would change.
+   */
+  private AuthorityKeyIdentifier keyIdentifier() throws GeneralSecurityException {
+    return new AuthorityKeyIdentifier(
+        new JcaX509ExtensionUtils()
+            .createAuthorityKeyIdentifier(certificate)
+            .getKeyIdentifierOctets());
+  }
+
+  private boolean isFirstFor(Identity node) throws IOException {
+    String name = URLEncoder.encode(node.name(), StandardCharsets.UTF_8);
+    return Files.isWritable(folder) && folder.resolve(".issued-" + name).toFile().createNewFile();
   }
 
   private boolean isTrustedBy(Path authorities) throws IOException {
@@ -218,18 +261,27 @@ public final class Authority {
     X509v3CertificateBuilder draft =
         draft(name, name, pair.getPublic(), AUTHORITY_LIFE)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+            .addExtension(
+                Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
     PemFiles.writeKey(keyFile, pair.getPrivate());
     PemFiles.writeCertificate(certFile, sign(draft, pair.getPrivate()));
   }
 
   private static X509v3CertificateBuilder draft(
-      X500Name issuer, X500Name subject, PublicKey key, Duration life) {
+      X500Name issuer, X500Name subject, PublicKey key, Duration life)
+      throws IOException, GeneralSecurityException {
     Instant now = Instant.now();
-    // Backdated, so that a machine whose clock is behind accepts it.
-    Date from = Date.from(now.minus(Duration.ofDays(2)));
     return new JcaX509v3CertificateBuilder(
-        issuer, serial(), from, Date.from(now.plus(life)), subject, key);
+            issuer,
+            serial(),
+            Date.from(now.minus(BACKDATED)),
+            Date.from(now.plus(life)),
+            subject,
+            key)
+        .addExtension(
+            Extension.subjectKeyIdentifier,
+            false,
+            new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
   }
 
   private static byte[] sign(X509v3CertificateBuilder draft, PrivateKey key)

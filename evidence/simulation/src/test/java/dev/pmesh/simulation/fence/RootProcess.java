@@ -390,6 +390,8 @@ final class RootProcess extends Node {
             .setBeganMillis(millis())
             .addAllFarewells(Farewells.kept(last, ending, remains.position()))
             .setSeatedAt(seatedAt)
+            // Its holders follow one control plane, so no second is ever founded.
+            .setFirstUse(true)
             .setTermMillis(mesh.term / MILLI)
             .setReserveMillis(mesh.reserving.millis)
             .build();

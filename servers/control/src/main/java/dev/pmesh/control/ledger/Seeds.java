@@ -18,19 +18,21 @@ public final class Seeds {
    * @param longestTerm of any lease that may have been given under a state that is lost
    */
   public static RootState of(RootState newest, Founding founding, Duration longestTerm) {
-    boolean firstEver = founding.getLossy() && newest.getPolicy().isEmpty();
+    boolean anew = founding.getLossy() && newest.getPolicy().isEmpty();
     RootState.Builder seed =
-        firstEver
+        anew
             ? RootState.newBuilder().setFormat(Ledger.FORMAT).setLineage(RandomIds.draw())
             : newest.toBuilder();
     long revision = newest.getDirectory().getRevision() + 1;
     Directory.Builder directory = seed.getDirectoryBuilder();
-    if (founding.getLossy() && !firstEver) {
+    if (founding.getLossy() && !anew) {
       seed.setSuspended(true).setBranch(founding.getGroup().getId());
-      seed.setLongestTermMillis(Math.max(seed.getLongestTermMillis(), longestTerm.toMillis()));
       // Such a founding's epoch is the time of day at least.
       revision = Math.max(revision, founding.getGroup().getEpoch());
       directory.setRestored(revision);
+    }
+    if (founding.getLossy() && !(anew && founding.getFirstUse())) {
+      seed.setLongestTermMillis(Math.max(seed.getLongestTermMillis(), longestTerm.toMillis()));
       long reserve = Math.max(directory.getReserveMillis(), founding.getReserveMillis());
       if (reserve > 0) {
         seed.addReserves(Reserves.forgotten(Math.max(reserve, longestTerm.toMillis())));

@@ -21,6 +21,7 @@ import dev.pmesh.protocol.internal.lease.Rosters;
 import dev.pmesh.protocol.internal.link.Channels;
 import dev.pmesh.protocol.internal.link.RandomIds;
 import dev.pmesh.protocol.tls.Credentials;
+import dev.pmesh.protocol.tls.FirstUse;
 import dev.pmesh.protocol.wire.Command;
 import dev.pmesh.protocol.wire.ConsensusGrpc;
 import dev.pmesh.protocol.wire.Directory;
@@ -60,6 +61,7 @@ public final class RootNode implements Closeable {
   private final Channels channels;
   private final Runnable onReplaced;
   private final RootDisk disk;
+  private final FirstUse firstUse;
   private final Remains backup;
   private final Peers peers;
   private final LeaderWatch leaderWatch;
@@ -89,6 +91,7 @@ public final class RootNode implements Closeable {
     this.channels = channels;
     this.onReplaced = onReplaced;
     disk = new RootDisk(config.dir().resolve("root"));
+    firstUse = new FirstUse(credentials.dir());
     Path restore = config.restore();
     backup = restore == null ? Remains.NONE : Remains.ofBackup(StateFile.read(restore));
     var others = config.roots().stream().filter(root -> !root.name().equals(config.name()));
@@ -273,6 +276,7 @@ public final class RootNode implements Closeable {
   }
 
   private void serve() throws IOException {
+    firstUse.spend();
     current.serve();
     seatedAt = Rosters.seatedAt(report());
     if (config.restore() != null && !current.ledger().orElseThrow().view().suspended()) {
@@ -362,6 +366,7 @@ public final class RootNode implements Closeable {
         .setPledgedEpoch(disk.pledgedEpoch())
         .addAllFarewells(Farewells.kept(last, ending, remains.position()))
         .setSeatedAt(seatedAt)
+        .setFirstUse(firstUse.isProved())
         .setBeganMillis(System.currentTimeMillis())
         .getSeatBuilder()
         .setName(config.name())

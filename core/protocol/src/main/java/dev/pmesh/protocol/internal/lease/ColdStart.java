@@ -112,6 +112,7 @@ public final class ColdStart {
             .addAllSeats(founders.stream().map(RootReport::getSeat).toList())
             .setSource(source.getSeat().getName())
             .setLossy(lossy)
+            .setFirstUse(founders.stream().allMatch(RootReport::getFirstUse))
             .setTermMillis(source.getTermMillis())
             // The least, since a root of 0.2.0 reports none, and would not wait for reserves.
             .setReserveMillis(
