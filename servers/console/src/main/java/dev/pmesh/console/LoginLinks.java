@@ -20,7 +20,10 @@ public final class LoginLinks {
   public static final Duration LIFE = Duration.ofMinutes(5);
 
   static final String PATH = "/api/v1/login";
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** A frozen node must not hold up the next for long, but a busy one may be the only one. */
+  private static final List<Duration> ROUNDS =
+      List.of(Duration.ofSeconds(10), Duration.ofSeconds(45));
 
   private LoginLinks() {}
 
@@ -44,22 +47,25 @@ public final class LoginLinks {
             .sslContext(credentials.sslContext(peer -> peer.role() == Role.CONTROL))
             .build();
     Status problem = Status.UNAVAILABLE.withDescription("no console is known");
-    for (String address : addresses) {
-      try {
-        // In the fragment, the ticket reaches no log and no Referer header.
-        return url(address) + "#login=" + ticket(client, address);
-      } catch (IOException e) {
-        problem = Status.UNAVAILABLE.withDescription("no console answers at " + address + ": " + e);
+    for (Duration timeout : ROUNDS) {
+      for (String address : addresses) {
+        try {
+          // In the fragment, the ticket reaches no log and no Referer header.
+          return url(address) + "#login=" + ticket(client, address, timeout);
+        } catch (IOException e) {
+          problem =
+              Status.UNAVAILABLE.withDescription("no console answers at " + address + ": " + e);
+        }
       }
     }
     throw problem.asRuntimeException();
   }
 
-  private static String ticket(HttpClient client, String address)
+  private static String ticket(HttpClient client, String address, Duration timeout)
       throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create("https://" + address + PATH))
-            .timeout(TIMEOUT)
+            .timeout(timeout)
             .header("Content-Type", "application/json")
             .POST(HttpRequest.BodyPublishers.noBody())
             .build();

@@ -24,6 +24,7 @@ final class Chromium {
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(browser.get())
+            .setScriptTimeout(LiveMesh.PATIENCE)
             .setExperimentalOption(
                 "prefs", Map.of("download.default_directory", downloads.toString()))
             .addArguments(
@@ -39,7 +40,11 @@ final class Chromium {
       options.addArguments("--no-sandbox");
     }
     return new ChromeDriver(
-        new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build(), options);
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(driver.get())
+            .withTimeout(LiveMesh.PATIENCE)
+            .build(),
+        options);
   }
 
   private static Optional<File> onPath(String program) {

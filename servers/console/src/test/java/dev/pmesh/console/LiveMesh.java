@@ -80,14 +80,19 @@ final class LiveMesh implements AutoCloseable {
     console = keep(Console.start(nodes.get(0), Integer.parseInt(web.split(":", 2)[1])));
     admin = keep(new AdminClient(credentials(Role.ADMIN, "ada"), addresses(), PATIENCE));
     admin.apply(POLICY);
-    await()
-        .atMost(PATIENCE)
-        .until(() -> nodes.stream().allMatch(n -> n.auditNode().stats().caughtUp()));
+    await().atMost(PATIENCE).until(() -> nodes.stream().allMatch(LiveMesh::serves));
     // Connecting would claim the whole process for the service, and it is the control nodes' too.
     Credentials service = credentials(Role.SERVICE, "gateway");
     WardenLink link = new WardenLink(service, addresses());
     gateway = keep(Enforcer.start(service, link, new AuditClient(service, link)));
     await().atMost(PATIENCE).until(() -> gateway.awaitLease(Duration.ZERO));
+  }
+
+  /**
+   * A majority is enough for the policy, but a root that is late cannot join once another is gone.
+   */
+  private static boolean serves(ControlNode node) {
+    return node.status().getRoot().getClear() > 0 && node.auditNode().stats().caughtUp();
   }
 
   List<String> addresses() {

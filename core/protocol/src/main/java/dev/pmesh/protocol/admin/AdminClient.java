@@ -126,7 +126,8 @@ public final class AdminClient implements AutoCloseable {
                 .setId(RandomIds.draw())
                 .setReplaces(request.hasReplaces() ? request.getReplaces() : version())
                 .build();
-    return call(QUICK.plusMillis(request.getSerializedSize() / 200), admin -> admin.commit(once));
+    return everLonger(
+        QUICK.plusMillis(request.getSerializedSize() / 200), admin -> admin.commit(once));
   }
 
   /**
@@ -221,13 +222,13 @@ public final class AdminClient implements AutoCloseable {
 
   /** A version with its text, by number or by the time at which it was current. */
   public StoredPolicy stored(PolicyQuery query) {
-    return download(
+    return everLonger(
         query.hasVersion() || query.hasAtMillis() ? SLOW : QUICK, a -> a.getPolicy(query));
   }
 
   /** All versions, oldest first. */
   public List<VersionInfo> history() {
-    return download(QUICK, admin -> ImmutableList.copyOf(admin.history(NOTHING)));
+    return everLonger(QUICK, admin -> ImmutableList.copyOf(admin.history(NOTHING)));
   }
 
   /** What one root sees. It answers without a majority too, and its view may then be old. */
@@ -352,10 +353,10 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /**
-   * For an answer that may be large. A slow link looks like a frozen root, so each attempt that
-   * runs out of time gives the next twice as long, as far as the patience goes.
+   * A slow link or slow disks look like a frozen root, so each attempt that runs out of time gives
+   * the next twice as long, as far as the patience goes.
    */
-  private <T> T download(Duration first, Function<AdminGrpc.AdminBlockingStub, T> call) {
+  private <T> T everLonger(Duration first, Function<AdminGrpc.AdminBlockingStub, T> call) {
     long end = System.nanoTime() + patience.toNanos();
     AtomicLong wanted = new AtomicLong(first.toNanos());
     return call(

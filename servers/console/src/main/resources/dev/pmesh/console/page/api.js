@@ -9,6 +9,11 @@ export class ApiError extends Error {
   }
 }
 
+const silent = () => Promise.reject(new Error(`The control node at ${location.host} does not answer.`));
+
+/** A node may also go away in the middle of an answer. */
+const content = (response) => response.json().catch(silent);
+
 export async function request(method, path, { query = {}, body, token, signal } = {}) {
   const bearer = token ?? sessionStorage.getItem(KEY);
   const response = await fetch(`api/v1/${path}?${new URLSearchParams(query)}`, {
@@ -16,7 +21,7 @@ export async function request(method, path, { query = {}, body, token, signal } 
     headers: { 'Content-Type': 'application/json', ...(bearer && { Authorization: `Bearer ${bearer}` }) },
     body: body && JSON.stringify(body),
     signal,
-  }).catch(() => Promise.reject(new Error(`The control node at ${location.host} does not answer.`)));
+  }).catch(silent);
   if (!response.ok) {
     const problem = await response.json().catch(() => ({ error: response.statusText }));
     throw new ApiError(response.status, problem.error);
@@ -24,9 +29,9 @@ export async function request(method, path, { query = {}, body, token, signal } 
   return response;
 }
 
-export const get = async (path, query, signal) => (await request('GET', path, { query, signal })).json();
+export const get = async (path, query, signal) => content(await request('GET', path, { query, signal }));
 
-export const post = async (path, body) => (await request('POST', path, { body })).json();
+export const post = async (path, body) => content(await request('POST', path, { body }));
 
 export async function signIn(ticket) {
   const response = await request('POST', 'session', { token: ticket });

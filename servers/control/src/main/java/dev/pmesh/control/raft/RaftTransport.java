@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 public final class RaftTransport implements RaftServerRpc {
   private static final String PARAMETER = "pmesh.transport";
   private static final int BYTES_A_MILLISECOND = 1_000;
-  private static final int PATIENCE_MILLIS = 2_000;
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final Duration AFTER_A_FAILED_SNAPSHOT = Duration.ofMillis(100);
 
   /** Ratis makes its transport from a class name. */
@@ -85,11 +85,16 @@ public final class RaftTransport implements RaftServerRpc {
   private final InetSocketAddress self;
   private final Newcomers newcomers;
   private final Map<RaftPeerId, String> addresses = new ConcurrentHashMap<>();
+  private volatile Supplier<Duration> patience = () -> PATIENCE;
 
   RaftTransport(Channels channels, InetSocketAddress self, Newcomers newcomers) {
     this.channels = channels;
     this.self = self;
     this.newcomers = newcomers;
+  }
+
+  void follow(Tempo tempo) {
+    patience = () -> tempo.stretch(PATIENCE);
   }
 
   Parameters asParameters() {
@@ -201,8 +206,7 @@ public final class RaftTransport implements RaftServerRpc {
         RaftCall.newBuilder().setTo(to.toString()).setKind(kind).setMessage(bytes).build();
     try {
       return ConsensusGrpc.newBlockingStub(channels.to(address))
-          .withDeadlineAfter(
-              PATIENCE_MILLIS + bytes.size() / BYTES_A_MILLISECOND, TimeUnit.MILLISECONDS)
+          .withDeadlineAfter(patience.get().plusMillis(bytes.size() / BYTES_A_MILLISECOND))
           .raft(call)
           .getData()
           .toByteArray();

@@ -67,6 +67,7 @@ public final class Replica implements AutoCloseable {
   private final LedgerMachine machine;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final Tempo tempo;
   private final RaftGroupName group;
   private final RaftGroupId groupId;
   private volatile boolean failedASnapshot;
@@ -109,10 +110,16 @@ public final class Replica implements AutoCloseable {
       division = server.getDivision(groupId);
       Birthmark.put(store);
       RootDisk.sync(store);
+      tempo = Tempo.govern(division);
+      transport.follow(tempo);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
     }
+  }
+
+  public Tempo tempo() {
+    return tempo;
   }
 
   public Optional<Ledger> ledger() {

@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
@@ -29,7 +28,7 @@ final class Consensus {
 
   private static final Duration PAUSE = Duration.ofMillis(25);
   private static final Duration BETWEEN_REGISTRY_READS = Duration.ofMillis(25);
-  private static final int FORWARD_MILLIS = 1_000;
+  private static final Duration FORWARD = Duration.ofSeconds(1);
   private static final int BYTES_A_MILLISECOND = 500;
 
   private final Supplier<Incarnation> current;
@@ -50,7 +49,8 @@ final class Consensus {
   Ledger read() throws IOException {
     Incarnation self = member();
     Replica replica = self.replica().orElseThrow(Consensus::notMember);
-    replica.awaitApplied(submit(replica, Ledger.command().build()), PATIENCE);
+    replica.awaitApplied(
+        submit(replica, Ledger.command().build()), replica.tempo().stretch(PATIENCE));
     return self.ledger().orElseThrow(Consensus::notMember);
   }
 
@@ -103,7 +103,7 @@ final class Consensus {
   }
 
   private Outcome submit(Replica replica, Command command) throws IOException {
-    long end = System.nanoTime() + PATIENCE.toNanos();
+    long end = System.nanoTime() + replica.tempo().stretch(PATIENCE).toNanos();
     while (true) {
       try {
         return replica.isLeader() ? replica.submit(command) : forward(replica, command);
@@ -123,8 +123,10 @@ final class Consensus {
     Future<Outcome> outcome =
         ConsensusGrpc.newFutureStub(channels.to(leader))
             .withDeadlineAfter(
-                FORWARD_MILLIS + command.getSerializedSize() / BYTES_A_MILLISECOND,
-                TimeUnit.MILLISECONDS)
+                replica
+                    .tempo()
+                    .stretch(FORWARD)
+                    .plusMillis(command.getSerializedSize() / BYTES_A_MILLISECOND))
             .submit(command);
     while (true) {
       try {

@@ -91,7 +91,9 @@ final class Pulse implements AutoCloseable {
       if (replica.isLeader() && !command.hasOutlasted()) {
         timekeeper.next(ledger.reserveClock()).ifPresent(command::setTick);
       }
+      long began = System.nanoTime();
       consensus.write(command);
+      replica.tempo().committedIn(Duration.ofNanos(System.nanoTime() - began));
       failures = 0;
       if (replica.applied() > applied) {
         applied = replica.applied();

@@ -26,9 +26,11 @@ import dev.pmesh.protocol.wire.Receipt;
 import dev.pmesh.protocol.wire.RegistryGrpc;
 import dev.pmesh.protocol.wire.RegistryReply;
 import dev.pmesh.protocol.wire.RegistryRequest;
+import io.grpc.Context;
 import java.io.Closeable;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +67,8 @@ public final class WardenNode implements Closeable {
   private final Executor filings =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pmesh-clerk").build());
+  private final List<Thread> helpers = new ArrayList<>();
+  private final Context.CancellableContext calls = Context.ROOT.withCancellation();
   private volatile boolean running = true;
 
   public WardenNode(Cell cell, NodeConfig config, Credentials credentials, Channels channels) {
@@ -119,12 +123,15 @@ public final class WardenNode implements Closeable {
   @Override
   public void close() {
     running = false;
+    calls.close();
     wills.close();
     endpoint.close();
     thread
         .ask(() -> lines.values().stream().map(LeaseLine::finish).toList())
         .forEach(CompletableFuture::join);
     origin.channels().close();
+    // They write to the folder, which another node may be about to take.
+    helpers.forEach(Uninterruptibles::joinUninterruptibly);
   }
 
   private void file(Filing filing, Consumer<@Nullable Receipt> answer) {
@@ -180,9 +187,10 @@ public final class WardenNode implements Closeable {
         () -> dial(root, failed.equals(root.address()) ? addressOf(root) : root.address()));
   }
 
-  private static void spawn(String name, Runnable work) {
-    Thread helper = new Thread(work, name);
+  private void spawn(String name, Runnable work) {
+    Thread helper = new Thread(calls.wrap(work), name);
     helper.setDaemon(true);
+    helpers.add(helper);
     helper.start();
   }
 

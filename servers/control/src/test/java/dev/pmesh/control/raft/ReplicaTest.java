@@ -29,6 +29,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -43,8 +44,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -100,6 +104,49 @@ class ReplicaTest {
           .isEqualTo(committed.getIndex());
     } finally {
       server.shutdownNow();
+    }
+  }
+
+  /** A root answers a vote or an entry only once it is on its disk. */
+  @Test
+  void rootsWhoseEveryAnswerOutlastsAnElectionStillCommit() throws IOException {
+    Credentials credentials = credentials();
+    Map<String, Replica> replicas = new ConcurrentHashMap<>();
+    Consumer<RaftCall> slowDisk =
+        call ->
+            Uninterruptibles.sleepUninterruptibly(
+                Duration.ofMillis(writesNothing(call) ? 0 : 1_200));
+    Server server = serve(credentials, postTo(replicas, call -> true, slowDisk));
+    List<Seat> seats = Stream.of("a", "b").map(name -> seat(name, server.getPort(), 1)).toList();
+    RootState seed = seed(1, seats);
+    try (Channels channels = new Channels(credentials);
+        Replica a =
+            new Replica(seats.get(0), group(1), seed, dir.resolve("a"), channels, () -> {});
+        Replica b =
+            new Replica(seats.get(1), group(1), seed, dir.resolve("b"), channels, () -> {})) {
+      replicas.putAll(Map.of("1_a", a, "1_b", b));
+
+      await()
+          .atMost(LONG.multipliedBy(2))
+          .ignoreException(IOException.class)
+          .until(
+              () -> (a.isLeader() ? a : b).submit(Ledger.command().setSettled(1).build()),
+              outcome -> outcome.getIndex() > 1);
+    } finally {
+      server.shutdownNow();
+    }
+  }
+
+  private static boolean writesNothing(RaftCall call) {
+    try {
+      var bytes = call.getMessage().asReadOnlyByteBuffer();
+      return switch (call.getKind()) {
+        case REQUEST_VOTE -> RequestVoteRequestProto.parseFrom(bytes).getPreVote();
+        case APPEND_ENTRIES -> AppendEntriesRequestProto.parseFrom(bytes).getEntriesCount() == 0;
+        default -> false;
+      };
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -310,6 +357,11 @@ class ReplicaTest {
   /** A call that does not arrive is never answered. */
   private static BindableService postTo(
       Map<String, Replica> replicas, Predicate<RaftCall> arrives) {
+    return postTo(replicas, arrives, call -> {});
+  }
+
+  private static BindableService postTo(
+      Map<String, Replica> replicas, Predicate<RaftCall> arrives, Consumer<RaftCall> beforeAnswer) {
     return new ConsensusGrpc.ConsensusImplBase() {
       @Override
       public void raft(RaftCall call, StreamObserver<Chunk> out) {
@@ -328,7 +380,9 @@ class ReplicaTest {
               if (to == null) {
                 throw new IOException("not started");
               }
-              return Chunk.newBuilder().setData(to.deliver(call)).build();
+              Chunk answer = Chunk.newBuilder().setData(to.deliver(call)).build();
+              beforeAnswer.accept(call);
+              return answer;
             });
       }
     };
