@@ -10,9 +10,12 @@ import dev.pmesh.protocol.tls.Role;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -158,6 +161,75 @@ class MutualTlsTest {
                     .trustManager()
                     .checkClientTrusted(thief.keyManager().getCertificateChain("self"), "EC"))
         .hasMessageContaining("PKIX");
+  }
+
+  @Test
+  void issuedCertificatesPassStrictVerification() throws Exception {
+    issue("ca", RANKER);
+    for (String purpose : List.of("sslclient", "sslserver")) {
+      openssl("verify -x509_strict -purpose " + purpose + " -CAfile ca/ca.pem ranker/cert.pem");
+    }
+  }
+
+  @Test
+  void secretsWorkAsKubernetesMountsAndRenewsThem() throws Exception {
+    Credentials ads = issue("ca", ADS);
+    String request = "-subj /O=Tidewell/OU=service/CN=ranker";
+    Credentials mounted = Credentials.load(mount("ecparam -genkey -name prime256v1", request));
+    assertThat(callerSeenBy(mounted, ads, RANKER)).isEqualTo(ADS);
+
+    mount("genrsa -traditional", request);
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> mounted.keyManager().getPrivateKey("").getAlgorithm().equals("RSA"));
+    assertThat(callerSeenBy(ads, mounted, ADS)).isEqualTo(RANKER);
+  }
+
+  @Test
+  void aSpiffeIdIsAnIdentityThatKeepsNamespacesApart() throws Exception {
+    Credentials ranker = issue("ca", RANKER);
+
+    assertThat(callerSeenBy(ranker, spiffe("pmesh/auditor/ada"), RANKER))
+        .isEqualTo(new Identity(Role.AUDITOR, "ada"));
+    Identity pod = new Identity(Role.SERVICE, "ads.test");
+    assertThat(callerSeenBy(spiffe("ns/test/sa/ads"), ranker, pod)).isEqualTo(RANKER);
+    assertThatThrownBy(() -> spiffe("admin/ada")).hasMessageContaining("/pmesh/ROLE/NAME");
+  }
+
+  private Credentials spiffe(String path) throws Exception {
+    String request = "-subj / -addext subjectAltName=critical,URI:spiffe://example.org/" + path;
+    return Credentials.load(mount("ecparam -genkey -name secp384r1", request));
+  }
+
+  /** As the kubelet does it: links through one link, which a renewal replaces. */
+  private Path mount(String makeKey, String request) throws Exception {
+    Path volume = Files.createDirectories(dir.resolve("secret"));
+    Path files = Files.createTempDirectory(volume, "..");
+    openssl(makeKey + " -out tls.key");
+    openssl("req -new -key tls.key -out request " + request);
+    openssl(
+        "x509 -req -in request -copy_extensions copy -CA ca/ca.pem -CAkey ca/ca-key.pem -out tls.crt");
+    Files.copy(dir.resolve("ca/ca.pem"), dir.resolve("ca.crt"));
+    for (String name : List.of("ca.crt", "tls.crt", "tls.key")) {
+      Files.move(dir.resolve(name), files.resolve(name));
+      if (!Files.isSymbolicLink(volume.resolve(name))) {
+        Files.createSymbolicLink(volume.resolve(name), Path.of("..data", name));
+      }
+    }
+    Path next = Files.createSymbolicLink(volume.resolve("..data_tmp"), files.getFileName());
+    Files.move(next, volume.resolve("..data"), StandardCopyOption.ATOMIC_MOVE);
+    return volume;
+  }
+
+  private void openssl(String arguments) throws Exception {
+    Process run =
+        new ProcessBuilder(("openssl " + arguments).split(" ", -1))
+            .directory(dir.toFile())
+            .redirectErrorStream(true)
+            .start();
+    String said = new String(run.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(run.waitFor()).as(said).isZero();
   }
 
   @Test

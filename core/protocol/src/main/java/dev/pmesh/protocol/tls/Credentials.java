@@ -2,14 +2,19 @@ package dev.pmesh.protocol.tls;
 
 import com.google.common.base.Suppliers;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateExpiredException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -22,8 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A folder with {@code ca.pem}, {@code cert.pem} and {@code key.pem} (PKCS#8). Handshakes pick up
- * replaced files within two seconds, so certificates rotate without a restart.
+ * A folder with {@code ca.pem}, {@code cert.pem} and {@code key.pem}, or with their like from
+ * cert-manager or SPIFFE. Handshakes pick up replaced files within two seconds, so certificates
+ * rotate without a restart.
  */
 public final class Credentials {
   /** Where a renewal keeps the new certificate until its key is in place. */
@@ -32,6 +38,8 @@ public final class Credentials {
   private static final Logger log = LoggerFactory.getLogger(Credentials.class);
 
   private final Path dir;
+  private final FileNames names;
+  private final Map<String, Path> keyCopies = new HashMap<>();
   private final Identity identity;
   private final Supplier<KeyMaterial> material =
       Suppliers.memoizeWithExpiration(this::reread, Duration.ofSeconds(2));
@@ -39,6 +47,7 @@ public final class Credentials {
 
   private Credentials(Path dir) throws IOException, GeneralSecurityException {
     this.dir = dir.toAbsolutePath();
+    this.names = FileNames.in(dir);
     this.lastGood = readFinishingRenewal();
     Instant end = lastGood.chain().get(0).getNotAfter().toInstant();
     if (end.isBefore(Instant.now())) {
@@ -72,15 +81,38 @@ public final class Credentials {
   }
 
   public Path caFile() {
-    return dir.resolve("ca.pem");
+    return dir.resolve(names.authorities());
   }
 
   public Path certFile() {
-    return dir.resolve("cert.pem");
+    return dir.resolve(names.certificate());
   }
 
   public Path keyFile() {
-    return dir.resolve("key.pem");
+    return dir.resolve(names.key());
+  }
+
+  /**
+   * The key as PostgreSQL's clients take it: in PKCS#8, and for its owner alone. A mounted key is
+   * often neither, and then this is a copy that lasts as long as the process.
+   */
+  public synchronized Path privateKeyFile() {
+    String text = KeyFile.text(reread().key());
+    try {
+      if (PosixFilePermissions.toString(Files.getPosixFilePermissions(keyFile())).endsWith("------")
+          && Files.readString(keyFile(), StandardCharsets.ISO_8859_1).equals(text)) {
+        return keyFile();
+      }
+      Path copy = keyCopies.get(text);
+      if (copy == null || !Files.exists(copy)) {
+        copy = Files.writeString(Files.createTempFile("pmesh-key", ".pem"), text);
+        copy.toFile().deleteOnExit();
+        keyCopies.put(text, copy);
+      }
+      return copy;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot copy " + keyFile() + ": " + e, e);
+    }
   }
 
   /** When they expire, if the certificate or its authority is in the last twelfth of its life. */

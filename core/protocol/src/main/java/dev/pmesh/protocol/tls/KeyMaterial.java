@@ -32,17 +32,16 @@ record KeyMaterial(PrivateKey key, List<X509Certificate> chain, X509TrustManager
     }
     TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
     factory.init(trusted);
-    try (InputStream key = Files.newInputStream(keyFile)) {
-      KeyMaterial material =
-          new KeyMaterial(
-              CertificateUtils.getPrivateKey(key),
-              certificates(certFile),
-              (X509TrustManager) factory.getTrustManagers()[0]);
-      if (!material.keyFitsCertificate()) {
-        throw new GeneralSecurityException(keyFile + " is not the key of " + certFile);
-      }
-      return material;
+    List<X509Certificate> chain = certificates(certFile);
+    KeyMaterial material =
+        new KeyMaterial(
+            KeyFile.read(keyFile, chain.get(0).getPublicKey()),
+            chain,
+            (X509TrustManager) factory.getTrustManagers()[0]);
+    if (!material.keyFitsCertificate()) {
+      throw new GeneralSecurityException(keyFile + " is not the key of " + certFile);
     }
+    return material;
   }
 
   /** They do not fit in the middle of a renewal, which replaces one file after the other. */

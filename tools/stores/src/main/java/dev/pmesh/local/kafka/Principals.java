@@ -2,21 +2,15 @@ package dev.pmesh.local.kafka;
 
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.KafkaAdapterMark;
-import dev.pmesh.protocol.tls.Role;
 import org.apache.kafka.common.security.auth.AuthenticationContext;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SslAuthenticationContext;
 import org.apache.kafka.common.security.authenticator.DefaultKafkaPrincipalBuilder;
-import org.apache.kafka.common.security.ssl.SslPrincipalMapper;
 import org.jspecify.annotations.Nullable;
 
 /** Who a broker takes each client for. Public only so that Kafka can create it. */
 public final class Principals extends DefaultKafkaPrincipalBuilder {
-  /**
-   * Certificate subject to principal. A service's certificate alone makes a plain peer. No policy
-   * can name a service {@code .kafka}, whose certificate only adapters hold. A subject that matches
-   * no rule keeps its full name, which no ACL mentions.
-   */
+  /** What comes closest to this class on a broker that lacks it. The doctor looks for these. */
   static final String RULES =
       String.join(
           ",",
@@ -26,20 +20,20 @@ public final class Principals extends DefaultKafkaPrincipalBuilder {
           "RULE:^CN=([^,]+),OU=(service|plain)$/plain:$1/",
           "DEFAULT");
 
-  private static final SslPrincipalMapper MAPPER = SslPrincipalMapper.fromRules(RULES);
+  /** No policy can name a service so, and only adapters hold its certificate. */
+  private static final String ONLY_ADAPTERS = ".kafka";
 
   /**
    * Adapters share one principal, since each checks its own transfers: the ACLs then grow with the
    * topics and not with the fleet.
    */
-  private static final KafkaPrincipal ADAPTER =
-      new KafkaPrincipal(KafkaPrincipal.USER_TYPE, "service");
+  private static final KafkaPrincipal ADAPTER = user("service");
 
   /** Kafka makes a builder for each connection, and asks it at every request. */
   private @Nullable KafkaPrincipal known;
 
   public Principals() {
-    super(null, MAPPER);
+    super(null, null);
   }
 
   @Override
@@ -49,10 +43,25 @@ public final class Principals extends DefaultKafkaPrincipalBuilder {
   }
 
   private KafkaPrincipal workOut(AuthenticationContext context) {
-    return context instanceof SslAuthenticationContext tls
-            && KafkaAdapterMark.isOn(tls.session())
-            && Identity.of(tls.session()).role() == Role.SERVICE
-        ? ADAPTER
-        : super.build(context);
+    if (!(context instanceof SslAuthenticationContext tls)) {
+      return KafkaPrincipal.ANONYMOUS;
+    }
+    Identity client = Identity.of(tls.session());
+    KafkaPrincipal plain = user("plain:" + client.name());
+    return switch (client.role()) {
+      case STORE, OPERATOR -> user(client.role().unit());
+      // A service's certificate alone makes a plain peer.
+      case SERVICE ->
+          KafkaAdapterMark.isOn(tls.session()) || client.name().equals(ONLY_ADAPTERS)
+              ? ADAPTER
+              : plain;
+      case PLAIN -> plain;
+      // No ACL mentions these.
+      default -> user(client.toString());
+    };
+  }
+
+  private static KafkaPrincipal user(String name) {
+    return new KafkaPrincipal(KafkaPrincipal.USER_TYPE, name);
   }
 }
