@@ -24,7 +24,6 @@ final class Chromium {
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(browser.get())
-            .setScriptTimeout(LiveMesh.PATIENCE)
             .setExperimentalOption(
                 "prefs", Map.of("download.default_directory", downloads.toString()))
             .addArguments(
@@ -36,6 +35,7 @@ final class Chromium {
                 "--disable-background-networking",
                 "--disable-component-update",
                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    options.setScriptTimeout(LiveMesh.PATIENCE);
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
