@@ -9,13 +9,19 @@ import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
 import dev.pmesh.enforcer.exits.HandOver;
+import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.LabelFormatException;
+import dev.pmesh.policy.Members;
+import dev.pmesh.policy.Subjects;
 import dev.pmesh.protocol.audit.AuditEvent;
 import dev.pmesh.protocol.audit.AuditId;
 import dev.pmesh.protocol.tls.Identity;
 import dev.pmesh.protocol.tls.Role;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +39,9 @@ public final class Peer {
   private final boolean remembers;
   private final @Nullable Memory memory;
   private volatile boolean hidesAService;
+
+  /** Those of the one request that this object stands for, if that has named its member. */
+  private @Nullable Subjects subjects;
 
   /** What a sidecar knows its program to hold, even if the policy calls that stateless. */
   public interface Memory {
@@ -112,6 +121,27 @@ public final class Peer {
         : ((RefusedException) outcome).reason().name();
   }
 
+  /**
+   * This caller for one request. If the policy's {@code subjects} give a plain caller a header,
+   * what it sends is the data of the member who is named there.
+   *
+   * @param headers gives the values of a header
+   */
+  public Peer sending(Function<String, List<String>> headers) {
+    Consent consent = gate.lastPolicy().consent();
+    String header = plain ? consent.subject(name()).orElse(Consent.NONE) : Consent.NONE;
+    if (header.equals(Consent.NONE)) {
+      return this;
+    }
+    List<String> ids = headers.apply(Consent.header(header));
+    if (ids.size() != 1 || !Members.isId(ids.get(0))) {
+      return this;
+    }
+    Peer once = new Peer(gate, name(), plain, remembers, memory);
+    once.subjects = consent.of(Members.key(ids.get(0)));
+    return once;
+  }
+
   public Gate gate() {
     return gate;
   }
@@ -173,7 +203,7 @@ public final class Peer {
     String lack = plain ? AuditEvent.NO_SOURCE : "missing label";
     Label label;
     try {
-      label = plain ? ofPlain() : sealed.get();
+      label = plain ? attributed(ofPlain()) : sealed.get();
       if (label == null) {
         label = gate.observeUnlabelled(name(), lack, reference);
       }
@@ -209,6 +239,17 @@ public final class Peer {
     return gate.refusal(
         RefusedException.Reason.UNTRACEABLE,
         "a guarded client has called a service without its certificate, as through a proxy that ends TLS. Declare that service with service(...) or pmesh.services, at an address that passes TLS on");
+  }
+
+  private @Nullable Label attributed(@Nullable Label label) {
+    String by = gate.lastPolicy().consent().subject(name()).orElse(null);
+    if (label == null || by == null) {
+      return label;
+    }
+    return label.about(
+        by.equals(Consent.NONE)
+            ? Subjects.NOBODY
+            : Objects.requireNonNullElse(subjects, Subjects.UNKNOWN));
   }
 
   private @Nullable Label ofPlain() {

@@ -2,6 +2,7 @@ package dev.pmesh.grpc;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import dev.pmesh.enforcer.Denial;
 import dev.pmesh.enforcer.FlowException;
 import dev.pmesh.enforcer.RefusedException;
@@ -14,6 +15,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,12 +63,17 @@ final class ServerListener<Q, R> extends ServerCall.Listener<Incoming> {
     this.headers = headers;
     this.method = method;
     this.handler = handler;
-    this.caller = caller;
+    this.caller = caller.sending(name -> values(headers, name));
     this.single =
         method.getType().clientSendsOneMessage()
             || LabelHeader.opensSingle(method, caller, headers);
     this.zone = caller.gate().open(Label.PUBLIC, caller.name(), null);
     this.replies = new GuardedServerCall<>(wire, method, caller, zone, this);
+  }
+
+  private static List<String> values(Metadata headers, String name) {
+    Iterable<String> all = headers.getAll(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER));
+    return all == null ? List.of() : ImmutableList.copyOf(all);
   }
 
   void start() {

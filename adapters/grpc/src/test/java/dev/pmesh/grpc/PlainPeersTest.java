@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +64,27 @@ class PlainPeersTest extends MeshFixture {
     ServerServiceDefinition service =
         Rig.answering(request -> request + mesh.policy().categories(Zone.current().label()));
     assertThat(Rig.call(plainCaller("legacy", service), "hello")).isEqualTo("hello[segment]");
+  }
+
+  @Test
+  void aPlainCallersRequestIsOfTheMemberThatItsHeaderNames() throws IOException {
+    askConsentToAds("{legacy: member}");
+    mesh.withdraw(7, "ads");
+    Channel channel =
+        plainCaller(
+            "legacy",
+            Rig.answering(
+                request -> "" + mesh.policy().destination("ads").check(Zone.current().label())));
+    Function<String, String> callAs =
+        member -> {
+          Metadata headers = new Metadata();
+          headers.put(Metadata.Key.of("member", Metadata.ASCII_STRING_MARSHALLER), member);
+          var naming = MetadataUtils.newAttachHeadersInterceptor(headers);
+          return Rig.call(ClientInterceptors.intercept(channel, naming), "");
+        };
+    assertThat(List.of("8", "7", "", "8"))
+        .map(callAs)
+        .containsExactly("ALLOW", "BLOCK", "BLOCK", "ALLOW");
   }
 
   @Test

@@ -36,7 +36,7 @@ final class GuardedRequest extends HttpServletRequestWrapper {
   private final GuardedResponse response;
   private final Reply reply;
   private final Label admitted;
-  private long checkedVersion = -1;
+  private long checkedEdition = -1;
   private @Nullable ServletInputStream body;
   private @Nullable BufferedReader reader;
 
@@ -120,10 +120,10 @@ final class GuardedRequest extends HttpServletRequestWrapper {
   /** A body without frames has the headers' label, and may still be coming after a tightening. */
   private void checkAgain() {
     Peer caller = reply.caller();
-    long version = caller.gate().policy().version();
-    if (version != checkedVersion) {
+    long edition = caller.gate().policy().edition();
+    if (edition != checkedEdition) {
       Denial.requireNone(caller.receive(reply.zone(), getMethod(), () -> admitted));
-      checkedVersion = version;
+      checkedEdition = edition;
     }
   }
 

@@ -144,10 +144,11 @@ public final class MeshFilter extends HttpFilter {
     if (request.getAttribute(Admission.class.getName()) instanceof Admission earlier) {
       return earlier;
     }
-    Peer caller = caller(request);
-    if (caller == null || (caller.plain() && isFromAnEnforcer(request))) {
+    Peer known = caller(request);
+    if (known == null || (known.plain() && isFromAnEnforcer(request))) {
       return null;
     }
+    Peer caller = known.sending(name -> Collections.list(request.getHeaders(name)));
     MeshHeaders headers =
         new MeshHeaders(
             caller.name(), enforcer.service(), request.getMethod(), request.getRequestURI());

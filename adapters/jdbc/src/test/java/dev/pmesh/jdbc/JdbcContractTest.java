@@ -34,6 +34,11 @@ class JdbcContractTest extends HopContract {
   }
 
   @Override
+  protected boolean carriesMembers() {
+    return false;
+  }
+
+  @Override
   protected String moreDestinations() {
     return "mail: {kind: table, carrier: true}";
   }

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.utils.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
         view -> {
           Entry entry = view.get(bytes);
           view.wasReadBy(zone);
-          touch(zone, entry);
+          touch(zone, bytes, entry);
           return Optional.ofNullable(entry.value()).map(this::value);
         });
   }
@@ -86,7 +87,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
         zone,
         true,
         view -> {
-          touch(zone, view.get(key));
+          touch(zone, key, view.get(key));
           view.put(zone, key, value);
           return key;
         });
@@ -128,7 +129,7 @@ public final class KeyedState<K, V> implements AutoCloseable {
       view.wasReadBy(zone);
       try (Scope scope = zone.bind()) {
         // A removal is touched as well, since the caller learns of it by the key's absence.
-        touch(zone, entry);
+        touch(zone, key, entry);
         caller.join(zone.label(), topic.name);
         byte[] value = entry.value();
         if (value != null) {
@@ -157,8 +158,8 @@ public final class KeyedState<K, V> implements AutoCloseable {
         .toList();
   }
 
-  private void touch(Zone zone, Entry entry) {
-    Label label = topic.under(gate.policy()).onRead(entry.label());
+  private void touch(Zone zone, Bytes key, Entry entry) {
+    Label label = topic.under(gate.policy()).onRead(entry.label(), key.get(), new RecordHeaders());
     gate.check(label, topic.target, topic.qualified, zone.id());
     Label both = label.join(zone.label());
     List<AuditEvent.Entry> parts = new ArrayList<>();

@@ -74,12 +74,13 @@ final class PeerMemory {
               ? PeerMarks.KNOWN.of(labels, policy, peer.name())
               : Label.PUBLIC;
       this.givesBack =
-          PeerMarks.SENT
-              .of(labels, policy, peer.name())
-              .join(
-                  policy
-                      .consent()
-                      .ofSource(peer.name(), policy.source(peer.name()).orElse(Label.PUBLIC)));
+          policy
+              .consent()
+              .ofSource(
+                  peer.name(),
+                  PeerMarks.SENT
+                      .of(labels, policy, peer.name())
+                      .join(policy.source(peer.name()).orElse(Label.PUBLIC)));
     }
   }
 

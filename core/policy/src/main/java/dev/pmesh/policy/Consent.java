@@ -20,6 +20,8 @@ public final class Consent {
   /** The {@link #subject} of a store that holds no member's data. */
   public static final String NONE = "none";
 
+  private static final String HEADER = "header:";
+
   /** Of a policy that is not in force, and so has no choices to go by. */
   static final Consent UNUSED = new Consent(Rules.NONE, Choices.NONE);
 
@@ -92,6 +94,11 @@ public final class Consent {
    */
   public Optional<String> subject(String name) {
     return isUsed() ? rules.subjectOf(name).map(Rule.Subject::by) : Optional.empty();
+  }
+
+  /** The name of the header that a {@link #subject} gives, with or without {@code header:}. */
+  public static String header(String subject) {
+    return subject.startsWith(HEADER) ? subject.substring(HEADER.length()) : subject;
   }
 
   /** A source's label as nobody's data, if the policy says so of that name. */

@@ -20,6 +20,11 @@ class QueryContractTest extends TransferContract {
   private QueryEngine engine;
 
   @Override
+  protected boolean carriesMembers() {
+    return false;
+  }
+
+  @Override
   protected String receiverKind() {
     return "service";
   }

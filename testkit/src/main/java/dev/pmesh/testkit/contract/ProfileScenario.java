@@ -55,6 +55,11 @@ public abstract class ProfileScenario {
     return "pastafarian";
   }
 
+  /** Has ads need consent, with these entries under {@code subjects}. */
+  protected final void askConsentToAds(String subjects) {
+    mesh.apply(POLICY.formatted("matchmaking") + "consent: {ads: opt_out}\nsubjects: " + subjects);
+  }
+
   /** Forbids religion to all but carriers, and returns when that is acknowledged. */
   protected final void forbidReligion() {
     mesh.apply(POLICY.formatted(""));

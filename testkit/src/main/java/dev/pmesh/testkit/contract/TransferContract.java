@@ -124,6 +124,11 @@ public abstract class TransferContract {
     return true;
   }
 
+  /** Whether a payload keeps its sender's members. A table's row gets those of a column. */
+  protected boolean carriesMembers() {
+    return true;
+  }
+
   /** The receivers' kind in the policy. */
   protected String receiverKind() {
     return "sink";
@@ -318,6 +323,39 @@ public abstract class TransferContract {
         () -> withReligion(() -> transferSlowly(RANKER, "faith", this::tighten)));
     awaitBlockAt(RANKER);
     assertOnlyTheAllowedFlowArrives(RANKER, "faith");
+  }
+
+  @Test
+  protected void aWithdrawalStopsOneMembersDataInFlightAndInCaches() throws Exception {
+    mesh.apply(policy("matchmaking, ranking") + "consent: {ranking: opt_out}");
+    Cache<String, String> cache = CacheBuilder.newBuilder().build();
+    ofMember(7, () -> cache.put("cached", "cached"));
+    mesh.withdraw(7, "ranking");
+    Step fromTheCache = () -> transfer(RANKER, requireNonNull(cache.getIfPresent("cached")));
+    assertOutcome(BlockedException.class, () -> ofMember(8, fromTheCache));
+    awaitBlockAt(RANKER);
+    assertOnlyTheAllowedFlowArrives(RANKER, "cached");
+    if (!carriesMembers()) {
+      return;
+    }
+    ofMember(8, () -> transfer(RANKER, "another's"));
+    awaitArrival(RANKER, "another's");
+    mesh.grant(7, "ranking");
+    ofMember(8, fromTheCache);
+    awaitArrival(RANKER, "cached");
+
+    assertOutcome(
+        BlockedException.class,
+        () -> ofMember(7, () -> transferSlowly(RANKER, "hers", () -> mesh.withdraw(7, "ranking"))));
+    assertOnlyTheAllowedFlowArrives(RANKER, "hers");
+    assertThat(blocksAt(RANKER)).extracting(AuditEvent::rule).containsOnly("consent/ranking");
+  }
+
+  private void ofMember(int member, Step step) throws Exception {
+    Label hers = religion().about(sender.consent().of(member).subjects());
+    try (Scope scope = sender.enter("entry", hers)) {
+      step.run();
+    }
   }
 
   @Test

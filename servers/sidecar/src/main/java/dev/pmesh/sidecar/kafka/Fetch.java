@@ -214,7 +214,7 @@ final class Fetch {
           audited ? null : labels.reject(record, LabelReader.fault(record), !stops),
           stops);
     }
-    Label label = topic.under(policy).onRead(own);
+    Label label = topic.under(policy).onRead(own, record.key(), record.headers());
     return new Screened(record, label, topic.tryScreen(gate, policy, label, record), false);
   }
 

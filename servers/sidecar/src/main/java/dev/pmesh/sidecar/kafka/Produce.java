@@ -144,9 +144,10 @@ final class Produce {
             first -> Program.received(proxy.program.peer(first), topic.name));
     Policy policy = gate.policy();
     Label label = zone.label();
-    Denial.requireNone(topic.tryWrite(gate, policy, zone, label));
-    proxy.transactions.wrote(request.transactionalId(), topic, label);
     byte[] key = Utils.toNullableArray(record.key());
+    Label checked = topic.under(policy).onWrite(label, key, headers);
+    Denial.requireNone(topic.tryWrite(gate, policy, zone, checked));
+    proxy.transactions.wrote(request.transactionalId(), topic, label);
     byte[] value = Utils.toNullableArray(record.value());
     LabelHeader.add(headers, key, value, topic, label, policy);
     to.append(record.timestamp(), key, value, headers.toArray());

@@ -57,7 +57,8 @@ final class Transactions {
     try {
       for (Write write : writes) {
         Zone zone = Program.received(program, "commit");
-        Denial.requireNone(write.topic.tryWrite(gate, gate.policy(), zone, zone.label()));
+        Label checked = write.topic.under(gate.policy()).onCommit(zone.label());
+        Denial.requireNone(write.topic.tryWrite(gate, gate.policy(), zone, checked));
         if (!write.label.covers(zone.label())) {
           log.warn(
               "A transaction must be made again: the program's label has risen since it wrote");

@@ -86,9 +86,18 @@ final class Backlog {
     return self.check(label) == Verdict.ALLOW;
   }
 
-  /** Whether the enforcer holds the version that screened the records. Refuses if it holds none. */
-  boolean isCurrent() {
-    return gate.policy().version() == policy.version();
+  /**
+   * Whether a batch's screening stands: the enforcer holds the same version, and no later choice of
+   * a member concerns it. Refuses if it holds none.
+   */
+  boolean isCurrent(List<Fetched> batch) {
+    Policy held = gate.policy();
+    return held.edition() == policy.edition()
+        || (held.version() == policy.version() && batch.stream().allMatch(this::isStillPermitted));
+  }
+
+  private boolean isStillPermitted(Fetched record) {
+    return gate.letsThrough(policy, Objects.requireNonNull(record.label), record.lane.topic.target);
   }
 
   /** Checks and counts a permitted record. Call it straight after {@link #isCurrent} gave true. */
@@ -101,7 +110,7 @@ final class Backlog {
   /** Screens what is new, and everything if the policy has changed. */
   void screen() {
     Policy held = gate.policy();
-    if (held.version() != policy.version()) {
+    if (held.edition() != policy.edition()) {
       policy = held;
       self = held.destination(gate.self().name());
       unscreen();
@@ -151,7 +160,7 @@ final class Backlog {
     if (own == null) {
       return reject(record, LabelReader.fault(record.raw));
     }
-    Label label = topic.under(policy).onRead(own);
+    Label label = topic.under(policy).onRead(own, record.raw.key(), record.raw.headers());
     record.label = label;
     Denial denial = topic.tryScreen(gate, policy, label, record.raw);
     gathered |= denial != null;

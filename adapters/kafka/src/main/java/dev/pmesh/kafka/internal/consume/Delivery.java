@@ -171,7 +171,7 @@ final class Delivery<K, V> implements AutoCloseable {
 
   /** One look at the lease covers a batch, as all its records were screened by one version. */
   private boolean isCurrent() {
-    boolean current = backlog.isCurrent();
+    boolean current = backlog.isCurrent(batch);
     if (!current) {
       backlog.screen();
     }

@@ -52,7 +52,11 @@ public final class LabelHeader {
       Policy policy) {
     byte[] prefix = Ints.toByteArray(policy.meaning(label));
     prefix[0] = FORMAT_3;
-    byte[] header = Seal.seal(prefix.length, label, covered(prefix, topic, key, value, headers));
+    byte[] header =
+        Seal.seal(
+            prefix.length,
+            topic.under(policy).stored(label),
+            covered(prefix, topic, key, value, headers));
     System.arraycopy(prefix, 0, header, 0, prefix.length);
     headers.add(NAME, header);
   }

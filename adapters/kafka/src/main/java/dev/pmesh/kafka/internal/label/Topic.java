@@ -9,12 +9,15 @@ import dev.pmesh.enforcer.PerVersion;
 import dev.pmesh.enforcer.RefusedException;
 import dev.pmesh.enforcer.Target;
 import dev.pmesh.enforcer.Zone;
+import dev.pmesh.policy.Consent;
 import dev.pmesh.policy.Destination;
 import dev.pmesh.policy.Label;
 import dev.pmesh.policy.Policy;
 import dev.pmesh.policy.Qualifier;
+import dev.pmesh.policy.Subjects;
 import dev.pmesh.policy.Verdict;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Headers;
 import org.jspecify.annotations.Nullable;
 
 /** A topic, with what the policy says of it looked up once a version. */
@@ -33,12 +36,36 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
    * What one version says of it.
    *
    * @param source the label of everything in the topic, if the policy gives one
+   * @param subject what names the member of each record, if anything does
    */
-  public record Rules(Destination destination, @Nullable Label source) {
+  public record Rules(
+      Destination destination,
+      @Nullable Label source,
+      Consent consent,
+      @Nullable RecordSubject subject) {
 
     /** The label under which a record is read: its own, and the topic's. */
-    public Label onRead(Label own) {
-      return source == null ? own : own.join(source);
+    public Label onRead(Label own, byte @Nullable [] key, Headers headers) {
+      Label label = source == null ? own : own.join(source);
+      if (subject == null && consent.isUsed()) {
+        return label.about(consent.again(label.subjects()));
+      }
+      return onWrite(label, key, headers);
+    }
+
+    /** The label under which a record is checked. It is its member's, whoever writes it. */
+    public Label onWrite(Label writers, byte @Nullable [] key, Headers headers) {
+      return subject == null ? writers : writers.about(subject.of(key, headers));
+    }
+
+    /** What a record's header holds of a label. Readers find a named member by themselves. */
+    public Label stored(Label label) {
+      return subject == null ? label : label.withoutSubjects();
+    }
+
+    /** The label under which the commit of records is checked. Their members were at the write. */
+    public Label onCommit(Label deciders) {
+      return subject == null ? deciders : deciders.about(Subjects.NOBODY);
     }
 
     boolean survivesCompaction(Label label) {
@@ -85,6 +112,13 @@ public final class Topic extends PerVersion<Topic.Rules, RuntimeException> {
   @Override
   protected Rules lookUp(Policy policy) {
     return new Rules(
-        policy.destination(qualified), policy.source(Qualifier.TOPIC, name).orElse(null));
+        policy.destination(qualified),
+        policy.source(Qualifier.TOPIC, name).orElse(null),
+        policy.consent(),
+        policy
+            .consent()
+            .subject(qualified)
+            .map(by -> new RecordSubject(policy.consent(), by))
+            .orElse(null));
   }
 }

@@ -101,8 +101,10 @@ final class Uncommitted implements Attempt.Holder {
     List<Write> needed = new ArrayList<>();
     for (Write write : writes.elementSet()) {
       Label label = decider.decides(write.zone, write.label);
-      if (!label.equals(write.label)) {
-        Denial.requireNone(write.topic.tryWrite(gate, gate.policy(), decider, label));
+      Topic.Rules rules = write.topic.under(gate.lastPolicy());
+      if (!rules.stored(label).equals(rules.stored(write.label))) {
+        Denial.requireNone(
+            write.topic.tryWrite(gate, gate.policy(), decider, rules.onCommit(label)));
         needed.add(new Write(write.zone, label, write.topic));
       }
     }

@@ -133,7 +133,8 @@ public final class Writer implements Attempt.Commit, AutoCloseable {
         call == null || transaction == null
             ? zone.label()
             : call.floors().raise(topic.name, zone.label());
-    Denial denial = topic.tryWrite(gate, policy, zone, label);
+    Label checked = topic.under(policy).onWrite(label, bytes.key(), bytes.headers());
+    Denial denial = topic.tryWrite(gate, policy, zone, checked);
     if (denial != null) {
       return denial;
     }

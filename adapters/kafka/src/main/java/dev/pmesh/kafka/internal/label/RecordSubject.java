@@ -1,0 +1,46 @@
+package dev.pmesh.kafka.internal.label;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import dev.pmesh.policy.Consent;
+import dev.pmesh.policy.Members;
+import dev.pmesh.policy.Subjects;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a record's member where the policy's {@code subjects} say. One who is missing, named twice
+ * or in another encoding is unknown.
+ */
+public record RecordSubject(Consent consent, String by) {
+
+  Subjects of(byte @Nullable [] key, Headers headers) {
+    return switch (by) {
+      case Consent.NONE -> Subjects.NOBODY;
+      case "key" -> ofText(key);
+      case "key:long" ->
+          key != null && key.length == Long.BYTES ? of(Longs.fromByteArray(key)) : Subjects.UNKNOWN;
+      case "key:int" ->
+          key != null && key.length == Integer.BYTES
+              ? of(Ints.fromByteArray(key))
+              : Subjects.UNKNOWN;
+      default -> {
+        Iterable<Header> found = headers.headers(Consent.header(by));
+        yield ofText(Iterables.size(found) == 1 ? Iterables.getOnlyElement(found).value() : null);
+      }
+    };
+  }
+
+  private Subjects of(long id) {
+    return consent.of(Members.key(id));
+  }
+
+  private Subjects ofText(byte @Nullable [] bytes) {
+    String id = bytes == null ? "" : new String(bytes, UTF_8);
+    return Members.isId(id) ? consent.of(Members.key(id)) : Subjects.UNKNOWN;
+  }
+}

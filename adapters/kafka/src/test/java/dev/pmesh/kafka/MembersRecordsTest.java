@@ -1,0 +1,135 @@
+package dev.pmesh.kafka;
+
+import static dev.pmesh.kafka.SharedBroker.READ;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Scope;
+import dev.pmesh.enforcer.Zone;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+
+/** Topics that name the member of each record. */
+class MembersRecordsTest extends KafkaScenario {
+  private static final String SEVEN_AS_A_LONG = "\0\0\0\0\0\0\0\7";
+  private static final List<String> ALL_BUT_SEVEN =
+      IntStream.range(0, 30).filter(id -> id != 7).mapToObj(String::valueOf).toList();
+
+  private final List<String> seen = new CopyOnWriteArrayList<>();
+
+  private void nameMembersBy(String subject) {
+    mesh.apply(POLICY + "consent: {ads: opt_out}\nsubjects: {'t-*': '" + subject + "'}");
+  }
+
+  private void emitThirty() {
+    IntStream.range(0, 30)
+        .forEach(id -> emit(new ProducerRecord<>(events, "" + id, "" + id), "city"));
+  }
+
+  @Test
+  void recordsThatWereQueuedBeforeAreLeftOutOfOneWholeBatch() {
+    emitThirty();
+    nameMembersBy("key");
+    mesh.withdraw(7, "ads");
+    closing(
+        consumer("ads", events)
+            .startBatches(29, Duration.ofHours(1), batch -> seen.add("" + values(batch))));
+
+    expect(seen, ALL_BUT_SEVEN.toString());
+    assertThat(auditedRules()).containsOnly("consent/ads");
+    List<String> matched = watch("matchmaking", events);
+    until(() -> matched.contains("7 [city]"));
+  }
+
+  @Test
+  void aWithdrawalDuringOneRecordStopsOneThatWasScreenedWithIt() {
+    nameMembersBy("key");
+    emitThirty();
+    List<BlockedRecord> blocked = new CopyOnWriteArrayList<>();
+    closing(
+        consumer("ads", events)
+            .onBlocked(blocked::add)
+            .start(
+                record -> {
+                  mesh.withdraw(record.key().equals("6") ? 7 : 99, "ads");
+                  seen.add(record.value());
+                }));
+
+    expect(seen, ALL_BUT_SEVEN.toArray(String[]::new));
+    assertThat(blocked).extracting(BlockedRecord::offset).containsOnly(7L);
+  }
+
+  @Test
+  void aCarrierPassesTheOthersOfHerBatchOnToATopicOfAds() {
+    nameMembersBy("key");
+    mesh.withdraw(7, "ads");
+    emitThirty();
+    String ads = broker.topic("ads", 1);
+    var out = producer("worker");
+    closing(
+        consumer("worker", events)
+            .startBatches(
+                30,
+                Duration.ofHours(1),
+                batch ->
+                    batch.forEach(
+                        one -> out.send(new ProducerRecord<>(ads, one.key(), one.value())))));
+
+    closing(consumer("ads", ads).start(record -> seen.add(record.value())));
+    until(() -> seen.contains("29"));
+    assertThat(seen).hasSameElementsAs(ALL_BUT_SEVEN);
+    assertThat(broker.readRaw(ads)).noneMatch(record -> record.key().equals("7"));
+  }
+
+  @Test
+  void aRecordWhoseMemberCannotBeReadIsOfUnknownMembers() {
+    nameMembersBy("key");
+    for (String key : new String[] {null, SEVEN_AS_A_LONG, "\"7\"", "8"}) {
+      emit(new ProducerRecord<>(events, key, "by " + key));
+    }
+    expect(watch("ads", events), "by 8 []");
+  }
+
+  @Test
+  void aBinaryKeyOrAHeaderCanNameTheMember() {
+    mesh.apply(POLICY + "consent: {ads: opt_out}");
+    mesh.withdraw(7, "ads");
+    for (int id : List.of(7, 8, 9)) {
+      var record =
+          new ProducerRecord<>(events, SEVEN_AS_A_LONG.replace('\7', (char) id), "key " + id);
+      record.headers().add("member", (id == 8 ? "7" : "ada").getBytes(UTF_8));
+      emit(record);
+    }
+    nameMembersBy("key:long");
+    expect(watch("ads", events), "key 8 []", "key 9 []");
+
+    nameMembersBy("member");
+    closing(
+        kafka("ads")
+            .consumer(group("ads", events) + ".again", READ, READ)
+            .topics(events)
+            .settings(QUICK)
+            .start(record -> seen.add(record.value())));
+    expect(seen, "key 7", "key 9");
+  }
+
+  @Test
+  void aTransactionStandsThoughItsZoneReadsAnotherMemberBeforeTheCommit() {
+    nameMembersBy("key");
+    var producer = transactional(Map.of());
+    try (Scope scope = zone("worker")) {
+      producer.beginTransaction();
+      for (String id : List.of("1", "2")) {
+        Zone.current().join(mesh.enforcer("worker").consent().of(id), "profiles");
+        var unused = producer.send(new ProducerRecord<>(events, id, id));
+      }
+      producer.commitTransaction();
+    }
+    expect(watch("ads", events), "1 []", "2 []");
+  }
+}
