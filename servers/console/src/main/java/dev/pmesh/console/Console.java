@@ -51,6 +51,7 @@ final class Console implements Closeable {
     sessions.addTo(router);
     new Monitoring(node).addTo(router);
     new PolicyApi(mesh, new PreviewRoom()).addTo(router);
+    new ConsentApi(mesh).addTo(router);
     new AuditApi(mesh).addTo(router);
     // Twice the largest policy, for JSON's escapes.
     SizeLimitHandler limit = new SizeLimitHandler(2L * Policy.MAX_TEXT_LENGTH, -1);

@@ -22,6 +22,7 @@ final class Page {
           "health.js",
           "policy.js",
           "observed.js",
+          "consent.js",
           "audit.js");
   private static final Map<String, String> TYPES =
       Map.of(

@@ -13,6 +13,8 @@ import picocli.CommandLine.Spec;
 public final class Output {
   private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
 
+  private static final int BAR_WIDTH = 40;
+
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 
@@ -40,6 +42,15 @@ public final class Output {
   /** Prints progress or a remark to standard error. */
   public void note(String text) {
     command.commandLine().getErr().println(text);
+  }
+
+  /** Draws a progress bar on standard error, over the last one. */
+  public void progress(long done, long total) {
+    int filled = (int) (done * BAR_WIDTH / total);
+    String bar = "#".repeat(filled) + "-".repeat(BAR_WIDTH - filled);
+    PrintWriter err = command.commandLine().getErr();
+    err.print("[" + bar + "] " + done + " of " + total + (done == total ? "\n" : "\r"));
+    err.flush();
   }
 
   public PrintWriter out() {

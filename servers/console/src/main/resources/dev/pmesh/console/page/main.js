@@ -3,13 +3,14 @@
 import { get, signIn, signOut } from './api.js';
 import { $, h, notice, reporting, show } from './dom.js';
 import * as audit from './audit.js';
+import * as consent from './consent.js';
 import * as fence from './fence.js';
 import * as flows from './flows.js';
 import * as health from './health.js';
 import * as observed from './observed.js';
 import * as policy from './policy.js';
 
-const VIEWS = { flows, fence, policy, observed, audit };
+const VIEWS = { flows, fence, policy, observed, consent, audit };
 const STATUS_MILLIS = 500;
 const STATUS_LIMIT_MILLIS = 15000;
 const FLOWS_MILLIS = 3000;

@@ -9,8 +9,6 @@ import dev.pmesh.protocol.admin.AdminClient;
 import dev.pmesh.protocol.wire.Change;
 import dev.pmesh.protocol.wire.CommitReply;
 import dev.pmesh.protocol.wire.CommitRequest;
-import dev.pmesh.protocol.wire.FenceProgress;
-import dev.pmesh.protocol.wire.LeaseInfo;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -23,7 +21,6 @@ import picocli.CommandLine.Option;
 
 /** A command that commits a new version and waits for its fence. */
 abstract class CommitCommand extends AdminCommand {
-  private static final int SHOWN_IN_A_ROW = 5;
 
   record Result(long version, long replaced, long fenceMillis, List<String> notes) {}
 
@@ -48,8 +45,6 @@ abstract class CommitCommand extends AdminCommand {
       description = "On a local cluster, leave broker ACLs and database roles as they are.")
   private boolean keepAccess;
 
-  private int waits;
-
   abstract Change change() throws IOException;
 
   @Override
@@ -65,7 +60,7 @@ abstract class CommitCommand extends AdminCommand {
     output.note(
         "Committed version %d over version %d.".formatted(reply.getVersion(), reply.getReplaced()));
     try {
-      admin.fence(reply.getVersion(), this::show);
+      admin.fence(reply.getVersion(), new FenceNotes(output, "the new version"));
     } catch (StatusRuntimeException e) {
       // Earlier copies are open, but the version is in force.
       if (e.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
@@ -108,24 +103,6 @@ abstract class CommitCommand extends AdminCommand {
     } catch (SQLException | KafkaException e) {
       output.note("warning: ACLs or roles do not follow it yet: " + e.getMessage());
       output.note("When the stores are back, run 'pmesh kafka acls' and 'pmesh sql enrol'.");
-    }
-  }
-
-  private void show(FenceProgress progress) {
-    if (progress.getCheckingCopies()) {
-      output.note("Looking for copies that were made meanwhile");
-    } else if (!progress.getFenced()
-        && (++waits <= SHOWN_IN_A_ROW || waits % SHOWN_IN_A_ROW == 0)) {
-      output.note("Waiting for roots " + String.join(", ", progress.getWaitingRootsList()));
-      progress.getWaitingForList().stream()
-          .limit(StatusText.LEASES_SHOWN)
-          .forEach(lease -> output.note("  " + StatusText.lease(lease, lease.getGrantor())));
-      if (progress.getWaitingForCount() > StatusText.LEASES_SHOWN) {
-        output.note("  and more: " + progress.getWaitingLeases() + " enforcer leases are behind");
-      }
-      if (progress.getWaitingForList().stream().anyMatch(LeaseInfo::getReserve)) {
-        output.note("  Enforcers that answer obey the new version already.");
-      }
     }
   }
 }

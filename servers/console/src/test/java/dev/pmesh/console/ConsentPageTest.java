@@ -1,0 +1,64 @@
+package dev.pmesh.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.pmesh.enforcer.Gate;
+import dev.pmesh.protocol.tls.Role;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import org.junit.jupiter.api.Test;
+
+class ConsentPageTest extends InBrowser {
+  private static final String MEMBER = "<b>ada</b>";
+
+  @Test
+  void anAdminWithdrawsOverHttpAndAnAuditorSeesTheMembersChoices() throws Exception {
+    mesh.admin.apply(LiveMesh.POLICY + "consent: {ads: opt_out}\nsubjects: {'warehouse_*': id}\n");
+    Gate gate = mesh.gateway.gate();
+    eventually(
+        () -> {
+          var hers = mesh.gateway.consent().of(MEMBER);
+          gate.check(hers, gate.self(), "warehouse_1", "");
+          gate.check(hers, gate.target("ads"), "gateway", "");
+        });
+
+    eventually(() -> assertThat(withdraw(Role.AUDITOR, "ads")).isEqualTo(403));
+    eventually(() -> assertThat(withdraw(Role.ADMIN, "adz")).isEqualTo(400));
+    eventually(() -> assertThat(withdraw(Role.ADMIN, "ads")).isEqualTo(200));
+
+    signIn(Role.AUDITOR);
+    one("a[href='#consent']").click();
+    eventually(() -> one("#consent-form input").sendKeys(MEMBER));
+    one("#consent-form button").click();
+    eventually(
+        () ->
+            assertThat(text("#member"))
+                .containsSubsequence(
+                    "Member " + MEMBER,
+                    "ads",
+                    "not allowed",
+                    "choice",
+                    "withdraw ads",
+                    "admin:ada",
+                    "warehouse_*",
+                    "ads",
+                    "not allowed",
+                    "gateway"));
+  }
+
+  private int withdraw(Role role, String purpose) throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create("https://" + mesh.web + "/api/v1/consent/withdraw"))
+            .header("Content-Type", "application/json")
+            .POST(
+                HttpRequest.BodyPublishers.ofString(
+                    "{\"member\": \"%s\", \"purpose\": \"%s\"}".formatted(MEMBER, purpose)));
+    return HttpClient.newBuilder()
+        .sslContext(mesh.credentials(role, "ada").sslContext(node -> node.role() == Role.CONTROL))
+        .build()
+        .send(request.build(), HttpResponse.BodyHandlers.discarding())
+        .statusCode();
+  }
+}

@@ -1,0 +1,75 @@
+package dev.pmesh.cli.control;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.dataformat.csv.CsvMapper;
+import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import dev.pmesh.cli.Output;
+import dev.pmesh.policy.Choice;
+import dev.pmesh.policy.Policy;
+import java.io.CharConversionException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/** Reads members' choices from CSV, a row at a time. Each failure names the file and the row. */
+record ChoicesFile(Path file, char separator, Policy policy) {
+  private static final List<String> COLUMNS = List.of("member", "purpose", "choice");
+
+  /** Gives the number of choices. */
+  long read(Consumer<Choice> out) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      throw new IOException(file + ": is no file");
+    }
+    var reader =
+        new CsvMapper()
+            .readerFor(String[].class)
+            .with(CsvSchema.emptySchema().withColumnSeparator(separator))
+            .withFeatures(CsvParser.Feature.WRAP_AS_ARRAY, CsvParser.Feature.TRIM_SPACES);
+    long row = 1;
+    long count = 0;
+    try (MappingIterator<String[]> rows = reader.readValues(file.toFile())) {
+      int[] at = positions(rows.hasNextValue() ? rows.nextValue() : new String[0]);
+      for (row = 2; rows.hasNextValue(); row++) {
+        String[] cells = rows.nextValue();
+        if (!Arrays.stream(cells).allMatch(String::isEmpty)) {
+          out.accept(choice(cells, at));
+          count++;
+        }
+      }
+    } catch (IllegalArgumentException | JsonProcessingException | CharConversionException e) {
+      throw new IOException(file + ": row " + row + ": " + e.getMessage(), e);
+    }
+    return count;
+  }
+
+  private static int[] positions(String[] header) {
+    List<String> names = Arrays.stream(header).map(name -> name.toLowerCase(Locale.ROOT)).toList();
+    if (!names.containsAll(COLUMNS)) {
+      throw new IllegalArgumentException(
+          "it must name the columns member, purpose and choice; see also --separator");
+    }
+    return COLUMNS.stream().mapToInt(names::indexOf).toArray();
+  }
+
+  private Choice choice(String[] cells, int[] at) {
+    if (Arrays.stream(at).anyMatch(position -> position >= cells.length)) {
+      throw new IllegalArgumentException("it has too few columns");
+    }
+    Choice choice =
+        switch (cells[at[2]].toLowerCase(Locale.ROOT)) {
+          case "grant" -> Choice.grant(cells[at[0]], cells[at[1]]);
+          case "withdraw" -> Choice.withdraw(cells[at[0]], cells[at[1]]);
+          default ->
+              throw new IllegalArgumentException(
+                  "the choice is grant or withdraw, not '" + Output.printable(cells[at[2]]) + "'");
+        };
+    choice.requireAskedBy(policy);
+    return choice;
+  }
+}

@@ -1,0 +1,71 @@
+package dev.pmesh.cli.control;
+
+import dev.pmesh.cli.Output;
+import dev.pmesh.policy.Members;
+import dev.pmesh.protocol.admin.AdminClient;
+import dev.pmesh.protocol.internal.link.StampedChoices;
+import dev.pmesh.protocol.wire.MemberReport;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code pmesh consent show}. */
+@Command(
+    name = "show",
+    description = "Show a member's choices, their history, and where the member's data may be.")
+public final class MemberCommand extends AdminCommand {
+  @Parameters(paramLabel = "MEMBER", description = "A number, a UUID or a text.")
+  private String member;
+
+  @Override
+  int run(AdminClient admin) {
+    MemberReport report = admin.consent().show(Members.checkedKey(member), true);
+    report.getGapsList().forEach(gap -> output.note("warning: " + gap));
+    output.result(
+        Fields.of(report),
+        lines(report).stream().map(Output::printable).collect(Collectors.joining("\n")));
+    return OK;
+  }
+
+  private List<String> lines(MemberReport report) {
+    List<String> lines = new ArrayList<>();
+    lines.add("Member " + member + (report.getErased() ? " is erased" : ""));
+    for (var standing : report.getStandingsList()) {
+      lines.add(
+          "  %s: %s, by %s"
+              .formatted(
+                  standing.getPurpose(),
+                  standing.getAllowed() ? "allowed" : "not allowed",
+                  standing.getChosen() ? "choice" : "default"));
+    }
+    lines.add(report.getHistoryCount() == 0 ? "No choice is on record." : "History:");
+    for (var step : report.getHistoryList()) {
+      var choice = StampedChoices.plain(step.getChoice());
+      lines.add(
+          "  %s  %s, by %s (audit id %s)"
+              .formatted(
+                  Instant.ofEpochMilli(step.getMillis()),
+                  (choice.action() + " " + choice.purpose()).strip(),
+                  step.getBy(),
+                  step.getAuditId()));
+    }
+    lines.add("Stores that name their members:");
+    new TreeMap<>(report.getStoresMap())
+        .forEach((store, by) -> lines.add("  " + store + ", by " + by));
+    lines.add("Destinations that may have had the member's data:");
+    for (var to : report.getDestinationsList()) {
+      lines.add(
+          "  "
+              + to.getName()
+              + (to.getPurposesCount() == 0
+                  ? ""
+                  : ", for " + String.join(", ", to.getPurposesList()))
+              + (to.getAllowed() ? "" : " (closed now)"));
+    }
+    return lines;
+  }
+}
