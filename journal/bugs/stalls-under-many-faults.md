@@ -32,5 +32,4 @@ Another upgraded loaded clusters from 175101c and d6bc6f4 to that commit, and re
 One copy took 8.2 s from "was interrupted" to "entering standby mode", where the others took 0.05 and 1.3. That span is PostgreSQL's `syncfs`, which waits for all that anybody has written to the file system.
 A cold start needs all three copies, so the shard waited too. That other jobs' writes filled those seconds is inferred, not measured.
 
-The server is not mended. Its other method syncs each file in turn, which [took 14 s](../database-failover.md). Starting with `fsync` off would skip the step, and risks what was never synced.
-So a database should have a volume of its own. The test's limits, timing, workload and seed are unchanged, but the runner now starts it last, so it no longer meets a crowded machine.
+That is [mended](recovery-waits-for-neighbours.md).

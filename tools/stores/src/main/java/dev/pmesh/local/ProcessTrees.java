@@ -33,7 +33,16 @@ public final class ProcessTrees {
     if (root.children().findAny().isPresent()) {
       signal("STOP", List.of(root));
     }
-    tree(root).forEach(ProcessHandle::destroyForcibly);
+    killAll(tree(root));
+  }
+
+  /** Returns once they have ended, unless one hangs in the kernel. */
+  public static void killAll(List<ProcessHandle> processes) {
+    processes.forEach(ProcessHandle::destroyForcibly);
+    long deadline = System.nanoTime() + GRACE.toNanos();
+    while (processes.stream().anyMatch(ProcessTrees::running) && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
+    }
   }
 
   /** Stops some all at once, and gives a database the time for its last checkpoint. */

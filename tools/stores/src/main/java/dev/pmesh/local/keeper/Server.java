@@ -359,7 +359,7 @@ final class Server {
 
   /** Ends what has outlived an earlier keeper or server. */
   void killOrphans() throws IOException {
-    ProcessTrees.postgresIn(node.data()).forEach(ProcessHandle::destroyForcibly);
+    ProcessTrees.killAll(ProcessTrees.postgresIn(node.data()));
     // PostgreSQL takes a killed server for a running one until somebody has collected it.
     Files.deleteIfExists(node.data().resolve("postmaster.pid"));
   }

@@ -61,7 +61,6 @@ final class OnlineCopy {
       copy(chunks, to);
     }
     Programs.run(List.of("chmod", "-R", "go=", to.toString()));
-    Programs.run(List.of("sync", "-f", to.toString()));
   }
 
   private static void copy(PreparedStatement chunks, Path to) throws SQLException, IOException {

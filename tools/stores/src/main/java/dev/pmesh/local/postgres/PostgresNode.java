@@ -8,6 +8,7 @@ import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.pmesh.local.Child;
 import dev.pmesh.local.Launch;
+import dev.pmesh.local.Syncs;
 import dev.pmesh.protocol.tls.Credentials;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -160,6 +161,7 @@ public final class PostgresNode {
                   "--no-locale",
                   "-Areject",
                   "-k",
+                  "--no-sync",
                   "--wal-segsize=" + segmentMb));
           Programs.run(
               serverProgram("postgres", "--single", "--exit-on-error=on", "-D" + draft, "postgres"),
@@ -277,7 +279,6 @@ public final class PostgresNode {
           Programs.run(List.of("cp", "-a", backup.toString(), draft.toString()));
           // Guards then know it from the servers that the same files have been before.
           Files.setLastModifiedTime(draft.resolve("PG_VERSION"), FileTime.from(Instant.now()));
-          Programs.run(List.of("sync", "-f", draft.toString()));
         });
   }
 
@@ -285,6 +286,7 @@ public final class PostgresNode {
   public Launch launch() {
     try {
       LockFile.forgetReusedNumber(data);
+      Recovery.begin(data);
       Path conf = dir.resolve("conf");
       Path file = settings.write(conf, endpoint.credentials());
       Path script =
@@ -346,6 +348,11 @@ public final class PostgresNode {
   /** Takes a base backup of the running primary into a new folder. */
   public void backup(Path to) {
     endpoint.baseBackup(binaries, to.toAbsolutePath());
+    try {
+      Syncs.tree(to);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot put " + to + " on disk: " + e, e);
+    }
   }
 
   /** Dumps the running server's database. Needs an installed PostgreSQL. */
@@ -373,8 +380,7 @@ public final class PostgresNode {
       delete(draft);
       builder.build(draft);
       user.own(draft);
-      // A standby whose signal file was lost would come back as a primary.
-      Programs.sync(draft);
+      Syncs.tree(draft);
       if (Files.exists(data)) {
         delete(dir.resolve("data.old"));
         delete(Files.move(data, dir.resolve("data.old")));

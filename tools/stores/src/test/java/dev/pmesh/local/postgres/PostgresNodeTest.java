@@ -77,6 +77,30 @@ class PostgresNodeTest {
     }
   }
 
+  /** A server syncs the whole file system exactly if it logs that it "was interrupted". */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCrashedServerRecoversInFullAndSyncsNoOtherProgramsFiles(boolean embedded) throws Exception {
+    PostgresNode node = node("db").binaries(embedded ? Binaries.embedded() : Binaries.find());
+    node.create();
+    try (Child server = node.start()) {
+      run(node, "CREATE TABLE t AS SELECT 1 AS n; CREATE UNLOGGED TABLE u AS SELECT 1 AS n");
+      Path control = node.data().resolve("global/pg_control");
+      byte[] running = Files.readAllBytes(control);
+      var unused = node.launch();
+      assertThat(control).as("a running server's file").hasBinaryContent(running);
+      server.kill();
+    }
+    try (Child server = node.start()) {
+      assertThat(run(node, "SELECT n FROM t")).isEqualTo("1");
+      assertThat(run(node, "SELECT count(*) FROM u")).as("the sign of a crash").isEqualTo("0");
+      assertThat(server.launch().log())
+          .content()
+          .contains("redo starts")
+          .doesNotContain("was interrupted");
+    }
+  }
+
   @Test
   void aCrashedServerStartsThoughAnotherProcessHasItsNumber() throws Exception {
     PostgresNode node = node("db");
