@@ -3,183 +3,135 @@ package dev.pmesh.local.keeper;
 import dev.pmesh.local.keeper.Request.Kind;
 import dev.pmesh.local.keeper.Request.Mandate;
 import dev.pmesh.local.keeper.Request.Reply;
-import dev.pmesh.local.witness.Farewell;
-import dev.pmesh.local.witness.Lives;
-import dev.pmesh.protocol.tls.Credentials;
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.stream.IntStream;
 
-/** Holds elections. The keeper that holds one need not win it. */
+/**
+ * Holds elections, as a state machine that takes ticks and answers, and does no I/O. It first only
+ * asks, so that a keeper that is cut off disturbs nobody. The one that holds it need not win it.
+ */
 final class Campaign {
-  private static final Logger log = LoggerFactory.getLogger(Campaign.class);
   private static final long FIRST_ASK_MILLIS = 10;
-  private static final long COMPLAIN_MILLIS = 10_000;
-  private static final long LEAVE_MILLIS = 2000;
 
-  private final long life = Lives.begin();
   private final int self;
-  private final Shard shard;
   private final Allegiance allegiance;
-  private final Map<Integer, Peer> peers = new HashMap<>();
+  private final Supplier<Request> question;
+  private final LongSupplier clockMillis;
+  private final LongSupplier wallMillis;
 
   /** Short at first, as the other standby is about to notice too, and then enough for a far one. */
   private long askMillis = FIRST_ASK_MILLIS;
 
-  private long complainAt = Keeper.millis() + COMPLAIN_MILLIS;
+  private Phase phase = Phase.IDLE;
+  private long round;
+  private long term;
+  private long deadline;
+  private int unanswered;
+  private List<Reply> counted = new ArrayList<>();
 
-  private record Peer(Link link, ThreadPoolExecutor thread) {}
-
-  Campaign(Shard shard, int self, Credentials store, Allegiance allegiance) {
-    this.self = self;
-    this.shard = shard;
-    this.allegiance = allegiance;
-    for (int other : shard.others(self)) {
-      var thread = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
-      peers.put(other, new Peer(new Link(shard, other, store), thread));
-    }
+  private enum Phase {
+    IDLE,
+    ASKING,
+    VOTING
   }
 
-  /** Learns the others' terms, and has the connections open for when they are needed. */
-  void keepInTouch() {
+  /** What its keeper is to do, or to log. */
+  sealed interface Effect {}
+
+  /** Its answer goes to {@link #answered}. This keeper has agreed to the term of its own vote. */
+  record Call(long round, int to, Request request) implements Effect {}
+
+  record TooFew(List<Standing> willing) implements Effect {}
+
+  record AwaitsWitness() implements Effect {}
+
+  record Decided(long term, int winner, List<Reply> votes) implements Effect {}
+
+  Campaign(
+      Allegiance allegiance,
+      Supplier<Request> question,
+      LongSupplier clockMillis,
+      LongSupplier wallMillis) {
+    this.self = allegiance.standing().copy();
+    this.allegiance = allegiance;
+    this.question = question;
+    this.clockMillis = clockMillis;
+    this.wallMillis = wallMillis;
+  }
+
+  synchronized List<? extends Effect> tick() {
+    if (phase != Phase.IDLE) {
+      return clockMillis.getAsLong() < deadline ? List.of() : endRound();
+    }
     if (allegiance.standing().led()) {
       askMillis = FIRST_ASK_MILLIS;
-      complainAt = Keeper.millis() + COMPLAIN_MILLIS;
     }
-    var unused = send(shard.others(self), question());
+    return allegiance.wantsElection()
+        ? begin(Phase.ASKING, IntStream.range(0, Shard.COPIES), question.get(), askMillis)
+        : List.of();
   }
 
-  Request question() {
-    return Request.ask(self, life, allegiance.leftBy());
+  /** There is no reply if the call failed. */
+  synchronized List<? extends Effect> answered(Call call, Optional<Reply> reply) {
+    if (phase == Phase.IDLE || call.round != round) {
+      return List.of();
+    }
+    reply.filter(this::counts).ifPresent(counted::add);
+    return --unanswered == 0 || Election.isQuorum(counted) ? endRound() : List.of();
   }
 
-  /** Call once the server has stopped. A peer that has restarted lately must first hear of it. */
-  Optional<Farewell> leave() throws InterruptedException {
-    BlockingQueue<Optional<Reply>> replies = new LinkedBlockingQueue<>();
-    for (Peer peer : peers.values()) {
-      peer.thread.execute(
-          () -> replies.add(call(peer.link, question()).or(() -> call(peer.link, question()))));
-    }
-    Optional<Farewell> farewell = Optional.empty();
-    for (int i = 0; i < peers.size() && farewell.isEmpty(); i++) {
-      Optional<Reply> next = replies.poll(LEAVE_MILLIS, TimeUnit.MILLISECONDS);
-      if (next != null) {
-        farewell = next.flatMap(reply -> allegiance.leave(life, reply.standing().copy()));
-      }
-    }
-    return farewell;
+  private boolean counts(Reply reply) {
+    return phase == Phase.VOTING
+        ? reply.granted()
+        : reply.standing().ready() && !reply.standing().led();
   }
 
-  /**
-   * Tries once. It first only asks, so that a keeper that is cut off disturbs nobody.
-   *
-   * @param ownVote casts this keeper's vote, once it has agreed to the term
-   * @param own hands this keeper a request
-   */
-  void run(Supplier<Reply> ownVote, Function<Request, Reply> own) throws InterruptedException {
-    Predicate<Reply> willing = reply -> reply.standing().ready() && !reply.standing().led();
-    List<Reply> asked =
-        gather(own.apply(Request.ASK), send(shard.others(self), question()), willing, askMillis);
-    if (!Election.isQuorum(asked)) {
+  private List<Call> begin(Phase next, IntStream copies, Request request, long millis) {
+    phase = next;
+    round++;
+    deadline = clockMillis.getAsLong() + millis;
+    counted = new ArrayList<>();
+    Request own = next == Phase.ASKING ? Request.ASK : request;
+    List<Call> calls =
+        copies.mapToObj(copy -> new Call(round, copy, copy == self ? own : request)).toList();
+    unanswered = calls.size();
+    return calls;
+  }
+
+  private List<? extends Effect> endRound() {
+    Phase ended = phase;
+    phase = Phase.IDLE;
+    return ended == Phase.ASKING ? propose() : decide();
+  }
+
+  private List<? extends Effect> propose() {
+    List<Standing> willing = counted.stream().map(Reply::standing).toList();
+    if (!Election.isQuorum(counted)) {
       askMillis = Math.min(askMillis * 5 / 4, Link.PATIENCE_MILLIS / 4);
-      complain(asked);
-      return;
+      return List.of(new TooFew(willing));
     }
-    long term = Election.nextTerm(asked, self, System.currentTimeMillis());
-    if (!allegiance.propose(term)) {
-      return;
-    }
-    List<Integer> voters =
-        asked.stream().map(reply -> reply.standing().copy()).filter(copy -> copy != self).toList();
-    Answers answers = send(voters, new Request(Kind.VOTE, term, null, null));
-    List<Reply> votes = gather(ownVote.get(), answers, Reply::granted, Link.PATIENCE_MILLIS);
-    if (Election.isQuorum(votes)) {
-      Mandate mandate = Election.decide(votes, term);
-      if (Election.awaitsWitness(votes, mandate, term)) {
-        if (mayComplain()) {
-          log.warn("All copies have crashed, and wait for the roots to say that no disk went back");
-        }
-        return;
-      }
-      log.info("Term {} goes to {}: {}", term, shard.copies().get(mandate.winner()).name(), votes);
-      Request lead = new Request(Kind.LEAD, term, null, mandate);
-      if (mandate.winner() == self) {
-        var unused = own.apply(lead);
-      } else {
-        var unused = send(List.of(mandate.winner()), lead);
-      }
-    }
+    term = Election.nextTerm(counted, self, wallMillis.getAsLong());
+    Request ballot = new Request(Kind.VOTE, term, null, null);
+    IntStream voters =
+        IntStream.concat(IntStream.of(self), willing.stream().mapToInt(Standing::copy)).distinct();
+    return allegiance.propose(term)
+        ? begin(Phase.VOTING, voters, ballot, Link.PATIENCE_MILLIS)
+        : List.of();
   }
 
-  private record Answers(int expected, BlockingQueue<Optional<Reply>> queue) {}
-
-  private Answers send(List<Integer> to, Request request) {
-    Answers answers = new Answers(to.size(), new LinkedBlockingQueue<>());
-    peers.forEach(
-        (copy, peer) -> {
-          // Questions to a peer that hangs must not pile up.
-          boolean needless = request.kind() == Kind.ASK && !peer.thread.getQueue().isEmpty();
-          if (to.contains(copy) && !needless) {
-            peer.thread.execute(() -> answers.queue.add(call(peer.link, request)));
-          }
-        });
-    return answers;
-  }
-
-  private Optional<Reply> call(Link link, Request request) {
-    try {
-      Reply reply = link.call(request);
-      allegiance.learn(reply.standing());
-      if (reply.seat().equals(Reply.RETURNED)) {
-        allegiance.confirmedBy(reply.standing().copy());
-      }
-      return Optional.of(reply);
-    } catch (IOException down) {
-      return Optional.empty();
+  private List<Effect> decide() {
+    if (!Election.isQuorum(counted)) {
+      return List.of();
     }
-  }
-
-  /** Waits until the replies that count are a quorum, all are in, or the time is up. */
-  private static List<Reply> gather(
-      Reply own, Answers answers, Predicate<Reply> counts, long millis)
-      throws InterruptedException {
-    List<Reply> replies = new ArrayList<>(counts.test(own) ? List.of(own) : List.of());
-    long end = Keeper.millis() + millis;
-    for (int i = 0; i < answers.expected && !Election.isQuorum(replies); i++) {
-      Optional<Reply> next = answers.queue.poll(end - Keeper.millis(), TimeUnit.MILLISECONDS);
-      if (next != null) {
-        next.filter(counts).ifPresent(replies::add);
-      }
-    }
-    return replies;
-  }
-
-  private boolean mayComplain() {
-    boolean due = Keeper.millis() >= complainAt;
-    if (due) {
-      complainAt = Keeper.millis() + COMPLAIN_MILLIS;
-    }
-    return due;
-  }
-
-  private void complain(List<Reply> willing) {
-    if (mayComplain()) {
-      log.warn(
-          "No primary can be chosen by {}: start all three copies, or see \"Failover\" in"
-              + " docs/postgres.md",
-          willing.stream().map(Reply::standing).toList());
-    }
+    Mandate mandate = Election.decide(counted, term);
+    return Election.awaitsWitness(counted, mandate, term)
+        ? List.of(new AwaitsWitness())
+        : List.of(
+            new Call(round, mandate.winner(), new Request(Kind.LEAD, term, null, mandate)),
+            new Decided(term, mandate.winner(), counted));
   }
 }

@@ -47,7 +47,7 @@ public final class Keeper {
   private final Allegiance allegiance;
   private final Server server;
   private final Replica replica;
-  private final Campaign campaign;
+  private final Canvasser canvasser;
   private final DiskWitness witness;
   private final Lives lives = new Lives();
   private final Health health = new Health(Shard.COPIES - 1, Keeper::millis);
@@ -72,7 +72,12 @@ public final class Keeper {
         new Server(
             node, shard.others(self).stream().map(i -> shard.copies().get(i).name()).toList());
     replica = new Replica(node, shard, server, ledger, allegiance);
-    campaign = new Campaign(shard, self, node.credentials(), allegiance);
+    canvasser =
+        new Canvasser(
+            shard,
+            node.credentials(),
+            allegiance,
+            own -> own.kind() == Request.Kind.VOTE ? vote() : answer(own));
     // A rebuild brings the primary's files, so each copy's has a name of its own.
     Path count = node.data().resolve("pmesh_count_" + self);
     witness =
@@ -116,14 +121,14 @@ public final class Keeper {
     for (int other : shard.others(shard.indexOf(node.name()))) {
       spawn(
           "checkup",
-          new Checkup(new Link(shard, other, node.credentials()), campaign::question, health));
+          new Checkup(new Link(shard, other, node.credentials()), canvasser::question, health));
     }
     Runtime.getRuntime().addShutdownHook(new Thread(this::shutDown));
     long inTouchAt = millis();
     for (long backoff = 0; !stopping; ) {
       if (millis() >= inTouchAt) {
         inTouchAt = millis() + IN_TOUCH_MILLIS;
-        campaign.keepInTouch();
+        canvasser.keepInTouch();
       }
       if (step()) {
         backoff = replica.isUp() ? 0 : backoff;
@@ -131,9 +136,7 @@ public final class Keeper {
         pause(backoff);
         backoff = Math.min(2 * backoff + 250, LONGEST_BACKOFF_MILLIS);
       }
-      if (allegiance.wantsElection()) {
-        campaign.run(this::vote, this::answer);
-      }
+      canvasser.tick();
       Leadership own = leadership;
       if (own == null || own.isPromoted()) {
         allegiance.awaitNews(replica.isUp() ? Leadership.BEAT_MILLIS / (own == null ? 2 : 1) : 100);
@@ -303,9 +306,12 @@ public final class Keeper {
       if (stopping || !allegiance.standing().ready() || !allegiance.lead(term)) {
         return false;
       }
-      Leadership own = new Leadership(term, mandate, shard, allegiance);
+      Leadership own = new Leadership(term, mandate, shard, allegiance, Keeper::millis);
       leadership = own;
-      own.start(node.credentials(), server);
+      for (int other : shard.others(mandate.winner())) {
+        Link link = new Link(shard, other, node.credentials());
+        spawn("beats", new Beats(own, own.new Follower(other), link, server));
+      }
       return true;
     } finally {
       lock.unlock();
@@ -327,7 +333,7 @@ public final class Keeper {
         if (own != null) {
           allegiance.resign(own.term);
         }
-        Optional<Farewell> left = replica.shutDown(primary) ? campaign.leave() : Optional.empty();
+        Optional<Farewell> left = replica.shutDown(primary) ? canvasser.leave() : Optional.empty();
         if (left.isPresent()) {
           left.get().write(farewell);
         }

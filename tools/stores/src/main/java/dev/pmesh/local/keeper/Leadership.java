@@ -5,20 +5,18 @@ import dev.pmesh.local.keeper.Request.Kind;
 import dev.pmesh.local.keeper.Request.Mandate;
 import dev.pmesh.local.keeper.Request.Reign;
 import dev.pmesh.local.keeper.Request.Reply;
-import dev.pmesh.protocol.tls.Credentials;
-import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** One term as the primary: the beats to both standbys, and the lease that their answers give. */
+/**
+ * One term as the primary: the beats to both standbys, and the lease that their answers give. It
+ * does no I/O.
+ */
 final class Leadership {
   static final long BEAT_MILLIS = 50;
-
-  private static final Logger log = LoggerFactory.getLogger(Leadership.class);
 
   /** Leaves room for clocks that run at different rates, and for rounding. */
   private static final long LEASE_MILLIS = Allegiance.TIMEOUT_MILLIS - 10;
@@ -36,6 +34,7 @@ final class Leadership {
   final Mandate mandate;
   private final Shard shard;
   private final Allegiance allegiance;
+  private final LongSupplier clockMillis;
   private final long followableAt;
   private final AtomicLong leaseEnd;
   private final AtomicLongArray answeredAt = new AtomicLongArray(Shard.COPIES);
@@ -46,23 +45,19 @@ final class Leadership {
 
   private record Sample(long number, long flushed) {}
 
-  Leadership(long term, Mandate mandate, Shard shard, Allegiance allegiance) {
+  Leadership(
+      long term, Mandate mandate, Shard shard, Allegiance allegiance, LongSupplier clockMillis) {
+    this.clockMillis = clockMillis;
     this.term = term;
     this.mandate = mandate;
     this.shard = shard;
     this.allegiance = allegiance;
-    long now = Keeper.millis();
+    long now = clockMillis.getAsLong();
     // Nothing commits without a standby, so nobody can then read from the old primary any more.
     this.followableAt = now + mandate.quietMillis();
     this.leaseEnd = new AtomicLong(now);
     shard.others(mandate.winner()).forEach(other -> answeredAt.set(other, now));
     shard.others(mandate.winner()).forEach(other -> fitAt.set(other, now - ABSENT_MILLIS));
-  }
-
-  void start(Credentials store, Server server) {
-    for (int other : shard.others(mandate.winner())) {
-      Keeper.spawn("beats", () -> beat(other, store, server));
-    }
   }
 
   boolean lasts() {
@@ -94,7 +89,7 @@ final class Leadership {
   /** The standbys that could not vote for a successor now. */
   List<String> unfit() {
     return shard.others(mandate.winner()).stream()
-        .filter(other -> Keeper.millis() - fitAt.get(other) >= ABSENT_MILLIS)
+        .filter(other -> clockMillis.getAsLong() - fitAt.get(other) >= ABSENT_MILLIS)
         .map(other -> shard.copies().get(other).name())
         .toList();
   }
@@ -103,45 +98,57 @@ final class Leadership {
   long leaseEndsAt() {
     // In this order, a freeze in between can only shorten it.
     long wall = System.currentTimeMillis();
-    return wall + leaseEnd.get() - Keeper.millis();
+    return wall + leaseMillis();
   }
 
-  private void beat(int to, Credentials store, Server server) {
-    int third = Shard.COPIES - to - mandate.winner();
-    boolean delivered = false;
-    boolean undisputed = false;
-    try (Link link = new Link(shard, to, store)) {
-      while (lasts()) {
-        if (server.isFrozen()) {
-          Keeper.pause(BEAT_MILLIS);
-          continue;
+  long leaseMillis() {
+    return leaseEnd.get() - clockMillis.getAsLong();
+  }
+
+  /** The exchange with one standby, which has one beat under way at a time. */
+  final class Follower {
+    private final int copy;
+    private boolean delivered;
+    private boolean undisputed;
+    private boolean alone;
+    private @Nullable Reign news;
+    private long sent;
+
+    Follower(int copy) {
+      this.copy = copy;
+    }
+
+    Request nextBeat() {
+      int third = Shard.COPIES - copy - mandate.winner();
+      sent = clockMillis.getAsLong();
+      news = delivered || sent < followableAt ? null : reign;
+      alone = sent - answeredAt.get(third) > ABSENT_MILLIS;
+      undisputed &= alone;
+      Sample now = sample;
+      Beat beat = new Beat(mandate.winner(), news, now.number, now.flushed, alone, undisputed);
+      return new Request(Kind.BEAT, term, beat, null);
+    }
+
+    void answered(Reply reply) {
+      allegiance.learn(reply.standing());
+      answeredAt.set(copy, clockMillis.getAsLong());
+      if (reply.granted()) {
+        leaseEnd.accumulateAndGet(sent + LEASE_MILLIS, Math::max);
+        delivered |= news != null;
+        undisputed = alone && reply.standing().needs() == mandate.winner();
+        if (reply.standing().ready() && reply.standing().whole()) {
+          fitAt.set(copy, clockMillis.getAsLong());
         }
-        long sent = Keeper.millis();
-        Reign news = delivered || sent < followableAt ? null : reign;
-        boolean alone = sent - answeredAt.get(third) > ABSENT_MILLIS;
-        undisputed &= alone;
-        Sample now = sample;
-        Beat beat = new Beat(mandate.winner(), news, now.number, now.flushed, alone, undisputed);
-        try {
-          Reply reply = link.call(new Request(Kind.BEAT, term, beat, null));
-          allegiance.learn(reply.standing());
-          answeredAt.set(to, Keeper.millis());
-          if (reply.granted()) {
-            leaseEnd.accumulateAndGet(sent + LEASE_MILLIS, Math::max);
-            delivered |= news != null;
-            undisputed = alone && reply.standing().needs() == mandate.winner();
-            if (reply.standing().ready() && reply.standing().whole()) {
-              fitAt.set(to, Keeper.millis());
-            }
-          }
-        } catch (IOException e) {
-          delivered = false;
-        }
-        boolean starting = !delivered && sent < followableAt + Allegiance.TIMEOUT_MILLIS;
-        Keeper.pause(starting ? 10 : BEAT_MILLIS);
       }
-    } catch (IOException e) {
-      log.debug("Could not close a link", e);
+    }
+
+    void failed() {
+      delivered = false;
+    }
+
+    long pauseMillis() {
+      boolean starting = !delivered && sent < followableAt + Allegiance.TIMEOUT_MILLIS;
+      return starting ? 10 : BEAT_MILLIS;
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.pmesh.local.keeper;
 
+import dev.pmesh.local.keeper.Donor.Source;
 import dev.pmesh.local.keeper.History.Era;
 import dev.pmesh.local.keeper.Ledger.State;
 import dev.pmesh.local.keeper.Request.Mandate;
@@ -15,7 +16,6 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,25 +24,17 @@ import org.slf4j.LoggerFactory;
 final class Replica {
   private static final Logger log = LoggerFactory.getLogger(Replica.class);
 
-  /** A standby that gets no further for this long needs log that its primary no longer has. */
-  private static final long STUCK_MILLIS = 10_000;
-
   /**
    * Left to TCP's backoff, a standby would come back long after a cut has ended. With this, it
-   * tries every 2 s at least, well within half of {@link #STUCK_MILLIS}.
+   * tries every 2 s at least, well within half of {@link Headway#STUCK_MILLIS}.
    */
   private static final String RECONNECTING = " tcp_user_timeout=5000";
-
-  private static final long NEVER = Long.MAX_VALUE;
 
   /** A rewound server tells nothing while it recovers, and may wait for log that is gone. */
   private static final long REWOUND_MILLIS = 120_000;
 
   /** A standby fetches the current log file twice before it confirms a new primary's commits. */
   private static final int SEGMENT_MB = 2;
-
-  /** The third copy gets this long to follow a new primary, since a rewind is so much quicker. */
-  private static final long THIRD_MILLIS = 3000;
 
   private static final long REST_MILLIS = 1000;
   private static final int FAILED_STARTS = 3;
@@ -51,6 +43,8 @@ final class Replica {
   private final Shard shard;
   private final Server server;
   private final Allegiance allegiance;
+  private final Donor donor;
+  private final Headway headway;
   private Ledger ledger;
   private boolean up;
   private boolean rewound;
@@ -60,24 +54,8 @@ final class Replica {
   /** Known only while it follows nobody. */
   private @Nullable Holding holding;
 
-  private CompletableFuture<Source> checkpoint =
-      CompletableFuture.completedFuture(Source.UNPREPARED);
-  private long checkpointTerm;
   private long restAt;
   private long lastReplayed;
-  private long movedAt;
-
-  /** When the primary let this copy in, since it stopped getting further. */
-  private CompletableFuture<Long> reachedAt = CompletableFuture.completedFuture(NEVER);
-
-  /** The primary from which a copy is to be rebuilt. */
-  private enum Source {
-    UNPREPARED,
-    /** It may have the only other copy of this one's commits, so these must stay readable. */
-    ALONE,
-    /** The third copy has all that was committed before its term. */
-    HAS_STANDBY
-  }
 
   Replica(PostgresNode node, Shard shard, Server server, Ledger ledger, Allegiance allegiance)
       throws IOException {
@@ -86,6 +64,8 @@ final class Replica {
     this.server = server;
     this.ledger = ledger;
     this.allegiance = allegiance;
+    donor = new Donor(node, shard);
+    headway = new Headway(node);
     // Ledgers once had the change time, which a new mode or owner moves.
     if (Files.exists(versionFile())
         && ledger.folder().equals(Files.getAttribute(versionFile(), "unix:ctime").toString())) {
@@ -230,7 +210,7 @@ final class Replica {
             && held.lineage().origin() == reign.lineage().origin()
             && !Timelines.in(node.data()).rival(reign.timelines());
     if (!related || !reign.history().contains(held)) {
-      Source source = prepare(reign);
+      Source source = donor.prepare(reign);
       if (source != Source.UNPREPARED) {
         rebuild(reign, related && source == Source.HAS_STANDBY);
       }
@@ -239,33 +219,6 @@ final class Replica {
     save(Ledger.under(reign, ledger.folder(), State.IN_USE));
     begin(reign);
     server.assume(following(reign));
-  }
-
-  /**
-   * A rebuild needs a checkpoint, which can take a minute. Until then, this copy can still vote.
-   */
-  private Source prepare(Reign reign) {
-    Source known = checkpoint.getNow(Source.UNPREPARED);
-    if (checkpointTerm != reign.term() || (checkpoint.isDone() && known == Source.UNPREPARED)) {
-      checkpointTerm = reign.term();
-      checkpoint =
-          CompletableFuture.supplyAsync(() -> ask(reign), task -> Keeper.spawn("checkpoint", task));
-    }
-    return checkpoint.getNow(Source.UNPREPARED);
-  }
-
-  private Source ask(Reign reign) {
-    String primary = shard.copies().get(reign.primary()).address();
-    if (!node.checkpoints(primary)) {
-      return Source.UNPREPARED;
-    }
-    String third = shard.copies().get(shard.third(reign.primary(), node.name())).name();
-    for (long end = Keeper.millis() + THIRD_MILLIS; Keeper.millis() < end; Keeper.pause(100)) {
-      if (node.findsStandbyPast(primary, third, reign.history().lastFork())) {
-        return Source.HAS_STANDBY;
-      }
-    }
-    return Source.ALONE;
   }
 
   private void rebuild(Reign reign, boolean byRewinding) throws IOException {
@@ -299,35 +252,12 @@ final class Replica {
     log.info("Following {} in term {}", shard.copies().get(reign.primary()).name(), reign.term());
     followed = reign;
     holding = null;
-    noteProgress();
-  }
-
-  private void noteProgress() {
-    movedAt = Keeper.millis();
-    reachedAt = CompletableFuture.completedFuture(NEVER);
-  }
-
-  /** A standby that was only cut off gets time to connect again, and so keeps its data. */
-  private boolean isStuck(Reign reign) {
-    if (Keeper.millis() - movedAt <= STUCK_MILLIS / 2 || !reachedAt.isDone()) {
-      return false;
-    }
-    String primary = shard.copies().get(reign.primary()).address();
-    if (reachedAt.join() == NEVER) {
-      reachedAt =
-          CompletableFuture.supplyAsync(
-              () -> node.reaches(primary) ? Keeper.millis() : NEVER,
-              task -> Keeper.spawn("probe", task));
-    } else if (Keeper.millis() - reachedAt.join() > STUCK_MILLIS / 2) {
-      reachedAt = CompletableFuture.completedFuture(NEVER);
-      return node.reaches(primary);
-    }
-    return false;
+    headway.note();
   }
 
   private void watch(Reign reign) throws IOException, SQLException {
     if (!comesUp()) {
-      if (rewound && Keeper.millis() - movedAt > REWOUND_MILLIS) {
+      if (rewound && headway.stillMillis() > REWOUND_MILLIS) {
         rebuild(reign, false);
       }
       return;
@@ -349,8 +279,8 @@ final class Replica {
     boolean flowing = streaming && now.received() >= now.replayed();
     if (flowing || now.replayed() != lastReplayed || allegiance.reign(0) == null) {
       lastReplayed = now.replayed();
-      noteProgress();
-    } else if (isStuck(reign)) {
+      headway.note();
+    } else if (headway.isStuck(shard.copies().get(reign.primary()))) {
       rebuild(reign, false);
     }
   }

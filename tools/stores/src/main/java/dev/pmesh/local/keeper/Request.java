@@ -76,5 +76,13 @@ record Request(Kind kind, long term, @Nullable Beat beat, @Nullable Mandate mand
 
     /** Otherwise, from a keeper that could take over now. */
     static final String WELL = "well";
+
+    /** Tells the keeper that has asked what follows for itself. */
+    void inform(Allegiance asker) {
+      asker.learn(standing);
+      if (seat.equals(RETURNED)) {
+        asker.confirmedBy(standing.copy());
+      }
+    }
   }
 }

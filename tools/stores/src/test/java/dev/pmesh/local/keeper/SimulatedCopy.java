@@ -35,18 +35,23 @@ final class SimulatedCopy {
     allegiance.setReady(true);
   }
 
+  Request question() {
+    return Request.ask(index, life, allegiance.leftBy());
+  }
+
+  Reply answer(Request question) {
+    String remark = question.introducesTo(lives) ? Reply.RETURNED : "";
+    return new Reply(true, allegiance.standing(), null, 0, remark);
+  }
+
   Reply ask(SimulatedCopy other) {
-    boolean returned = Request.ask(index, life, allegiance.leftBy()).introducesTo(other.lives);
-    allegiance.learn(other.allegiance.standing());
-    if (returned) {
-      allegiance.confirmedBy(other.index);
-    }
+    other.answer(question()).inform(allegiance);
     return other.reply();
   }
 
   Reply reply() {
     Holding held = new Holding(logTerm(), log.size(), Lineage.NONE, false, false, null);
-    return new Reply(true, allegiance.standing(), held, 0, "");
+    return new Reply(true, allegiance.standing(), held, allegiance.quietMillis(), "");
   }
 
   Reply vote() {
@@ -62,7 +67,11 @@ final class SimulatedCopy {
   }
 
   void append(long number) {
-    Entry entry = new Entry(allegiance.standing().term(), number);
+    append(allegiance.standing().term(), number);
+  }
+
+  void append(long term, long number) {
+    Entry entry = new Entry(term, number);
     log = Stream.concat(log.stream(), Stream.of(entry)).toList();
   }
 

@@ -1,0 +1,30 @@
+package dev.pmesh.local.keeper;
+
+import java.io.IOException;
+import org.slf4j.LoggerFactory;
+
+/** Carries a primary's beats to one standby, for as long as its term lasts. */
+record Beats(Leadership leadership, Leadership.Follower standby, Link link, Server server)
+    implements Runnable {
+  @Override
+  public void run() {
+    try (link) {
+      while (leadership.lasts()) {
+        if (!server.isFrozen()) {
+          beat();
+        }
+        Keeper.pause(standby.pauseMillis());
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(Beats.class).debug("Could not close a link", e);
+    }
+  }
+
+  private void beat() {
+    try {
+      standby.answered(link.call(standby.nextBeat()));
+    } catch (IOException e) {
+      standby.failed();
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package dev.pmesh.local.keeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** The keepers' state machines, message by message, in simulated time. */
+class SimulatedNetworkTest {
+  private static final int SEEDS = Integer.getInteger("pmesh.seeds", 1000);
+
+  @Test
+  void noCommitIsLostNoOldPrimaryIsReadAndWritesResume() {
+    int terms = 0;
+    int rollbacks = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      SimulatedShard shard = new SimulatedShard(seed);
+      for (int fault = 0; fault < 100; fault++) {
+        shard.disturb();
+      }
+      terms += shard.termsWithCommits;
+      rollbacks += shard.rollbacks;
+      shard.heal();
+      shard.run(12_000);
+      assertThat(shard.now() - shard.committedAt).as("seed %d", seed).isLessThan(200);
+    }
+    assertThat(terms).isGreaterThan(2 * SEEDS);
+    assertThat(rollbacks).isGreaterThan(SEEDS);
+  }
+
+  @Test
+  void aHandoverWaitsForLittleMoreThanTheOldLease() {
+    for (int seed = 0; seed < 100; seed++) {
+      SimulatedShard shard = new SimulatedShard(seed);
+      shard.run(5000);
+      int before = shard.termsWithCommits;
+      shard.standAside();
+      shard.run(Allegiance.TIMEOUT_MILLIS + 100);
+      assertThat(shard.termsWithCommits).as("seed %d", seed).isEqualTo(before + 1);
+    }
+  }
+}
