@@ -229,7 +229,7 @@ public final class Keeper {
     if (own != null) {
       allegiance.resign(own.term);
     }
-    replica.fail();
+    replica.fail(cause);
     leadership = null;
   }
 

@@ -48,6 +48,7 @@ final class Replica {
   private Ledger ledger;
   private boolean up;
   private boolean rewound;
+  private boolean hung;
   private int failedStarts;
   private @Nullable Reign followed;
 
@@ -183,10 +184,16 @@ final class Replica {
     forgetServer();
   }
 
-  /** As {@link #halt}, after an error, which may have come with another disk. */
-  void fail() {
+  /**
+   * As {@link #halt}, after an error, which may have come with another disk. A server that only
+   * hangs has held on to its own.
+   */
+  void fail(Exception cause) {
     failedStarts += server.wasStarted() && !up ? 1 : 0;
-    allegiance.doubtDisk();
+    hung = server.hangs(cause);
+    if (!hung) {
+      allegiance.doubtDisk();
+    }
     halt();
   }
 
@@ -277,7 +284,13 @@ final class Replica {
       log.info("Caught up");
     }
     boolean flowing = streaming && now.received() >= now.replayed();
-    if (flowing || now.replayed() != lastReplayed || allegiance.reign(0) == null) {
+    if (!flowing) {
+      server.requireReplay();
+    }
+    if (flowing
+        || server.hasIdleReplay()
+        || now.replayed() != lastReplayed
+        || allegiance.reign(0) == null) {
       lastReplayed = now.replayed();
       headway.note();
     } else if (headway.isStuck(shard.copies().get(reign.primary()))) {
@@ -310,6 +323,10 @@ final class Replica {
       }
       restAt = Keeper.millis() + REST_MILLIS;
       boolean copied = !ledger.folder().equals(folder());
+      if (hung && (copied || now.end() < lastReplayed)) {
+        allegiance.doubtDisk();
+      }
+      hung = false;
       // A folder that was put there may have any log, and the terms beside it may not be its own.
       long noted = copied ? TermFile.read(node.data()) : Long.MAX_VALUE;
       boolean known = !copied || history.has(noted);

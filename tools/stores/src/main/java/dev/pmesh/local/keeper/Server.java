@@ -14,11 +14,14 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +60,7 @@ final class Server {
   private final PostgresNode node;
   private final Path roleFile;
   private final String awaited;
+  private final Wait unfed = new Wait();
   private volatile @Nullable Child process;
   private @Nullable Connection session;
   private @Nullable Connection forLease;
@@ -128,15 +132,36 @@ final class Server {
                 .anyMatch(child -> RECOVERY.matcher(procFile(child.pid(), "cmdline")).find()));
   }
 
+  /** For how long the process that replays has run, if it is asleep. Otherwise nothing. */
+  private String sleepingReplay() {
+    return Stream.ofNullable(process)
+        .flatMap(started -> started.handle().children())
+        .map(ProcessHandle::pid)
+        .filter(pid -> procFile(pid, "cmdline").contains(": startup"))
+        .filter(pid -> !procFile(pid, "stat").contains(") R "))
+        .map(pid -> procFile(pid, "schedstat"))
+        .collect(Collectors.joining());
+  }
+
+  /** Whether an error says only that the server, which still runs, gets no further. */
+  boolean hangs(Exception error) {
+    return wasStarted()
+        && !hasDied()
+        && (error instanceof SQLTimeoutException
+            || error.getCause() instanceof SocketTimeoutException);
+  }
+
   /**
-   * Wakes a frozen process that it waits for. A restart would leave this copy no witness. One that
-   * is only slow may take as long as it needs.
+   * Wakes a frozen process that it waits for, and gives up on a replay that does not run at all.
+   * One that is only slow may take as long as it needs.
    */
   private final class Wait {
     private long lookAt = Keeper.millis() + LOOK_MILLIS;
     private int frozenLooks;
+    private int idleLooks;
+    private String replay = "";
 
-    void pause(long millis) {
+    void pause(long millis) throws SQLTimeoutException {
       LockSupport.parkNanos(millis * 1_000_000);
       if (Keeper.millis() >= lookAt) {
         lookAt = Keeper.millis() + LOOK_MILLIS;
@@ -146,6 +171,12 @@ final class Server {
           log.warn("A signal has stopped a process of the server, which now gets SIGCONT");
           started.resume();
           frozenLooks = 0;
+        }
+        String before = replay;
+        replay = sleepingReplay();
+        idleLooks = !replay.isEmpty() && replay.equals(before) ? idleLooks + 1 : 0;
+        if (idleLooks * LOOK_MILLIS >= 2 * HUNG_MILLIS) {
+          throw new SQLTimeoutException("its replay hangs");
         }
       }
     }
@@ -239,6 +270,16 @@ final class Server {
       query("SELECT pg_reload_conf()");
       awaitFalse("SELECT pg_conf_load_time() = '" + before + "'");
     }
+  }
+
+  /** Call again and again while a standby fetches nothing. It throws once its replay hangs. */
+  void requireReplay() throws SQLException {
+    unfed.pause(0);
+  }
+
+  /** Whether it was still at the last look. One that lacks log keeps looking for it. */
+  boolean hasIdleReplay() {
+    return unfed.idleLooks > 0;
   }
 
   /** Returns once it confirms nothing more to anybody. */

@@ -3,7 +3,6 @@ package dev.pmesh.local.keeper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.pmesh.expected.ExpectedFailure;
 import dev.pmesh.local.ProcessTrees;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,9 +61,32 @@ class FrozenStandbysTest extends Failovers {
     first.keeper().start();
     awaitServing(nodes);
     write(nodes);
-    String after = run(primary(nodes), LINEAGE);
-    ExpectedFailure.of(
-        "wholly-frozen-standbys-need-vouch", () -> assertThat(after).isEqualTo(lineage));
+    assertThat(run(primary(nodes), LINEAGE)).isEqualTo(lineage);
+  }
+
+  /** A standby runs that command when its primary has gone, and its replay waits for it. */
+  @Test
+  void replaysThatHangWithNoSignalDoNotStopAFailover() throws Exception {
+    String lineage = run(primary(nodes), LINEAGE);
+    awaitServing(nodes);
+    Node first = primary(nodes);
+    for (Node standby : without(first)) {
+      run(standby, "ALTER SYSTEM SET restore_command = 'mkdir ../once && sleep 600; exit 1'");
+      run(standby, "SELECT pg_reload_conf()");
+      eventually(() -> run(standby, "SHOW restore_command").contains("once"));
+    }
+    write(nodes);
+    for (Node standby : without(first)) {
+      eventually(() -> run(standby, "SELECT count(*) FROM t").equals("" + rows));
+    }
+
+    first.keeper().kill();
+    write(without(first));
+    assertThat(run(primary(nodes), LINEAGE)).isEqualTo(lineage);
+    assertThat(without(first))
+        .anySatisfy(
+            node ->
+                assertThat(node.keeper().launch().log()).content().contains("its replay hangs"));
   }
 
   /** Only a firewall could show what the setting does. */
