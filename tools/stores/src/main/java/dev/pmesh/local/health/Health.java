@@ -1,8 +1,11 @@
 package dev.pmesh.local.health;
 
+import com.google.common.primitives.Ints;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -16,12 +19,27 @@ public final class Health {
   public static final int ASK_MILLIS = 50;
 
   private static final int SICK_DISK_MILLIS = 700;
-  private static final int SLOW_ANSWERS = 5;
   private static final int UNASKED_ANSWERS = 20;
   private static final int RECENT_MILLIS = 1000;
 
-  /** A slow answer takes this much more than twice the usual time. */
-  private static final int SLOW_MARGIN_MILLIS = 40;
+  /** A slow round trip takes this much more than twice the usual time. */
+  private static final int SLOW_MARGIN_MILLIS = 20;
+
+  /**
+   * A late probe adds a point and any other takes one. A link with so many is sick, until it has
+   * none.
+   */
+  private static final int SICK_POINTS = 6;
+
+  private static final int MOST_POINTS = 12;
+
+  /**
+   * Under load all answers are slow, so a link that was found sound is left alone for this long.
+   */
+  private static final int UNPROBED_MILLIS = 300;
+
+  /** A node that has stood aside comes back sick only if a peer has not been well for this long. */
+  private static final int NEEDED_MILLIS = 5000;
 
   /** So that a link which stays slow becomes the usual one, by a millisecond in ten seconds. */
   private static final double CREEP = 1e-4;
@@ -35,9 +53,21 @@ public final class Health {
   private static final class Link {
     double usualMillis = Double.POSITIVE_INFINITY;
     long answeredAt;
-    long slowAnswers;
+    long wellAt;
+    long probeAt;
+    boolean slow;
+    int points;
+    boolean sick;
     long unaskedAnswers;
     boolean well;
+
+    Link(long now) {
+      probeAt = now;
+    }
+
+    long slowMillis() {
+      return Math.round(2 * usualMillis) + SLOW_MARGIN_MILLIS;
+    }
   }
 
   public Health(int peers, LongSupplier clockMillis) {
@@ -67,29 +97,67 @@ public final class Health {
 
   public synchronized void answeredBy(int peer, long tookMillis, boolean well) {
     long now = clockMillis.getAsLong();
-    Link link = links.computeIfAbsent(peer, first -> new Link());
+    Link link = links.computeIfAbsent(peer, first -> new Link(now));
     link.usualMillis =
         Math.min((double) tookMillis, link.usualMillis + CREEP * (now - link.answeredAt));
-    boolean slow = tookMillis > 2 * link.usualMillis + SLOW_MARGIN_MILLIS;
-    link.slowAnswers = slow ? link.slowAnswers + 1 : 0;
+    link.slow |= tookMillis > link.slowMillis();
     link.unaskedAnswers++;
     link.answeredAt = now;
     link.well = well;
+    link.wellAt = well ? now : link.wellAt;
+  }
+
+  /** How long a handshake with a peer may take, if that link is to be probed now. */
+  synchronized OptionalLong probeMillis(int peer) {
+    Link link = links.get(peer);
+    // All links must be sick, so trouble on one is a reason to look at each.
+    boolean due =
+        link != null
+            && clockMillis.getAsLong() >= link.probeAt
+            && links.values().stream()
+                .anyMatch(any -> isRecent(any) && (any.slow || any.points > 0));
+    return due ? OptionalLong.of(Objects.requireNonNull(link).slowMillis()) : OptionalLong.empty();
+  }
+
+  synchronized void probed(int peer, boolean late) {
+    Link link = Objects.requireNonNull(links.get(peer));
+    link.slow = false;
+    link.points = Ints.constrainToRange(link.points + (late ? 1 : -1), 0, MOST_POINTS);
+    link.sick = link.points >= (link.sick ? 1 : SICK_POINTS);
+    link.probeAt = clockMillis.getAsLong() + (link.points == 0 ? UNPROBED_MILLIS : 0);
   }
 
   /** Why this node should stand aside, if it should. */
   public synchronized Optional<String> reasonToYield() {
+    return all(link -> link.well && isRecent(link)) ? ailment() : Optional.empty();
+  }
+
+  /**
+   * Why it should stay aside. Its peers now have its work too, and may well falter for a moment.
+   */
+  public synchronized Optional<String> reasonToStayAside() {
     long now = clockMillis.getAsLong();
-    return all(link -> link.well && now - link.answeredAt < RECENT_MILLIS)
-        ? ailment()
-        : Optional.empty();
+    return all(link -> now - link.wellAt < NEEDED_MILLIS) ? ailment() : Optional.empty();
+  }
+
+  /** That peer refuses connections, so it cannot do this node's work. */
+  public synchronized void lost(int peer) {
+    Link link = links.get(peer);
+    if (link != null) {
+      link.well = false;
+      link.wellAt = clockMillis.getAsLong() - NEEDED_MILLIS;
+    }
+  }
+
+  private boolean isRecent(Link link) {
+    return clockMillis.getAsLong() - link.answeredAt < RECENT_MILLIS;
   }
 
   private Optional<String> ailment() {
     if (diskWaitMillis >= SICK_DISK_MILLIS) {
       return Optional.of("its disk is slow");
     }
-    if (all(link -> link.slowAnswers >= SLOW_ANSWERS)) {
+    if (all(link -> link.sick)) {
       return Optional.of("its links are slow");
     }
     return all(link -> link.unaskedAnswers >= UNASKED_ANSWERS)

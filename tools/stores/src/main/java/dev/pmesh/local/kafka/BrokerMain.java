@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.pmesh.local.health.DiskProbe;
 import dev.pmesh.local.health.Health;
+import dev.pmesh.local.health.LinkProbe;
 import dev.pmesh.local.kafka.StatusPort.Stage;
 import dev.pmesh.local.kafka.StatusPort.Status;
 import dev.pmesh.local.kafka.commit.GroupCommit;
@@ -141,9 +142,11 @@ public final class BrokerMain {
     if (cluster.brokers().size() > 1) {
       Fitness.watch(node, controller);
       DiskProbe.start(logs.resolveSibling("."), health);
-      cluster
-          .others(index)
-          .forEach(peer -> Routine.repeat("health-of-" + peer, 200, () -> status.checkOn(peer)));
+      for (int peer : cluster.others(index)) {
+        Routine.repeat("health-of-" + peer, 200, () -> status.checkOn(peer));
+        BrokerAddress address = cluster.brokers().get(peer);
+        new LinkProbe(health, peer, address.host(), address.statusPort()).start();
+      }
       SickLeave.watch(node, controller, watch, health);
     }
     disks.awaitCatchUp(controller::image, node.broker().lifecycleManager().brokerEpoch());

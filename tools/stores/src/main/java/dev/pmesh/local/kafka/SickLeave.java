@@ -33,7 +33,9 @@ final class SickLeave {
   private void look() {
     int self = node.broker().config().nodeId();
     Optional<String> reason =
-        health.reasonToYield().filter(any -> away || canSpare(self, controller.image().topics()));
+        away
+            ? health.reasonToStayAside()
+            : health.reasonToYield().filter(any -> canSpare(self, controller.image().topics()));
     if (away != reason.isPresent()) {
       away = !away;
       Withdrawal.setSick(node.broker(), away);

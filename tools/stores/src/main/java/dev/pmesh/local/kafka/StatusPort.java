@@ -8,6 +8,7 @@ import com.google.common.collect.Table;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.pmesh.local.health.Health;
+import dev.pmesh.local.health.LinkProbe;
 import dev.pmesh.local.witness.Lives;
 import dev.pmesh.protocol.tls.Credentials;
 import dev.pmesh.protocol.tls.Role;
@@ -15,6 +16,7 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -194,6 +196,8 @@ final class StatusPort {
         health.answeredBy(peer, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sent), well);
         Thread.sleep(Health.ASK_MILLIS);
       }
+    } catch (ConnectException refused) {
+      health.lost(peer);
     } catch (IOException e) {
       LOG.debug("no word of node {}'s health", peer, e);
     }
@@ -205,10 +209,10 @@ final class StatusPort {
     SSLServerSocket server = (SSLServerSocket) tls.getServerSocketFactory().createServerSocket();
     server.setNeedClientAuth(true);
     server.setReuseAddress(true);
-    server.bind(new InetSocketAddress(address.host(), address.statusPort()));
+    server.bind(new InetSocketAddress(address.host(), address.statusPort()), LinkProbe.BACKLOG);
     ExecutorService workers =
         new ThreadPoolExecutor(
-            0, 16 + 2 * cluster.brokers().size(), 5, TimeUnit.SECONDS, new SynchronousQueue<>());
+            0, 64 * cluster.brokers().size(), 5, TimeUnit.SECONDS, new SynchronousQueue<>());
     Thread acceptor = new Thread(() -> accept(server, workers), "broker-status");
     acceptor.setDaemon(true);
     acceptor.start();

@@ -5,18 +5,16 @@ import dev.pmesh.local.keeper.Request.Reply;
 import java.io.IOException;
 import java.util.function.Supplier;
 
-/**
- * Keeps asking one peer whether it is well. Answers are not timed, since load alone delays them at
- * the primary, and at no standby.
- */
+/** Keeps asking one peer whether it is well. */
 record Checkup(Link link, Supplier<Request> question, Health health) implements Runnable {
   @Override
   public void run() {
     while (true) {
       try {
+        long sent = Keeper.millis();
         Reply reply = link.call(question.get());
         boolean well = reply.seat().equals(Reply.WELL);
-        health.answeredBy(reply.standing().copy(), 0, well);
+        health.answeredBy(reply.standing().copy(), Keeper.millis() - sent, well);
       } catch (IOException down) {
         // It then counts as unwell.
       }

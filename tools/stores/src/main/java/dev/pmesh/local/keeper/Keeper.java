@@ -3,6 +3,7 @@ package dev.pmesh.local.keeper;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.pmesh.local.health.DiskProbe;
 import dev.pmesh.local.health.Health;
+import dev.pmesh.local.health.LinkProbe;
 import dev.pmesh.local.keeper.Request.Mandate;
 import dev.pmesh.local.keeper.Request.Reply;
 import dev.pmesh.local.postgres.PostgresNode;
@@ -42,6 +43,9 @@ public final class Keeper {
 
   private static final long LONGEST_BACKOFF_MILLIS = 8000;
 
+  /** If it is the work that makes a primary sick, the lead must not go round and round. */
+  private static final long CONVALESCENCE_MILLIS = 20_000;
+
   private final Shard shard;
   private final PostgresNode node;
   private final Allegiance allegiance;
@@ -59,6 +63,7 @@ public final class Keeper {
 
   private volatile @Nullable Leadership leadership;
   private volatile boolean stopping;
+  private volatile long recoveredAt = millis();
 
   /** Without the addresses of the roots, a crash of all copies leaves their rows in doubt. */
   public Keeper(Shard shard, PostgresNode node, List<String> roots) throws IOException {
@@ -122,6 +127,8 @@ public final class Keeper {
       spawn(
           "checkup",
           new Checkup(new Link(shard, other, node.credentials()), canvasser::question, health));
+      Copy peer = shard.copies().get(other);
+      new LinkProbe(health, other, peer.host(), peer.keeperPort()).start();
     }
     Runtime.getRuntime().addShutdownHook(new Thread(this::shutDown));
     long inTouchAt = millis();
@@ -209,6 +216,7 @@ public final class Keeper {
     if (sick.isPresent() && own.unfit().isEmpty()) {
       // To the others this is a crash, and they choose without it.
       log.warn("This primary stands aside, as {}", sick.get());
+      recoveredAt = millis() + CONVALESCENCE_MILLIS;
       allegiance.setReady(false);
       allegiance.resign(own.term);
     }
@@ -247,6 +255,7 @@ public final class Keeper {
     boolean well =
         question.beat() != null
             && health.askedBy(question.beat().from())
+            && millis() >= recoveredAt
             && own.ready()
             && own.whole()
             && own.needs() == Standing.NOBODY;

@@ -1,5 +1,6 @@
 package dev.pmesh.local.keeper;
 
+import dev.pmesh.local.health.LinkProbe;
 import dev.pmesh.local.keeper.Link.Lines;
 import dev.pmesh.local.keeper.Request.Reply;
 import dev.pmesh.protocol.tls.Credentials;
@@ -28,7 +29,7 @@ record Listener(Copy self, Function<Request, Reply> handler, LongConsumer beatsE
     port.setNeedClientAuth(true);
     port.setReuseAddress(true);
     try {
-      port.bind(new InetSocketAddress(self.host(), self.keeperPort()));
+      port.bind(new InetSocketAddress(self.host(), self.keeperPort()), LinkProbe.BACKLOG);
     } catch (IOException e) {
       throw new IOException("the keeper " + self + " cannot listen: " + e.getMessage(), e);
     }

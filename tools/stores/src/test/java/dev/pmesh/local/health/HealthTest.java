@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 class HealthTest {
   private long now;
   private final Health health = new Health(2, () -> now);
+  private boolean onlyBusy;
   private boolean peersAsk = true;
   private boolean secondIsWell = true;
 
@@ -44,10 +45,34 @@ class HealthTest {
     assertThat(health.reasonToYield()).isEmpty();
     rounds(1, 9000, 9000);
     assertThat(health.reasonToYield()).isEmpty();
-    rounds(5, 100, 250);
+    rounds(12, 100, 250);
     assertThat(health.reasonToYield()).contains("its links are slow");
     rounds(20_000, 100, 250);
     assertThat(health.reasonToYield()).isEmpty();
+  }
+
+  @Test
+  void slowAnswersOverQuickLinksAreNoAilment() {
+    onlyBusy = true;
+    rounds(200, 900, 900);
+    assertThat(health.reasonToYield()).isEmpty();
+  }
+
+  @Test
+  void aSickNodeStaysAsideWhileAPeerFaltersButNotOnceItHasFailed() {
+    rounds(6, 100, 250);
+    assertThat(health.reasonToYield()).isPresent();
+    secondIsWell = false;
+    rounds(40, 100, 250);
+    assertThat(health.reasonToStayAside()).isPresent();
+    rounds(60, 100, 250);
+    assertThat(health.reasonToStayAside()).isEmpty();
+
+    secondIsWell = true;
+    rounds(1, 100, 250);
+    assertThat(health.reasonToStayAside()).isPresent();
+    health.lost(1);
+    assertThat(health.reasonToStayAside()).isEmpty();
   }
 
   @Test
@@ -66,6 +91,12 @@ class HealthTest {
       }
       health.answeredBy(1, firstMillis, true);
       health.answeredBy(2, secondMillis, secondIsWell);
+      probe(1, firstMillis);
+      probe(2, secondMillis);
     }
+  }
+
+  private void probe(int peer, long millis) {
+    health.probeMillis(peer).ifPresent(limit -> health.probed(peer, !onlyBusy && millis > limit));
   }
 }
