@@ -190,8 +190,16 @@ final class Allegiance {
 
   synchronized void resign(long won) {
     if (leads(won)) {
-      primary = Standing.NOBODY;
+      forgetPrimary();
     }
+  }
+
+  private void forgetPrimary() {
+    if (primary == self) {
+      // Its lease may rest on the promise of a copy that the next election leaves out.
+      promisedUntil = clockMillis.getAsLong() + TIMEOUT_MILLIS;
+    }
+    primary = Standing.NOBODY;
   }
 
   /** The primary to follow, unless it has been silent for so long. */
@@ -252,7 +260,7 @@ final class Allegiance {
   private void enter(long newer) {
     if (newer > term) {
       term = newer;
-      primary = Standing.NOBODY;
+      forgetPrimary();
       reign = null;
       sampleToReach = positionToReach = UNKNOWN;
       announce();

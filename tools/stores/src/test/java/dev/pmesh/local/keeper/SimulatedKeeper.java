@@ -5,6 +5,7 @@ import dev.pmesh.local.keeper.Request.Kind;
 import dev.pmesh.local.keeper.Request.Reign;
 import dev.pmesh.local.keeper.Request.Reply;
 import dev.pmesh.local.keeper.SimulatedCopy.Disk;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** Drives a copy's real campaign and leadership, as a keeper's threads and sockets do. */
 final class SimulatedKeeper {
   final SimulatedCopy copy;
+
+  /** The life at the other end of each. A call fails once that has ended. */
+  final Map<Object, @Nullable SimulatedKeeper> connections = new HashMap<>();
 
   private final SimulatedShard shard;
   private final Allegiance allegiance;

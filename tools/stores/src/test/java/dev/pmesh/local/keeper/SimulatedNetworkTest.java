@@ -21,7 +21,7 @@ class SimulatedNetworkTest {
       rollbacks += shard.rollbacks;
       shard.heal();
       shard.run(12_000);
-      assertThat(shard.now() - shard.committedAt).as("seed %d", seed).isLessThan(200);
+      assertThat(shard.now() - shard.committedAt).as("%s", shard).isLessThan(200);
     }
     assertThat(terms).isGreaterThan(2 * SEEDS);
     assertThat(rollbacks).isGreaterThan(SEEDS);
@@ -35,7 +35,7 @@ class SimulatedNetworkTest {
       int before = shard.termsWithCommits;
       shard.standAside();
       shard.run(Allegiance.TIMEOUT_MILLIS + 100);
-      assertThat(shard.termsWithCommits).as("seed %d", seed).isEqualTo(before + 1);
+      assertThat(shard.termsWithCommits).as("%s", shard).isEqualTo(before + 1);
     }
   }
 }

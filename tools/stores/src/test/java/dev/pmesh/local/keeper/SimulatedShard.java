@@ -1,5 +1,6 @@
 package dev.pmesh.local.keeper;
 
+import dev.pmesh.local.keeper.Request.Kind;
 import dev.pmesh.local.keeper.Request.Reply;
 import dev.pmesh.local.keeper.SimulatedCopy.Disk;
 import dev.pmesh.local.keeper.SimulatedCopy.Entry;
@@ -80,6 +81,11 @@ final class SimulatedShard {
           }
         };
     SimulatedKeeper callee = running.get(to);
+    SimulatedKeeper last = from.connections.put(List.of(to, request.kind() == Kind.BEAT), callee);
+    if (last != null && !last.equals(callee)) {
+      after(1, from, () -> once.accept(Optional.empty()));
+      return;
+    }
     after(callee == null ? 1 : Link.PATIENCE_MILLIS, from, () -> once.accept(Optional.empty()));
     if (callee != null && passes(from.copy.index, to)) {
       after(
@@ -162,6 +168,14 @@ final class SimulatedShard {
       keeper.copy.allegiance.setReady(!standing.leads());
       keeper.copy.allegiance.resign(standing.term());
     }
+  }
+
+  @Override
+  public String toString() {
+    return "seed "
+        + seed
+        + ": "
+        + running.values().stream().map(keeper -> keeper.copy.allegiance.standing()).toList();
   }
 
   private void start(int index, int age) {
