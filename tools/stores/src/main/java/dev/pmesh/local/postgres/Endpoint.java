@@ -62,9 +62,8 @@ record Endpoint(HostAndPort address, Credentials credentials) {
   void baseBackup(Binaries binaries, Path to) {
     if (binaries.has("pg_basebackup")) {
       String program = binaries.path("pg_basebackup");
-      // It would sync the files one by one.
+      // The caller syncs the files, which it would do one by one.
       Programs.run(List.of(program, "-cfast", "--no-sync", "-D" + to, "-d" + this));
-      Programs.run(List.of("sync", "-f", to.toString()));
       return;
     }
     try (Connection server = connect()) {
