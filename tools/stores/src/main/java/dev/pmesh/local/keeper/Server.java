@@ -36,6 +36,9 @@ final class Server {
   /** A server that takes longer over the keeper's own small queries is restarted. */
   private static final int HUNG_MILLIS = 5000;
 
+  /** One that is cut off wakes every 5 s to connect, and even a hung one every 10 s for a timer. */
+  private static final int IDLE_REPLAY_MILLIS = 7000;
+
   private static final int LOOK_MILLIS = 1000;
   private static final Pattern RECOVERY = Pattern.compile(": (startup|walreceiver)\\b");
 
@@ -175,7 +178,7 @@ final class Server {
         String before = replay;
         replay = sleepingReplay();
         idleLooks = !replay.isEmpty() && replay.equals(before) ? idleLooks + 1 : 0;
-        if (idleLooks * LOOK_MILLIS >= 2 * HUNG_MILLIS) {
+        if (idleLooks * LOOK_MILLIS >= IDLE_REPLAY_MILLIS) {
           throw new SQLTimeoutException("its replay hangs");
         }
       }
