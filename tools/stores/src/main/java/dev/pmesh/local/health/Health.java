@@ -140,6 +140,12 @@ public final class Health {
     return all(link -> now - link.wellAt < NEEDED_MILLIS) ? ailment() : Optional.empty();
   }
 
+  /** Whether it has the first signs of an ailment. */
+  public synchronized boolean mayYieldSoon() {
+    return all(link -> link.well)
+        && (diskWaitMillis > SICK_DISK_MILLIS / 3 || all(link -> link.points > 0));
+  }
+
   /** That peer refuses connections, so it cannot do this node's work. */
   public synchronized void lost(int peer) {
     Link link = links.get(peer);

@@ -148,6 +148,16 @@ final class Allegiance {
     }
   }
 
+  /** The primary has given up its term, and no lease of that or an earlier one is left. */
+  synchronized boolean release(long beatTerm) {
+    if (beatTerm != term || primary == Standing.NOBODY) {
+      return false;
+    }
+    promisedUntil = clockMillis.getAsLong();
+    lose(beatTerm);
+    return true;
+  }
+
   /** Whether it agrees to a new term, and from now on follows no primary of an earlier one. */
   synchronized boolean vote(long proposed) {
     if (gone || proposed <= term || !ready || standing().led()) {

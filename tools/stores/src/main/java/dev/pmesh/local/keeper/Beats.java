@@ -1,6 +1,7 @@
 package dev.pmesh.local.keeper;
 
 import java.io.IOException;
+import java.util.Optional;
 import org.slf4j.LoggerFactory;
 
 /** Carries a primary's beats to one standby, for as long as its term lasts. */
@@ -15,8 +16,12 @@ record Beats(Leadership leadership, Leadership.Follower standby, Link link, Serv
         }
         Keeper.pause(standby.pauseMillis());
       }
+      Optional<Request> release = leadership.release();
+      if (release.isPresent()) {
+        var unused = link.call(release.get());
+      }
     } catch (IOException e) {
-      LoggerFactory.getLogger(Beats.class).debug("Could not close a link", e);
+      LoggerFactory.getLogger(Beats.class).debug("Could not take leave of a standby", e);
     }
   }
 

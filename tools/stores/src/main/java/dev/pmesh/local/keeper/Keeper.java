@@ -162,7 +162,7 @@ public final class Keeper {
       if (takeWord() && replica.isUsable()) {
         log.warn("An operator has stated that this copy's disk has not gone back");
         allegiance.takeOperatorsWord();
-        if (own != null && own.leaseEndsAt() < System.currentTimeMillis()) {
+        if (own != null && own.leaseMillis() < 0) {
           // A restarted standby cannot know that this term is the newest, but can vote for the
           // next.
           allegiance.resign(own.term);
@@ -207,19 +207,26 @@ public final class Keeper {
       log.info("This is the primary in term {}", own.term);
       spawn("checkpoint", this::checkpointSoon);
     }
-    own.flushed(server.extendLease(own.leaseEndsAt()));
+    // The server shares the wall clock. In this order, a freeze in between only shortens the lease.
+    long wall = System.currentTimeMillis();
+    own.flushed(server.extendLease(wall + own.grantMillis(health.mayYieldSoon())));
     server.report(own.unfit());
     Optional<String> sick =
         own.isUnfollowed(server.isFollowed())
             ? Optional.of("no standby can fetch its log")
             : health.reasonToYield();
     if (sick.isPresent() && own.unfit().isEmpty()) {
-      // To the others this is a crash, and they choose without it.
       log.warn("This primary stands aside, as {}", sick.get());
       recoveredAt = millis() + CONVALESCENCE_MILLIS;
-      allegiance.setReady(false);
-      allegiance.resign(own.term);
+      handOver(own);
     }
+  }
+
+  /** Serves until the guards' leases have run out, so that the next primary need not wait. */
+  private void handOver(Leadership own) {
+    allegiance.setReady(false);
+    pause(own.grantedMillis());
+    allegiance.resign(own.term);
   }
 
   /** PostgreSQL would take minutes over it, and until then this copy could not be rewound. */
@@ -245,6 +252,7 @@ public final class Keeper {
     return switch (request.kind()) {
       case ASK -> new Reply(true, allegiance.standing(), null, 0, remark(request));
       case BEAT -> hear(request);
+      case RELEASE -> reply(allegiance.release(request.term()));
       case VOTE -> !stopping && allegiance.vote(request.term()) ? vote() : reply(false);
       case LEAD -> reply(takeLead(request.term(), Objects.requireNonNull(request.mandate())));
     };
@@ -340,7 +348,7 @@ public final class Keeper {
         Leadership own = leadership;
         boolean primary = own != null && own.lasts() && own.isPromoted();
         if (own != null) {
-          allegiance.resign(own.term);
+          handOver(own);
         }
         Optional<Farewell> left = replica.shutDown(primary) ? canvasser.leave() : Optional.empty();
         if (left.isPresent()) {

@@ -6,6 +6,7 @@ import dev.pmesh.local.keeper.Request.Mandate;
 import dev.pmesh.local.keeper.Request.Reign;
 import dev.pmesh.local.keeper.Request.Reply;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongSupplier;
@@ -19,7 +20,10 @@ final class Leadership {
   static final long BEAT_MILLIS = 50;
 
   /** Leaves room for clocks that run at different rates, and for rounding. */
-  private static final long LEASE_MILLIS = Allegiance.TIMEOUT_MILLIS - 10;
+  private static final long CLOCKS_MILLIS = 10;
+
+  private static final long LEASE_MILLIS = Allegiance.TIMEOUT_MILLIS - CLOCKS_MILLIS;
+  private static final long BRIEF_LEASE_MILLIS = 3 * BEAT_MILLIS;
 
   private static final long ABSENT_MILLIS = 1000;
 
@@ -39,6 +43,8 @@ final class Leadership {
   private final AtomicLong leaseEnd;
   private final AtomicLongArray answeredAt = new AtomicLongArray(Shard.COPIES);
   private final AtomicLongArray fitAt = new AtomicLongArray(Shard.COPIES);
+  private long grantedUntil;
+  private volatile boolean brief;
   private long looksLeft = FIRST_UNFOLLOWED_LOOKS;
   private volatile @Nullable Reign reign;
   private volatile Sample sample = new Sample(0, 0);
@@ -55,6 +61,7 @@ final class Leadership {
     long now = clockMillis.getAsLong();
     // Nothing commits without a standby, so nobody can then read from the old primary any more.
     this.followableAt = now + mandate.quietMillis();
+    this.grantedUntil = now;
     this.leaseEnd = new AtomicLong(now);
     shard.others(mandate.winner()).forEach(other -> answeredAt.set(other, now));
     shard.others(mandate.winner()).forEach(other -> fitAt.set(other, now - ABSENT_MILLIS));
@@ -94,13 +101,33 @@ final class Leadership {
         .toList();
   }
 
-  /** Until when no other primary can commit, by the wall clock, which the server shares. */
-  long leaseEndsAt() {
-    // In this order, a freeze in between can only shorten it.
-    long wall = System.currentTimeMillis();
-    return wall + leaseMillis();
+  /**
+   * For how long guards may read from now on.
+   *
+   * @param brief whether a handover may come, which then has less to wait for
+   */
+  synchronized long grantMillis(boolean brief) {
+    long now = clockMillis.getAsLong();
+    this.brief = brief;
+    long end = Math.min(leaseEnd.get(), now + (brief ? BRIEF_LEASE_MILLIS : LEASE_MILLIS));
+    grantedUntil = lasts() ? Math.max(grantedUntil, end) : grantedUntil;
+    return grantedUntil - now;
   }
 
+  /** For how long guards may still be reading from this primary, or from an earlier one. */
+  synchronized long grantedMillis() {
+    return Math.max(
+        0, Math.max(grantedUntil + CLOCKS_MILLIS, followableAt) - clockMillis.getAsLong());
+  }
+
+  /** The last word to a standby, which spares the next primary its wait. */
+  Optional<Request> release() {
+    return !lasts() && grantedMillis() == 0
+        ? Optional.of(new Request(Kind.RELEASE, term, null, null))
+        : Optional.empty();
+  }
+
+  /** For how long no other primary can commit. */
   long leaseMillis() {
     return leaseEnd.get() - clockMillis.getAsLong();
   }
@@ -148,7 +175,7 @@ final class Leadership {
 
     long pauseMillis() {
       boolean starting = !delivered && sent < followableAt + Allegiance.TIMEOUT_MILLIS;
-      return starting ? 10 : BEAT_MILLIS;
+      return starting || brief ? 10 : BEAT_MILLIS;
     }
   }
 }

@@ -26,7 +26,9 @@ record Request(Kind kind, long term, @Nullable Beat beat, @Nullable Mandate mand
     /** You have won. */
     LEAD,
     /** I am the primary. Let no other commit for a while. */
-    BEAT
+    BEAT,
+    /** I was the primary, and nobody can read from me any more. Earlier releases just hang up. */
+    RELEASE
   }
 
   /**

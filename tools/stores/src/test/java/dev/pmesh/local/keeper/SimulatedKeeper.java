@@ -23,6 +23,7 @@ final class SimulatedKeeper {
   private final Allegiance allegiance;
   private final Campaign campaign;
   private @Nullable Leadership leadership;
+  private boolean yielding;
 
   /** Its server confirms that primary's commits until the keeper has told it otherwise. */
   private @Nullable Reign followed;
@@ -46,10 +47,22 @@ final class SimulatedKeeper {
     }
     if (leadership != null) {
       leadership.flushed(copy.log.size());
-      shard.mayBeRead(leadership.term, leadership.leaseMillis());
+      if (!yielding) {
+        shard.mayBeRead(leadership.term, leadership.grantMillis(shard.now() % 2000 < 1000));
+      } else if (leadership.grantedMillis() == 0) {
+        yielding = false;
+        allegiance.setReady(false);
+        allegiance.resign(leadership.term);
+        shard.after(1000, this, () -> allegiance.setReady(true));
+      }
     }
     carryOut(campaign.tick());
     shard.after(50, this, this::step);
+  }
+
+  /** As a primary does that finds itself sick. */
+  void standAside() {
+    yielding = leadership != null;
   }
 
   void keepInTouch() {
@@ -79,6 +92,7 @@ final class SimulatedKeeper {
     return switch (request.kind()) {
       case ASK -> copy.answer(request);
       case BEAT -> reply(allegiance.hear(request.term(), Objects.requireNonNull(request.beat())));
+      case RELEASE -> reply(allegiance.release(request.term()));
       case VOTE -> allegiance.vote(request.term()) ? vote() : reply(false);
       case LEAD -> reply(takeLead(request));
     };
@@ -106,7 +120,10 @@ final class SimulatedKeeper {
 
   private void beat(Leadership own, Leadership.Follower standby, int to) {
     if (!own.lasts()) {
-      shard.hangUp(copy.index, to, own.term);
+      own.release()
+          .ifPresentOrElse(
+              last -> shard.call(this, to, last, reply -> {}),
+              () -> shard.hangUp(copy.index, to, own.term));
       return;
     }
     shard.call(

@@ -28,14 +28,15 @@ class SimulatedNetworkTest {
   }
 
   @Test
-  void aHandoverWaitsForLittleMoreThanTheOldLease() {
+  void aHandoverWaitsForNoLease() {
     for (int seed = 0; seed < 100; seed++) {
       SimulatedShard shard = new SimulatedShard(seed);
       shard.run(5000);
       int before = shard.termsWithCommits;
       shard.standAside();
-      shard.run(Allegiance.TIMEOUT_MILLIS + 100);
+      shard.run(1000);
       assertThat(shard.termsWithCommits).as("%s", shard).isEqualTo(before + 1);
+      assertThat(shard.lastFailoverMillis).isLessThan(Allegiance.TIMEOUT_MILLIS * 3 / 4);
     }
   }
 }

@@ -24,6 +24,7 @@ final class SimulatedShard {
   int termsWithCommits;
   int rollbacks;
   long committedAt;
+  long lastFailoverMillis;
 
   private final int seed;
   private final SplittableRandom random;
@@ -81,7 +82,9 @@ final class SimulatedShard {
           }
         };
     SimulatedKeeper callee = running.get(to);
-    SimulatedKeeper last = from.connections.put(List.of(to, request.kind() == Kind.BEAT), callee);
+    SimulatedKeeper last =
+        from.connections.put(
+            List.of(to, request.kind() == Kind.BEAT || request.kind() == Kind.RELEASE), callee);
     if (last != null && !last.equals(callee)) {
       after(1, from, () -> once.accept(Optional.empty()));
       return;
@@ -138,13 +141,14 @@ final class SimulatedShard {
     } else {
       SimulatedCopy copy = keeper.copy;
       SimulatedKeeper heir = running.get(SHARD.others(index).get(random.nextInt(2)));
-      switch (random.nextInt(10)) {
+      switch (random.nextInt(12)) {
         case 0, 1 -> cuts = random.nextInt();
         case 2 -> end(copy, copy.crash());
         case 3 -> end(copy, heir == null ? copy.crash() : copy.stop(heir.copy));
         case 4 -> copy.allegiance.resign(copy.allegiance.standing().term());
         case 5 -> frozenUntil[index] = now + random.nextInt(5000);
         case 6 -> longestDelay = 2 << random.nextInt(10);
+        case 7, 8 -> keeper.standAside();
         default -> cuts = 0;
       }
     }
@@ -161,13 +165,8 @@ final class SimulatedShard {
     }
   }
 
-  /** As a primary does that finds itself sick. */
   void standAside() {
-    for (SimulatedKeeper keeper : running.values()) {
-      Standing standing = keeper.copy.allegiance.standing();
-      keeper.copy.allegiance.setReady(!standing.leads());
-      keeper.copy.allegiance.resign(standing.term());
-    }
+    running.values().forEach(SimulatedKeeper::standAside);
   }
 
   @Override
@@ -232,7 +231,10 @@ final class SimulatedShard {
     if (leases.headMap(term).values().stream().anyMatch(end -> end > now)) {
       throw new AssertionError("seed " + seed + " committed within an older lease at " + now);
     }
-    termsWithCommits += last < 0 || committed.get(last).term() != term ? 1 : 0;
+    if (last < 0 || committed.get(last).term() != term) {
+      termsWithCommits++;
+      lastFailoverMillis = now - committedAt;
+    }
     committed = log;
     committedAt = now;
   }
