@@ -28,7 +28,7 @@ record Endpoint(HostAndPort address, Credentials credentials) {
     source.setSslMode("verify-ca");
     source.setSslRootCert(credentials.caFile().toString());
     source.setSslCert(credentials.certFile().toString());
-    source.setSslKey(credentials.keyFile().toString());
+    source.setSslKey(credentials.privateKeyFile().toString());
     source.setProperty(
         PGProperty.PEM_KEY_ALGORITHM, credentials.keyManager().getPrivateKey("").getAlgorithm());
     source.setTcpKeepAlive(true);
@@ -75,20 +75,28 @@ record Endpoint(HostAndPort address, Credentials credentials) {
 
   /** The connection string for libpq, with the credentials as copied to a folder. */
   String withKeysIn(Path dir, String database) {
+    return with(dir.resolve("ca.pem"), dir.resolve("cert.pem"), dir.resolve("key.pem"), database);
+  }
+
+  private String with(Path authorities, Path certificate, Path key, String database) {
     return ("host=%s port=%d user=postgres dbname=%s sslmode=verify-ca sslrootcert=%s sslcert=%s"
             + " sslkey=%s keepalives_idle=4 keepalives_interval=1 keepalives_count=6")
         .formatted(
             address.getHost(),
             address.getPort(),
             database,
-            Settings.quote(dir.resolve("ca.pem").toString()),
-            Settings.quote(dir.resolve("cert.pem").toString()),
-            Settings.quote(dir.resolve("key.pem").toString()));
+            Settings.quote(authorities.toString()),
+            Settings.quote(certificate.toString()),
+            Settings.quote(key.toString()));
   }
 
   /** The connection string for libpq. */
   @Override
   public String toString() {
-    return withKeysIn(credentials.dir(), PostgresNode.DATABASE);
+    return with(
+        credentials.caFile(),
+        credentials.certFile(),
+        credentials.privateKeyFile(),
+        PostgresNode.DATABASE);
   }
 }

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -288,7 +289,8 @@ public final class PostgresNode {
       LockFile.forgetReusedNumber(data);
       Recovery.begin(data);
       Path conf = dir.resolve("conf");
-      Path file = settings.write(conf, endpoint.credentials());
+      Credentials keys = endpoint.credentials();
+      Path file = settings.write(conf, keys);
       Path script =
           Files.write(
               conf.resolve(SCRIPT),
@@ -300,7 +302,9 @@ public final class PostgresNode {
       return new Launch(name, server, dir)
           .through(
               user.command(
-                  List.of("sh", "" + script, "" + endpoint.credentials().dir(), "" + conf)));
+                  Stream.of("sh", script, keys.caFile(), keys.certFile(), keys.keyFile(), conf)
+                      .map(String::valueOf)
+                      .toList()));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot configure " + name + ": " + e, e);
     }

@@ -80,9 +80,10 @@ final class Settings {
   Path write(Path dir, Credentials credentials) throws IOException {
     Files.createDirectories(dir);
     // The server insists on owning its key.
-    for (Path pem : List.of(credentials.caFile(), credentials.certFile(), credentials.keyFile())) {
-      Files.copy(pem, dir.resolve(pem.getFileName()), REPLACE_EXISTING, COPY_ATTRIBUTES);
-    }
+    Files.copy(
+        credentials.privateKeyFile(), dir.resolve("key.pem"), REPLACE_EXISTING, COPY_ATTRIBUTES);
+    Files.copy(credentials.caFile(), dir.resolve("ca.pem"), REPLACE_EXISTING);
+    Files.copy(credentials.certFile(), dir.resolve("cert.pem"), REPLACE_EXISTING);
     set("ssl_ca_file", dir.resolve("ca.pem").toString());
     set("ssl_cert_file", dir.resolve("cert.pem").toString());
     set("ssl_key_file", dir.resolve("key.pem").toString());

@@ -1,26 +1,25 @@
 #!/bin/sh
-# with-credentials.sh FROM TO SERVER...
-# Becomes the server. For as long as that runs, credentials that are replaced in the folder FROM are
+# with-credentials.sh AUTHORITIES CERTIFICATE KEY TO SERVER...
+# Becomes the server. For as long as that runs, those three files, when they are replaced, are
 # copied to the folder TO and loaded, since PostgreSQL reads them only when it is told to.
-from=$1 to=$2 server=$$
-shift 2
+authorities=$1 certificate=$2 key=$3 to=$4 server=$$
+shift 4
 
-digest() { cat "$1/ca.pem" "$1/cert.pem" "$1/key.pem" | cksum; }
+copied() { cat "$to/ca.pem" "$to/cert.pem" "$to/key.pem" | cksum; }
+copy() { cp "$1" "$to/$2.new" && mv -f "$to/$2.new" "$to/$2"; }
 
 # Another process may get the server's number, but not its folder in /proc.
 runs() { kill -0 "$server" && { [ "$PWD" = / ] || [ -e stat ]; }; }
 
 follow() {
   { cd "/proc/$server" || cd /; } && umask 077 || exit
-  loaded=$(digest "$to") seen=
+  loaded=$(copied) seen=
   while sleep 0.5 && runs; do
-    before=$seen seen=$(digest "$from")
+    before=$seen seen=$(cat "$authorities" "$certificate" "$key" | cksum)
     # A certificate and its key are replaced one after the other, so wait until both stand still.
     if [ "$seen" != "$loaded" ] && [ "$seen" = "$before" ]; then
-      for file in ca.pem cert.pem key.pem; do
-        cp "$from/$file" "$to/$file.new" && mv "$to/$file.new" "$to/$file"
-      done
-      loaded=$(digest "$to")
+      copy "$authorities" ca.pem && copy "$certificate" cert.pem && copy "$key" key.pem
+      loaded=$(copied)
       kill -HUP "$server"
     fi
   done

@@ -26,6 +26,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
 import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,8 +49,9 @@ class OwnAuthorityTest {
   }
 
   @Test
-  void aDatabaseTakesRsaKeysAndSubjectsWithOtherFieldsInAnyOrder() throws Exception {
-    Credentials store = Credentials.load(issue("O=Tidewell,OU=store,CN=db,C=NO", DAY));
+  void aDatabaseTakesAMountedSecretWithRsaKeysAndSubjectsWithOtherFieldsInAnyOrder()
+      throws Exception {
+    Credentials store = Credentials.load(asASecret(issue("O=Tidewell,OU=store,CN=db,C=NO", DAY)));
     PostgresNode node = PostgresNode.of("db", dir.resolve("db"), "127.0.0.1", Ports.free(), store);
     node.create();
     try (Child server = Child.start(node.launch())) {
@@ -79,6 +81,17 @@ class OwnAuthorityTest {
     Path valid = issue("CN=ads,OU=service", DAY);
     byte[] before = Files.readAllBytes(valid.resolve("cert.pem"));
     assertThat(authority.keepIssued(ads, valid).certFile()).hasBinaryContent(before);
+  }
+
+  /** With cert-manager's names, its PKCS#1, and Kubernetes' default mode. */
+  private static Path asASecret(Path folder) throws Exception {
+    byte[] key = Credentials.load(folder).keyManager().getPrivateKey("").getEncoded();
+    Path file = Files.move(folder.resolve("key.pem"), folder.resolve("tls.key"));
+    write(file, "RSA PRIVATE KEY", PrivateKeyInfo.getInstance(key).getPrivateKey().getOctets());
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+    Files.move(folder.resolve("cert.pem"), folder.resolve("tls.crt"));
+    Files.move(folder.resolve("ca.pem"), folder.resolve("ca.crt"));
+    return folder;
   }
 
   private boolean logsIn(PostgresNode node, String subject, String user) throws Exception {
